@@ -1,0 +1,2 @@
+/** The state machine on site, small enough for a maker to embed. */
+package tidewell.agent;

@@ -1,0 +1,2 @@
+/** Scores a drill's history, and draws its report. */
+package tidewell.checker;

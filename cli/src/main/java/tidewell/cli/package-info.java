@@ -1,0 +1,2 @@
+/** The tidewell command. */
+package tidewell.cli;

@@ -1,0 +1,22 @@
+package tidewell.dispatch;
+
+/** What the operator is told of one attempt at a target. */
+public sealed interface Answer {
+    /** The target is on a majority's disks. */
+    record Accepted(long epoch) implements Answer {}
+
+    /** This attempt was never proposed, so it never takes effect. */
+    record Refused(Cause cause, String reason) implements Answer {}
+
+    /** The target was proposed or forwarded, and its fate is not known yet. A retry is safe. */
+    record Unknown(String reason) implements Answer {}
+
+    enum Cause {
+        /** The target makes no sense for this pool. */
+        INVALID,
+        /** Its seq is outdated, or was used for another value. */
+        CONFLICT,
+        /** This node cannot reach a coordinator now. Another may. */
+        UNAVAILABLE
+    }
+}

@@ -1,0 +1,4 @@
+package tidewell.dispatch;
+
+/** One attempt at a target, positive for upward regulation. {@code ageMillis} is how long ago it was due. */
+public record Offer(long seq, long targetWatts, long ageMillis) {}

@@ -1,0 +1,19 @@
+package tidewell.dispatch;
+
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Downlink;
+
+/** One client's connection, as one pool sees it. The same object stands for it for as long as it is open. */
+public interface UnitLink {
+    /** Whether the client's identity covers this unit. */
+    boolean speaksFor(Unit unit);
+
+    /** Whether the link is backed up. Nothing is queued for such a link: the next revision supersedes it anyway. */
+    boolean congested();
+
+    /** Never blocks. */
+    void send(Downlink message);
+
+    /** Closes the connection of a client that broke the protocol. */
+    void reject(String reason);
+}

@@ -1,0 +1,2 @@
+/** Coordinator, shard and the pool's replicated state. */
+package tidewell.dispatch;

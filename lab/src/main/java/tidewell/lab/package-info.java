@@ -1,0 +1,2 @@
+/** Planner trials in virtual time, and micro-benchmarks. */
+package tidewell.lab;

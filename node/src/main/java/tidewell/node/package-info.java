@@ -1,0 +1,2 @@
+/** The dispatch process: threads, sockets, disks and operator interfaces. */
+package tidewell.node;

@@ -1,0 +1,13 @@
+package tidewell.planner;
+
+import tidewell.protocol.log.Setpoints;
+
+/**
+ * A split of the target in force. Allocated, held and short sum to the target, well within its band.
+ *
+ * @param setpoints for the units that change or need a refresh
+ * @param allocatedWatts the sum of the setpoints in force on answering units, these included
+ * @param heldWatts what silent units are expected still to deliver
+ * @param shortWatts the rest of the target
+ */
+public record Plan(Setpoints setpoints, long allocatedWatts, long heldWatts, long shortWatts) {}

@@ -1,0 +1,44 @@
+package tidewell.planner;
+
+import java.util.List;
+import java.util.Optional;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+
+/**
+ * Follows one pool's units and splits its targets. Every replica keeps one informed, so that a successor starts with
+ * all that was learned; only the coordinator asks for plans. Times are on the caller's monotonic clock.
+ */
+public interface Planner {
+    /** Sets the pool's settings, and adds or changes units by slot. It comes before any other call. */
+    void enrol(PoolSettings settings, List<Unit> changed);
+
+    /** A report of an enrolled unit, newer than any before it. A backed-up link can make it older than it looks. */
+    void heard(Report report, long heardMillis);
+
+    /** A maker's cloud spoke, with or without reports. */
+    void cloudHeard(String maker, long heardMillis);
+
+    /** The last link to this unit closed. */
+    void linkClosed(int slot, long nowMillis);
+
+    /** A revision is committed, and its commands are leaving. */
+    void commanded(long stamp, Setpoints setpoints, long nowMillis);
+
+    /** A new target is in force. The one before it may still be on its way to being met. */
+    void aim(long epoch, long targetWatts, long dueMillis);
+
+    /** Splits the target in force. A plan counts only once it comes back through {@link #commanded}. */
+    Plan plan(long nowMillis);
+
+    /** Asked every 100 ms while no plan is in flight: a substitution, correction or refresh, if one is needed. */
+    Optional<Plan> revise(long nowMillis);
+
+    /** Asked every 100 ms of each recent epoch until it is met, or until its deadline leaves just time for a notice. */
+    Outlook outlook(long epoch, long nowMillis, boolean lastCall);
+
+    /** Asked about once a second, for the people who watch the pool. */
+    Figures figures(long nowMillis);
+}

@@ -1,0 +1,2 @@
+/** Usable power, reserve, split and feedback, over arrays. */
+package tidewell.planner;

@@ -1,0 +1,20 @@
+package tidewell.protocol;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import tidewell.protocol.log.Entry;
+
+/** Keeps a pool's record for good. It is part of the replicated state, and is called on the replica's loop. */
+public interface Ledger {
+    /** Takes each committed entry that is not void, in order. After a restart they come again from the snapshot on. */
+    void record(Entry entry);
+
+    /** Asked of the coordinator about once a second. What it gives may come back as an entry's {@code ledger}. */
+    Optional<ByteString> proposal();
+
+    /** See {@link StateMachine#snapshot}. It covers all that is not yet sealed on a majority. */
+    List<ByteString> snapshot();
+
+    void restore(List<ByteString> chunks);
+}

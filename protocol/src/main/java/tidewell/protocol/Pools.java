@@ -1,0 +1,28 @@
+package tidewell.protocol;
+
+import tidewell.protocol.log.PoolSettings;
+
+/** The default settings of a pool, and what follows from its settings. */
+public final class Pools {
+    private Pools() {}
+
+    public static PoolSettings defaults(String name, long soldWatts) {
+        return PoolSettings.newBuilder()
+                .setName(name)
+                .setSoldW(soldWatts)
+                .setPeriodMs(2_000)
+                .setDeadlineMs(4_000)
+                .setBandPct(3)
+                .setBandFloorPct(10)
+                .setKeepTargetMs(20_000)
+                .setRampDownMs(10_000)
+                .setFenceMs(1_500)
+                .build();
+    }
+
+    /** How far from this target the pool's power may be. */
+    public static double bandWatts(PoolSettings pool, long targetWatts) {
+        double floorWatts = pool.getSoldW() * pool.getBandFloorPct() / 100;
+        return Math.max(Math.abs((double) targetWatts), floorWatts) * pool.getBandPct() / 100;
+    }
+}

@@ -1,0 +1,2 @@
+/** Messages, value types, and the ports that the state machines are given. */
+package tidewell.protocol;

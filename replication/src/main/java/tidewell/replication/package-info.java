@@ -1,0 +1,2 @@
+/** A durable Raft log with the restart rule. */
+package tidewell.replication;

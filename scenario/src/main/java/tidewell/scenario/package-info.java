@@ -1,0 +1,2 @@
+/** Scenario files, and the generator of fleets and targets. */
+package tidewell.scenario;

@@ -1,0 +1,2 @@
+/** Segments, proofs, exports and statements. */
+package tidewell.settlement;

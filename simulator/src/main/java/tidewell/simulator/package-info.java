@@ -1,0 +1,2 @@
+/** Battery physics, links and faults, around the agent. */
+package tidewell.simulator;

@@ -1,0 +1,2 @@
+/** HTTP routing, JSON, identities and rights, for servers and their clients. */
+package tidewell.web;
