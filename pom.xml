@@ -18,6 +18,8 @@
     <module>web</module>
     <module>settlement</module>
     <module>catalog</module>
+    <module>iec104</module>
+    <module>dashboard</module>
     <module>node</module>
     <module>scenario</module>
     <module>simulator</module>

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>tidewell</groupId>
+    <artifactId>tidewell</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tidewell-dashboard</artifactId>
+  <description>The control room page that every node serves.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-web</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The control room page that every node serves. */
+package tidewell.dashboard;

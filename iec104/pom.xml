@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>tidewell</groupId>
+    <artifactId>tidewell</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tidewell-iec104</artifactId>
+  <description>The IEC 60870-5-104 station that grid operators connect to.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-dispatch</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-input</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

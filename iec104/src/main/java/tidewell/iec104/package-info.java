@@ -1,0 +1,2 @@
+/** The IEC 60870-5-104 station that grid operators connect to. */
+package tidewell.iec104;
