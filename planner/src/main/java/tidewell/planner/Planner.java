@@ -12,6 +12,11 @@ import tidewell.protocol.unit.Report;
  * all that was learned; only the coordinator asks for plans. Times are on the caller's monotonic clock.
  */
 public interface Planner {
+    /** A planner that knows nothing yet. */
+    static Planner create() {
+        return new PlainPlanner();
+    }
+
     /** Sets the pool's settings, and adds or changes units by slot. It comes before any other call. */
     void enrol(PoolSettings settings, List<Unit> changed);
 

@@ -1,0 +1,295 @@
+package tidewell.planner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+
+/** Splits in proportion to usable power, substitutes as holds end, and corrects for the pool's metered gain. */
+final class PlainPlanner implements Planner {
+    private static final long NEVER = Long.MIN_VALUE / 4;
+    private static final int SILENCE_MILLIS = 1_250;
+    private static final int SHORTEST_HOLD_MILLIS = 4_500;
+    private static final int HOLD_STAGGER_MILLIS = 1_000;
+    private static final int REFRESH_MILLIS = 2_300;
+    private static final int LEAST_COMMAND_GAP_MILLIS = 600;
+    private static final int SUBSTITUTE_LAG_MILLIS = 500;
+    private static final int SETTLED_MILLIS = 1_200;
+    private static final double SUSTAIN_HOURS = 1 / 60.0;
+    private static final double DROPOUT_CHANCE = 0.01;
+    private static final double Z_999 = 3.09;
+    private static final int REMEMBERED_EPOCHS = 64;
+
+    private record Target(long watts, long dueMillis, double fromWatts) {}
+
+    private PoolSettings settings = PoolSettings.getDefaultInstance();
+    private final List<String> makers = new ArrayList<>();
+    private final TreeMap<Long, Target> targets = new TreeMap<>();
+    private int units;
+    private boolean[] active = {};
+    private int[] maker = {};
+    private int[] dischargeWatts = {};
+    private int[] chargeWatts = {};
+    private int[] capacityWattHours = {};
+    private long[] heardMillis = {};
+    private int[] deliveredWatts = {};
+    private int[] baselineWatts = {};
+    private int[] upWatts = {};
+    private int[] downWatts = {};
+    private int[] upWattHours = {};
+    private int[] downWattHours = {};
+    private int[] setpointWatts = {};
+    private long[] holdEndMillis = {};
+    private long targetWatts;
+    private long commandedMillis = NEVER;
+    private long sweptMillis = NEVER;
+    private double meteredWatts;
+    private double gain = 1;
+    private long missingWatts;
+
+    @Override
+    public void enrol(PoolSettings settings, List<Unit> changed) {
+        this.settings = settings;
+        grow(changed.stream().mapToInt(unit -> unit.getSlot() + 1).reduce(units, Math::max));
+        for (Unit unit : changed) {
+            int slot = unit.getSlot();
+            if (!makers.contains(unit.getMaker())) {
+                makers.add(unit.getMaker());
+            }
+            maker[slot] = makers.indexOf(unit.getMaker());
+            active[slot] = unit.getStanding() == Unit.Standing.ACTIVE;
+            dischargeWatts[slot] = unit.getDischargeW();
+            chargeWatts[slot] = unit.getChargeW();
+            capacityWattHours[slot] = unit.getCapacityWh();
+        }
+    }
+
+    private void grow(int size) {
+        active = Arrays.copyOf(active, size);
+        maker = Arrays.copyOf(maker, size);
+        dischargeWatts = Arrays.copyOf(dischargeWatts, size);
+        chargeWatts = Arrays.copyOf(chargeWatts, size);
+        capacityWattHours = Arrays.copyOf(capacityWattHours, size);
+        heardMillis = Arrays.copyOf(heardMillis, size);
+        deliveredWatts = Arrays.copyOf(deliveredWatts, size);
+        baselineWatts = Arrays.copyOf(baselineWatts, size);
+        upWatts = Arrays.copyOf(upWatts, size);
+        downWatts = Arrays.copyOf(downWatts, size);
+        upWattHours = Arrays.copyOf(upWattHours, size);
+        downWattHours = Arrays.copyOf(downWattHours, size);
+        setpointWatts = Arrays.copyOf(setpointWatts, size);
+        holdEndMillis = Arrays.copyOf(holdEndMillis, size);
+        Arrays.fill(heardMillis, units, size, NEVER);
+        Arrays.fill(holdEndMillis, units, size, NEVER);
+        units = size;
+    }
+
+    @Override
+    public void heard(Report report, long atMillis) {
+        int slot = report.getSlot();
+        heardMillis[slot] = atMillis;
+        deliveredWatts[slot] = report.getDeliveredW();
+        baselineWatts[slot] = report.getBaselineW();
+        boolean usable = report.hasChargePct() && !report.getWithdrawn();
+        int upPct = usable ? Math.max(0, report.getChargePct() - 1 - report.getBackupPct()) : 0;
+        int downPct = usable ? Math.max(0, 99 - report.getChargePct()) : 0;
+        upWattHours[slot] = capacityWattHours[slot] / 100 * upPct;
+        downWattHours[slot] = capacityWattHours[slot] / 100 * downPct;
+        int up = Math.min(dischargeWatts[slot], report.getDischargeLimitW()) - report.getBaselineW();
+        int down = Math.min(chargeWatts[slot], report.getChargeLimitW()) + report.getBaselineW();
+        upWatts[slot] = (int) Math.clamp(up, 0, upWattHours[slot] / SUSTAIN_HOURS);
+        downWatts[slot] = (int) Math.clamp(down, 0, downWattHours[slot] / SUSTAIN_HOURS);
+    }
+
+    @Override
+    public void cloudHeard(String maker, long heardMillis) {
+        // Every silence is taken for a failed link, so a cloud's heartbeat adds nothing.
+    }
+
+    @Override
+    public void linkClosed(int slot, long nowMillis) {
+        heardMillis[slot] = NEVER;
+    }
+
+    @Override
+    public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
+        commandedMillis = nowMillis;
+        for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+            setpointWatts[setpoints.getSlots(i)] = setpoints.getWatts(i);
+            holdEndMillis[setpoints.getSlots(i)] = nowMillis + setpoints.getHoldMs(i);
+        }
+    }
+
+    @Override
+    public void aim(long epoch, long targetWatts, long dueMillis) {
+        this.targetWatts = targetWatts;
+        targets.put(epoch, new Target(targetWatts, dueMillis, meteredWatts));
+        targets.headMap(epoch - REMEMBERED_EPOCHS).clear();
+    }
+
+    private boolean answering(int slot, long nowMillis) {
+        return nowMillis - heardMillis[slot] <= SILENCE_MILLIS;
+    }
+
+    private int usableWatts(int slot, boolean up, long nowMillis) {
+        return active[slot] && answering(slot, nowMillis) ? (up ? upWatts : downWatts)[slot] : 0;
+    }
+
+    private long inForceWatts(boolean onAnswering, long nowMillis) {
+        long sum = 0;
+        for (int slot = 0; slot < units; slot++) {
+            if (answering(slot, nowMillis) == onAnswering && holdEndMillis[slot] > nowMillis + SUBSTITUTE_LAG_MILLIS) {
+                sum += setpointWatts[slot];
+            }
+        }
+        return sum;
+    }
+
+    @Override
+    public Plan plan(long nowMillis) {
+        long heldWatts = inForceWatts(false, nowMillis);
+        double wantedWatts = (targetWatts - heldWatts) / gain;
+        boolean up = wantedWatts > 0;
+        long usableWatts = 0;
+        for (int slot = 0; slot < units; slot++) {
+            usableWatts += usableWatts(slot, up, nowMillis);
+        }
+        double share = Math.clamp(wantedWatts / Math.max(1, usableWatts), -1, 1);
+        missingWatts = Math.round(wantedWatts - share * usableWatts);
+        if (nowMillis - commandedMillis < LEAST_COMMAND_GAP_MILLIS) {
+            return account(Setpoints.getDefaultInstance(), inForceWatts(true, nowMillis), heldWatts);
+        }
+        Setpoints.Builder setpoints = Setpoints.newBuilder();
+        long allocatedWatts = 0;
+        for (int slot = 0; slot < units; slot++) {
+            int watts = (int) Math.round(share * usableWatts(slot, up, nowMillis));
+            if (answering(slot, nowMillis) && (watts != 0 || setpointWatts[slot] != 0)) {
+                setpoints
+                        .addSlots(slot)
+                        .addWatts(watts)
+                        .addHoldMs(SHORTEST_HOLD_MILLIS + slot * 97 % HOLD_STAGGER_MILLIS);
+                allocatedWatts += watts;
+            }
+        }
+        return account(setpoints.build(), allocatedWatts, heldWatts);
+    }
+
+    private Plan account(Setpoints setpoints, long allocatedWatts, long heldWatts) {
+        return new Plan(setpoints, allocatedWatts, heldWatts, targetWatts - allocatedWatts - heldWatts);
+    }
+
+    @Override
+    public Optional<Plan> revise(long nowMillis) {
+        long sinceMillis = nowMillis - commandedMillis;
+        if (sinceMillis < LEAST_COMMAND_GAP_MILLIS) {
+            return Optional.empty();
+        }
+        long allocatedWatts = inForceWatts(true, nowMillis);
+        sweep(nowMillis);
+        if (sinceMillis >= SETTLED_MILLIS && Math.abs(allocatedWatts) > settings.getSoldW() / 10) {
+            gain += 0.01 * (Math.clamp(meteredWatts / allocatedWatts, 0.7, 1.1) - gain);
+        }
+        double gapWatts = targetWatts - allocatedWatts * gain - inForceWatts(false, nowMillis);
+        boolean off = Math.abs(gapWatts) > Pools.bandWatts(settings, targetWatts) / 3;
+        boolean refresh = sinceMillis >= REFRESH_MILLIS && allocatedWatts != 0;
+        // A revision just before the next target would use up that target's turn to command.
+        long periodMillis = Math.max(1, settings.getPeriodMs());
+        long ageMillis = targets.isEmpty()
+                ? 0
+                : nowMillis - targets.lastEntry().getValue().dueMillis();
+        boolean targetNear = ageMillis < periodMillis && ageMillis > periodMillis - LEAST_COMMAND_GAP_MILLIS - 50;
+        return (off && !targetNear) || refresh
+                ? Optional.of(plan(nowMillis)).filter(plan -> plan.setpoints().getSlotsCount() > 0)
+                : Optional.empty();
+    }
+
+    private void sweep(long nowMillis) {
+        if (nowMillis != sweptMillis) {
+            sweptMillis = nowMillis;
+            meteredWatts = 0;
+            for (int slot = 0; slot < units; slot++) {
+                meteredWatts += answering(slot, nowMillis) ? deliveredWatts[slot] : 0;
+            }
+        }
+    }
+
+    @Override
+    public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
+        Target target = targets.get(epoch);
+        if (target == null) {
+            return new Outlook.Unconfirmed(0, "the target is too old to be followed");
+        }
+        sweep(nowMillis);
+        double bandWatts = Pools.bandWatts(settings, target.watts());
+        double gapWatts = target.watts() - meteredWatts;
+        double doubtWatts = Math.abs(inForceWatts(false, nowMillis));
+        boolean crossed = gapWatts * Math.signum(target.watts() - target.fromWatts()) < -doubtWatts
+                && Math.abs(target.watts() - target.fromWatts()) > bandWatts;
+        if (nowMillis - target.dueMillis() >= SETTLED_MILLIS
+                && (crossed || Math.abs(gapWatts) + doubtWatts < 0.8 * bandWatts)) {
+            return new Outlook.Met();
+        }
+        if (epoch == targets.lastKey() && Math.abs(missingWatts) > bandWatts) {
+            return new Outlook.Shortfall(missingWatts, "the answering units have too little usable power");
+        }
+        return lastCall
+                ? new Outlook.Unconfirmed(Math.round(gapWatts), "the meters have not reached the target")
+                : new Outlook.Open();
+    }
+
+    @Override
+    public Figures figures(long nowMillis) {
+        sweep(nowMillis);
+        int[] answering = new int[makers.size()];
+        int[] silent = new int[makers.size()];
+        long baseline = 0;
+        for (int slot = 0; slot < units; slot++) {
+            (answering(slot, nowMillis) ? answering : silent)[maker[slot]]++;
+            baseline += answering(slot, nowMillis) ? baselineWatts[slot] : 0;
+        }
+        List<Figures.Maker> byMaker = new ArrayList<>();
+        for (int i = 0; i < makers.size(); i++) {
+            byMaker.add(new Figures.Maker(makers.get(i), answering[i], silent[i], 0));
+        }
+        return new Figures(
+                units,
+                Arrays.stream(answering).sum(),
+                Math.round(meteredWatts),
+                baseline,
+                inForceWatts(false, nowMillis),
+                direction(true, nowMillis),
+                direction(false, nowMillis),
+                byMaker);
+    }
+
+    private Figures.Direction direction(boolean up, long nowMillis) {
+        long[] byMaker = new long[makers.size()];
+        long wattHours = 0;
+        double squares = 0;
+        for (int slot = 0; slot < units; slot++) {
+            double watts = usableWatts(slot, up, nowMillis);
+            byMaker[maker[slot]] += (long) watts;
+            squares += watts * watts;
+            wattHours += watts > 0 ? (up ? upWattHours : downWattHours)[slot] : 0;
+        }
+        long usable = Arrays.stream(byMaker).sum();
+        double left = (1 - DROPOUT_CHANCE)
+                * (double) (usable - Arrays.stream(byMaker).max().orElse(0));
+        long firm = (long) Math.max(0, left - Z_999 * Math.sqrt(DROPOUT_CHANCE * (1 - DROPOUT_CHANCE) * squares));
+        long used = Math.max(0, up ? targetWatts : -targetWatts);
+        return new Figures.Direction(
+                usable,
+                firm,
+                Math.max(0, usable - used),
+                firm >= used,
+                wattHours,
+                Math.min(firm, wattHours * 4),
+                Math.min(firm, wattHours / 4));
+    }
+}
