@@ -1,0 +1,88 @@
+package tidewell.web;
+
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import javax.security.auth.x500.X500Principal;
+
+/**
+ * Who a client is. A certificate's subject carries it as {@code CN=name, OU=pool..., O=role}.
+ *
+ * @param pools the pools of an operator, and empty for every other role
+ */
+public record Identity(Role role, String name, Set<String> pools) {
+    public static final Identity LOCAL = new Identity(Role.LOCAL, "local", Set.of());
+
+    public Identity {
+        pools = Set.copyOf(pools);
+    }
+
+    public static Identity node(int id) {
+        return new Identity(Role.NODE, Integer.toString(id), Set.of());
+    }
+
+    /** Empty if the subject is not one that {@link #subject} could have made. */
+    public static Optional<Identity> of(X509Certificate certificate) {
+        List<Rdn> parts;
+        try {
+            parts = new LdapName(certificate.getSubjectX500Principal().getName()).getRdns();
+        } catch (InvalidNameException unreadable) {
+            return Optional.empty();
+        }
+        List<String> names = values(parts, "CN");
+        List<String> roles = values(parts, "O");
+        return Arrays.stream(Role.values())
+                .filter(role -> role != Role.LOCAL && names.size() == 1 && roles.equals(List.of(role.word())))
+                .findAny()
+                .map(role -> new Identity(role, names.getFirst(), Set.copyOf(values(parts, "OU"))));
+    }
+
+    private static List<String> values(List<Rdn> parts, String type) {
+        return parts.stream()
+                .filter(part -> part.getType().equals(type))
+                .map(part -> part.getValue().toString())
+                .toList();
+    }
+
+    public X500Principal subject() {
+        var parts = new ArrayList<String>();
+        parts.add("CN=" + Rdn.escapeValue(name));
+        pools.stream().sorted().forEach(pool -> parts.add("OU=" + Rdn.escapeValue(pool)));
+        parts.add("O=" + role.word());
+        return new X500Principal(String.join(",", parts));
+    }
+
+    public boolean readsAllPools() {
+        return mayAdminister() || role == Role.VIEWER;
+    }
+
+    public boolean mayRead(String pool) {
+        return readsAllPools() || mayOperate(pool);
+    }
+
+    /** A node may, because it passes on the targets of pools that it does not replicate. */
+    public boolean mayOperate(String pool) {
+        return role == Role.LOCAL || role == Role.NODE || (role == Role.OPERATOR && pools.contains(pool));
+    }
+
+    public boolean mayAdminister() {
+        return role == Role.LOCAL || role == Role.NODE || role == Role.ADMIN;
+    }
+
+    public boolean speaksFor(String unit, String maker) {
+        return role == Role.LOCAL
+                || (role == Role.MAKER && name.equals(maker))
+                || (role == Role.UNIT && name.equals(unit));
+    }
+
+    @Override
+    public String toString() {
+        return role.word() + " " + name;
+    }
+}

@@ -1,0 +1,63 @@
+package tidewell.web;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
+import tidewell.input.InputException;
+
+/** Reads the PEM files of an identity. */
+public final class Pem {
+    private interface Parser<T> {
+        T parse(byte[] file) throws GeneralSecurityException;
+    }
+
+    private Pem() {}
+
+    /** At least one. */
+    public static List<X509Certificate> certificates(Path file) {
+        return read(file, "a certificate", bytes -> {
+            var found = CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(bytes));
+            if (found.isEmpty()) {
+                throw new GeneralSecurityException("the file is empty");
+            }
+            return found.stream().map(X509Certificate.class::cast).toList();
+        });
+    }
+
+    public static X509CRL revocations(Path file) {
+        return read(file, "a revocation list", bytes ->
+                (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(bytes)));
+    }
+
+    /** The unencrypted PKCS #8 key that belongs to this certificate. */
+    public static PrivateKey key(Path file, X509Certificate certificate) {
+        return read(file, "an unencrypted PKCS #8 key", bytes -> {
+            String base64 = new String(bytes, StandardCharsets.US_ASCII).replaceAll("-----[A-Z ]+-----", "");
+            return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+                    .generatePrivate(
+                            new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+        });
+    }
+
+    private static <T> T read(Path file, String what, Parser<T> parser) {
+        try {
+            return parser.parse(Files.readAllBytes(file));
+        } catch (NoSuchFileException missing) {
+            throw new InputException(file + " is missing: name a folder that `tidewell pki` made", missing);
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException problem) {
+            throw new InputException(file + " cannot be read as " + what + " in PEM: " + problem.getMessage(), problem);
+        }
+    }
+}

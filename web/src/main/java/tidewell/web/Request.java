@@ -1,0 +1,104 @@
+package tidewell.web;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import tidewell.input.InputException;
+
+/** A request whose client has the right that its route needs. */
+public final class Request {
+    public static final int MAX_JSON_BYTES = 64 << 10;
+
+    private final HttpExchange exchange;
+    private final Identity identity;
+    private final Map<String, String> pathParameters;
+
+    Request(HttpExchange exchange, Identity identity, Map<String, String> pathParameters) {
+        this.exchange = exchange;
+        this.identity = identity;
+        this.pathParameters = pathParameters;
+    }
+
+    public Identity identity() {
+        return identity;
+    }
+
+    /** What stood for {@code {name}} in the route's path, decoded. */
+    public String path(String name) {
+        return Objects.requireNonNull(pathParameters.get(name), name);
+    }
+
+    public long pathLong(String name) {
+        return wholeNumber(name, path(name));
+    }
+
+    public Optional<String> query(String name) {
+        String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+        return Arrays.stream(query.split("&", -1))
+                .map(pair -> pair.split("=", 2))
+                .filter(pair -> pair[0].equals(name))
+                .findFirst()
+                .map(pair -> pair.length == 1 ? "" : URLDecoder.decode(pair[1], StandardCharsets.UTF_8));
+    }
+
+    public long queryLong(String name, long otherwise) {
+        return query(name).map(text -> wholeNumber(name, text)).orElse(otherwise);
+    }
+
+    /** False if it is left out. A misspelt value is an error, since a dry run must never be taken for a real one. */
+    public boolean flag(String name) {
+        return switch (query(name).orElse("false").toLowerCase(Locale.ROOT)) {
+            case "true", "1", "" -> true;
+            case "false", "0" -> false;
+            default -> throw new InputException(name + " must be true or false");
+        };
+    }
+
+    public Optional<String> header(String name) {
+        return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
+    }
+
+    /** This request's path and query on another node, given as {@code scheme://host:port}. */
+    public URI at(URI node) {
+        URI asked = exchange.getRequestURI();
+        return node.resolve(asked.getRawPath() + (asked.getRawQuery() == null ? "" : "?" + asked.getRawQuery()));
+    }
+
+    /** The body as a record. Unknown fields and values of the wrong type are refused by name. */
+    public <T> T json(Class<T> type) throws IOException {
+        return Json.parse(body(Response.JSON, MAX_JSON_BYTES), type);
+    }
+
+    /** The body, which must be of this media type, such as {@code text/csv}. */
+    public byte[] body(String mediaType, int maxBytes) throws IOException {
+        String given = header("Content-Type").orElse("").split(";", 2)[0].strip();
+        if (!given.equalsIgnoreCase(mediaType)) {
+            throw new HttpException(415, "the body must be " + mediaType + ": send 'Content-Type: " + mediaType + "'");
+        }
+        long declared = header("Content-Length")
+                .map(text -> wholeNumber("Content-Length", text))
+                .orElse(0L);
+        if (declared <= maxBytes) {
+            byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
+            if (body.length <= maxBytes) {
+                return body;
+            }
+        }
+        throw new HttpException(413, "the body is larger than the limit of " + maxBytes + " bytes");
+    }
+
+    private static long wholeNumber(String name, String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException problem) {
+            throw new InputException(name + " must be a whole number, not '" + text + "'", problem);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package tidewell.web;
+
+import java.util.Locale;
+
+/** The kinds of client. Each has rights of its own; see {@link Access}. */
+public enum Role {
+    /** Another node of the cluster. */
+    NODE,
+    /** The fleet desk and whoever is on call. */
+    ADMIN,
+    /** A grid operator, for the pools that its identity names. */
+    OPERATOR,
+    /** A maker's cloud, for that maker's units. */
+    MAKER,
+    /** One unit on a link of its own. */
+    UNIT,
+    /** Reads everything and changes nothing. */
+    VIEWER,
+    /** Whoever reaches a node that has no TLS, and so listens on loopback. No certificate can carry this role. */
+    LOCAL;
+
+    public String word() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,82 @@
+package tidewell.web;
+
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The routes of a server. A path is made of fixed segments and {@code {name}} segments, and the first match wins. */
+public final class Router {
+    /** Runs on a virtual thread, so it may block. An {@code InputException} becomes 400. */
+    @FunctionalInterface
+    public interface Handler {
+        Response handle(Request request) throws IOException, InterruptedException;
+    }
+
+    /** One method on one path. */
+    public record Route(String method, String path, Access access, Handler handler) {
+        private Optional<Map<String, String>> match(List<String> segments) {
+            String[] pattern = path.split("/", -1);
+            if (pattern.length != segments.size()) {
+                return Optional.empty();
+            }
+            var parameters = new HashMap<String, String>();
+            for (int i = 0; i < pattern.length; i++) {
+                if (pattern[i].startsWith("{") && !segments.get(i).isEmpty()) {
+                    parameters.put(pattern[i].substring(1, pattern[i].length() - 1), segments.get(i));
+                } else if (!pattern[i].equals(segments.get(i))) {
+                    return Optional.empty();
+                }
+            }
+            return Optional.of(parameters);
+        }
+    }
+
+    record Match(Route route, Map<String, String> parameters) {}
+
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+    public Router get(String path, Access access, Handler handler) {
+        return add("GET", path, access, handler);
+    }
+
+    public Router post(String path, Access access, Handler handler) {
+        return add("POST", path, access, handler);
+    }
+
+    public Router add(String method, String path, Access access, Handler handler) {
+        routes.add(new Route(method, path, access, handler));
+        return this;
+    }
+
+    public List<Route> routes() {
+        return List.copyOf(routes);
+    }
+
+    Match match(String method, String rawPath) {
+        // In a path, unlike in a query, a plus is a plus.
+        List<String> segments = Arrays.stream(rawPath.split("/", -1))
+                .map(segment -> URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8))
+                .toList();
+        List<Match> matches = routes.stream()
+                .flatMap(route -> route.match(segments).map(parameters -> new Match(route, parameters)).stream())
+                .toList();
+        if (matches.isEmpty()) {
+            throw HttpException.notFound("nothing is at " + rawPath + ": /v1/openapi.yaml lists the routes");
+        }
+        return matches.stream()
+                .filter(match -> match.route().method().equals(method))
+                .findFirst()
+                .orElseThrow(() -> new HttpException(
+                        405,
+                        rawPath + " takes "
+                                + matches.stream()
+                                        .map(match -> match.route().method())
+                                        .toList()));
+    }
+}
