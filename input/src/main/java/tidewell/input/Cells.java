@@ -1,0 +1,73 @@
+package tidewell.input;
+
+import java.io.Reader;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.dataformat.csv.CsvFactory;
+import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvReadFeature;
+import tools.jackson.dataformat.csv.CsvSchema;
+
+/** Splits CSV text into rows of trimmed cells, and counts the lines that they take. */
+final class Cells implements AutoCloseable {
+    static final int MAX_COLUMNS = 16_384;
+
+    private static final CsvMapper MAPPER = new CsvMapper(CsvFactory.builder()
+            .enable(CsvReadFeature.TRIM_SPACES)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Header.MAX_LINE_CHARS)
+                    .build())
+            .build());
+
+    private final JsonParser parser;
+    private long linesRead;
+
+    Cells(Reader text, char separator) {
+        parser = MAPPER.reader(CsvSchema.emptySchema().withColumnSeparator(separator))
+                .createParser(text);
+    }
+
+    /** The cells of one line, or none if it is not CSV with this separator. */
+    static List<String> ofLine(String line, char separator) {
+        List<String> row = new ArrayList<>();
+        try (Cells cells = new Cells(new StringReader(line), separator)) {
+            cells.next(row);
+            return row;
+        } catch (JacksonException e) {
+            return List.of();
+        }
+    }
+
+    /** Replaces the contents of {@code row} with the next row, if there is one. */
+    boolean next(List<String> row) {
+        row.clear();
+        if (parser.nextToken() != JsonToken.START_ARRAY) {
+            return false;
+        }
+        while (parser.nextToken() == JsonToken.VALUE_STRING) {
+            String cell = parser.getString();
+            for (int at = cell.indexOf('\n'); at >= 0; at = cell.indexOf('\n', at + 1)) {
+                linesRead++;
+            }
+            if (row.size() < MAX_COLUMNS) {
+                row.add(cell.replace('\u00A0', ' ').strip());
+            }
+        }
+        linesRead++;
+        return true;
+    }
+
+    long linesRead() {
+        return linesRead;
+    }
+
+    @Override
+    public void close() {
+        parser.close();
+    }
+}

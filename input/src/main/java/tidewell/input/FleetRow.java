@@ -1,0 +1,89 @@
+package tidewell.input;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The seven columns of a fleet table that the dispatcher is told. */
+public record FleetRow(
+        String unit, String pool, String maker, Link link, int dischargeWatts, int chargeWatts, int capacityWattHours) {
+    public static final List<String> COLUMNS =
+            List.of("unit", "pool", "maker", "link", "discharge_kw", "charge_kw", "capacity_kwh");
+    public static final int MAX_UNITS = 5_000_000;
+    public static final double MAX_RATING_KW = 100_000;
+    public static final double MAX_CAPACITY_KWH = 2_000_000;
+
+    public enum Link {
+        /** Shares its maker's links. */
+        CLOUD,
+        /** Has sockets of its own. */
+        DIRECT
+    }
+
+    public boolean direct() {
+        return link == Link.DIRECT;
+    }
+
+    /** Writes the cells of {@link #COLUMNS}, and leaves the row open. */
+    public TableWriter writeTo(TableWriter table) {
+        return table.text(unit)
+                .text(pool)
+                .text(maker)
+                .text(Words.of(link))
+                .number(dischargeWatts / 1000.0)
+                .number(chargeWatts / 1000.0)
+                .number(capacityWattHours / 1000.0);
+    }
+
+    /** Reads the rows of one table, and remembers them in order to refuse a repeat. */
+    public static final class Parser {
+        private final Predicate<String> poolExists;
+        private final Map<String, Long> lines = new HashMap<>();
+        private final Map<String, String> sharedNames = new HashMap<>();
+
+        public Parser(Predicate<String> poolExists) {
+            this.poolExists = poolExists;
+        }
+
+        public FleetRow parse(Table row) {
+            String unit = row.name("unit");
+            Long earlier = lines.put(unit, row.line());
+            if (earlier != null) {
+                throw row.error(
+                        "unit",
+                        TextFiles.quote(unit) + " is a duplicate of line " + earlier
+                                + ". Give each unit one row and a name of its own.");
+            }
+            if (lines.size() > MAX_UNITS) {
+                throw row.error("there are more than " + MAX_UNITS + " units. Split the table.");
+            }
+            String pool = row.text("pool");
+            if (!poolExists.test(pool)) {
+                throw row.error(
+                        "pool",
+                        TextFiles.quote(pool) + " is an unknown pool. Correct the name, or add the pool first.");
+            }
+            return new FleetRow(
+                    unit,
+                    shared(pool),
+                    shared(row.name("maker")),
+                    row.choice("link", Link.class),
+                    thousandths(row, "discharge_kw", MAX_RATING_KW),
+                    thousandths(row, "charge_kw", MAX_RATING_KW),
+                    thousandths(row, "capacity_kwh", MAX_CAPACITY_KWH));
+        }
+
+        public int count() {
+            return lines.size();
+        }
+
+        private String shared(String name) {
+            return sharedNames.computeIfAbsent(name, first -> first);
+        }
+
+        private static int thousandths(Table row, String column, double max) {
+            return (int) Math.round(row.number(column, 0.001, max) * 1000);
+        }
+    }
+}

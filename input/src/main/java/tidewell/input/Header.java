@@ -1,0 +1,81 @@
+package tidewell.input;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The line of a table that names its columns. It may stand below a title, and it shows which separator is in use. */
+record Header(long line, char separator, List<String> names) {
+    static final int MAX_TITLE_LINES = 50;
+    static final int MAX_LINE_CHARS = 1 << 16;
+
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+
+    /** Reads up to the end of the first line that names every required column. */
+    static Header find(String source, Reader text, List<String> required) throws IOException {
+        Header nearest = new Header(0, ',', List.of());
+        for (int number = 1; number <= MAX_TITLE_LINES + 1; number++) {
+            String line = readLine(source, text);
+            if (line == null) {
+                break;
+            }
+            for (char separator : SEPARATORS) {
+                Header candidate = new Header(number, separator, split(line, separator));
+                if (candidate.missing(required).isEmpty()) {
+                    return candidate;
+                }
+                if (candidate.missing(required).size()
+                        < nearest.missing(required).size()) {
+                    nearest = candidate;
+                }
+            }
+        }
+        String wanted = String.join(",", required);
+        throw new InputException(
+                nearest.line == 0
+                        ? source + ": it is empty or has no header. Start it with the line: " + wanted
+                        : source + " line " + nearest.line + ": the header lacks the column "
+                                + String.join(", ", nearest.missing(required)) + ". It needs: " + wanted);
+    }
+
+    private List<String> missing(List<String> required) {
+        return required.stream().filter(name -> !names.contains(name)).toList();
+    }
+
+    private static List<String> split(String line, char separator) {
+        List<String> names = new ArrayList<>();
+        for (String cell : Cells.ofLine(line, separator)) {
+            names.add(cell.toLowerCase(Locale.ROOT)
+                    .replaceAll("[\\h_()\\[\\]-]+", " ")
+                    .strip()
+                    .replace(' ', '_'));
+        }
+        return names;
+    }
+
+    private static @Nullable String readLine(String source, Reader text) throws IOException {
+        StringBuilder line = new StringBuilder();
+        int c = text.read();
+        if (c < 0) {
+            return null;
+        }
+        for (; c >= 0 && c != '\n' && c != '\r'; c = text.read()) {
+            if (c == 0 || line.length() == MAX_LINE_CHARS) {
+                throw new InputException(source + ": it is not a table in UTF-8 text. Save it as \"CSV UTF-8\".");
+            }
+            if (c != '\uFEFF') {
+                line.append((char) c);
+            }
+        }
+        if (c == '\r') {
+            text.mark(1);
+            if (text.read() != '\n') {
+                text.reset();
+            }
+        }
+        return line.toString();
+    }
+}

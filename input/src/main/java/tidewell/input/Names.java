@@ -1,0 +1,47 @@
+package tidewell.input;
+
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** The rules for the names of pools, units, makers and owners. */
+public final class Names {
+    public static final int MAX_LENGTH = 64;
+
+    private static final Pattern POOL = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+    private static final String FORMULA_STARTS = "=+-@";
+
+    private Names() {}
+
+    /** What is wrong with the name of a unit, maker or owner, and what to do. */
+    public static Optional<String> problem(String name) {
+        if (name.isBlank()) {
+            return Optional.of("the name is empty. Give one.");
+        }
+        if (name.length() > MAX_LENGTH) {
+            return Optional.of("the name has " + name.length() + " characters. Use at most " + MAX_LENGTH + ".");
+        }
+        if (looksLikeFormula(name)) {
+            return Optional.of(TextFiles.quote(name)
+                    + " would be taken for a formula in a spreadsheet. Start the name with a letter or digit.");
+        }
+        for (int i = 0; i < name.length(); i++) {
+            if (Character.isISOControl(name.charAt(i)) || Character.getType(name.charAt(i)) == Character.FORMAT) {
+                return Optional.of(TextFiles.quote(name) + " holds a line break or an invisible character. Remove it.");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A pool's name is also part of URLs, topics and file names, so its rule is stricter. */
+    public static Optional<String> poolProblem(String name) {
+        return problem(name)
+                .or(() -> POOL.matcher(name).matches()
+                        ? Optional.empty()
+                        : Optional.of(TextFiles.quote(name) + " cannot name a pool. Use only A-Z, a-z, digits,"
+                                + " '.', '_' and '-', and start with a letter or digit."));
+    }
+
+    static boolean looksLikeFormula(String text) {
+        return !text.isEmpty() && (FORMULA_STARTS.indexOf(text.charAt(0)) >= 0 || text.charAt(0) < ' ');
+    }
+}

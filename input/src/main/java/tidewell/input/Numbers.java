@@ -1,0 +1,37 @@
+package tidewell.input;
+
+import java.math.BigDecimal;
+
+/** Decimal numbers as people write them. */
+public final class Numbers {
+    private Numbers() {}
+
+    /** The value, or NaN. Java's own parser would also take "5d", "0x1p3" and "Infinity". */
+    static double parse(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if ((c < '0' || c > '9') && ".-+eE".indexOf(c) < 0) {
+                return Double.NaN;
+            }
+        }
+        try {
+            double value = Double.parseDouble(text);
+            return Double.isFinite(value) ? value : Double.NaN;
+        } catch (NumberFormatException e) {
+            return Double.NaN;
+        }
+    }
+
+    /** The shortest digits that read back as this value, with no exponent. */
+    public static String plain(double value) {
+        if (!Double.isFinite(value)) {
+            return Double.toString(value);
+        }
+        return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+    }
+
+    static String outOfRange(double value, double min, double max) {
+        String cause = value < 0 && min >= 0 ? " is negative" : " is out of range";
+        return plain(value) + cause + ". Give a number from " + plain(min) + " to " + plain(max) + ".";
+    }
+}

@@ -1,0 +1,204 @@
+package tidewell.input;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+
+/**
+ * A CSV table as a person saved it, read one row at a time. The getters read the current row, and every failure is an
+ * {@link InputException} that names the file, line and column. Columns are asked for in lower case.
+ */
+public final class Table {
+    private static final Pattern GROUPED_THOUSANDS = Pattern.compile("[-+]?[1-9][0-9]{0,2},[0-9]{3}");
+    private static final double MAX_EXACT_WHOLE = 0x1p53;
+
+    private final String source;
+    private final Header header;
+    private final Map<String, Integer> columns = new LinkedHashMap<>();
+    private final List<String> row = new ArrayList<>();
+    private long line;
+    private char decimalMark;
+
+    private Table(String source, Header header) {
+        this.source = source;
+        this.header = header;
+        line = header.line();
+        for (int i = 0; i < header.names().size(); i++) {
+            String name = header.names().get(i);
+            if (!name.isEmpty() && columns.put(name, i) != null) {
+                throw error("the header has the column " + TextFiles.quote(name) + " twice. Remove one.");
+            }
+        }
+    }
+
+    /** Calls {@code eachRow} at every row that is not empty. A name that ends in {@code .gz} is unpacked. */
+    public static void read(Path file, List<String> required, Consumer<Table> eachRow) {
+        read(file.toString(), TextFiles.open(file), required, eachRow);
+    }
+
+    /** The same for text from elsewhere, which messages call {@code source}. Closes the text. */
+    public static void read(String source, Reader text, List<String> required, Consumer<Table> eachRow) {
+        try (Reader buffered = new BufferedReader(text)) {
+            new Table(source, Header.find(source, buffered, required)).readRows(buffered, eachRow);
+        } catch (IOException e) {
+            throw TextFiles.unreadable(source, e);
+        }
+    }
+
+    private void readRows(Reader text, Consumer<Table> eachRow) {
+        try (Cells cells = new Cells(text, header.separator())) {
+            while (advance(cells)) {
+                int filled = row.size();
+                while (filled > 0 && row.get(filled - 1).isEmpty()) {
+                    filled--;
+                }
+                if (filled > header.names().size()) {
+                    throw error("the row has " + filled + " cells, but the header has "
+                            + header.names().size()
+                            + ". Write decimals with a point, and quote text that holds the separator.");
+                }
+                if (filled > 0) {
+                    eachRow.accept(this);
+                }
+            }
+        }
+    }
+
+    private boolean advance(Cells cells) {
+        line = header.line() + cells.linesRead() + 1;
+        try {
+            return cells.next(row);
+        } catch (JacksonException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw TextFiles.unreadable(source, cause);
+            }
+            throw error("a quote is not closed, or a cell is longer than " + Header.MAX_LINE_CHARS
+                    + " characters. Mend the row.");
+        }
+    }
+
+    /** The line of the file on which this row starts. */
+    public long line() {
+        return line;
+    }
+
+    public Set<String> columns() {
+        return Collections.unmodifiableSet(columns.keySet());
+    }
+
+    /** Whether the column exists and this row has something in it. */
+    public boolean has(String column) {
+        return !text(column, "").isEmpty();
+    }
+
+    public String text(String column, String fallback) {
+        Integer index = columns.get(column);
+        return index == null || index >= row.size() || row.get(index).isEmpty() ? fallback : row.get(index);
+    }
+
+    public String text(String column) {
+        String text = text(column, "");
+        if (text.isEmpty()) {
+            throw error(column, "the cell is empty. Fill it in, or remove the row.");
+        }
+        return text;
+    }
+
+    /** The name of a unit, maker or owner. */
+    public String name(String column) {
+        String name = text(column);
+        Names.problem(name).ifPresent(problem -> {
+            throw error(column, problem);
+        });
+        return name;
+    }
+
+    public double number(String column) {
+        String text = text(column);
+        double value = Numbers.parse(text.replace(',', '.').replace('\u2212', '-'));
+        if (Double.isNaN(value)) {
+            throw error(
+                    column,
+                    TextFiles.quote(text)
+                            + " is not a number. Write it like 1234.5, with no unit and no thousands separator.");
+        }
+        if (text.indexOf(',') >= 0) {
+            if (header.separator() != ';'
+                    && decimalMark != ','
+                    && GROUPED_THOUSANDS.matcher(text).matches()) {
+                throw error(
+                        column,
+                        "the comma in " + TextFiles.quote(text)
+                                + " may mark decimals or thousands. Write it like 1234.5.");
+            }
+            keepToOneDecimalMark(column, ',');
+        } else if (text.indexOf('.') >= 0) {
+            keepToOneDecimalMark(column, '.');
+        }
+        return value;
+    }
+
+    /** Where a file uses both marks, one of them groups thousands, and reading it as a decimal is wrong a thousandfold. */
+    private void keepToOneDecimalMark(String column, char mark) {
+        if (decimalMark != 0 && decimalMark != mark) {
+            throw error(
+                    column,
+                    TextFiles.quote(text(column)) + " has a '" + mark + "', but earlier numbers have a '" + decimalMark
+                            + "'. Use one decimal mark, and no thousands separator.");
+        }
+        decimalMark = mark;
+    }
+
+    public double number(String column, double min, double max) {
+        double value = number(column);
+        if (value < min || value > max) {
+            throw error(column, Numbers.outOfRange(value, min, max));
+        }
+        return value;
+    }
+
+    /** The same, with a value for an empty cell or a missing column. */
+    public double number(String column, double min, double max, double fallback) {
+        return has(column) ? number(column, min, max) : fallback;
+    }
+
+    public long whole(String column, long min, long max) {
+        double lowest = Math.max((double) min, -MAX_EXACT_WHOLE);
+        double highest = Math.min((double) max, MAX_EXACT_WHOLE);
+        double value = number(column, lowest, highest);
+        if (value != Math.rint(value)) {
+            throw error(column, Numbers.plain(value) + " has a fraction. Give a whole number.");
+        }
+        return (long) value;
+    }
+
+    /** The constant that the cell names, in any letter case. */
+    public <E extends Enum<E>> E choice(String column, Class<E> type) {
+        String text = text(column);
+        return Words.choice(type, text).orElseThrow(() -> error(column, Words.notAChoice(type, text)));
+    }
+
+    public boolean flag(String column) {
+        String text = text(column);
+        return Words.flag(text).orElseThrow(() -> error(column, Words.notAFlag(text)));
+    }
+
+    /** An error in this row. The problem gives the cause and what to do. */
+    public InputException error(String problem) {
+        return new InputException(source + " line " + line + ": " + problem);
+    }
+
+    public InputException error(String column, String problem) {
+        return new InputException(source + " line " + line + ", column " + column + ": " + problem);
+    }
+}

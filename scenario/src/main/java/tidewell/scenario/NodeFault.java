@@ -1,0 +1,42 @@
+package tidewell.scenario;
+
+import tidewell.input.Default;
+import tidewell.input.InputException;
+import tidewell.input.Range;
+
+/** What an event does to nodes. Each record is also the syntax: its name goes under {@code do}, and its components are keys. */
+public sealed interface NodeFault {
+    /** What a killed node finds when it restarts. */
+    enum Disk {
+        KEPT,
+        EMPTY,
+        /** A copy made {@code age_s} before the kill. */
+        OLD,
+        /** The last write is cut short. */
+        TORN,
+        /** A stored bit has changed. */
+        FLIPPED
+    }
+
+    /** Whether the operator and the units still reach a node that is cut off from its peers. */
+    enum Clients {
+        KEPT,
+        CUT
+    }
+
+    record Kill(
+            @Default("kept") Disk disk, @Default("0") @Range double ageSeconds) implements NodeFault {
+        public Kill {
+            if (disk == Disk.OLD && ageSeconds == 0) {
+                throw new InputException("disk: old needs the age of the copy. Add age_s.");
+            }
+        }
+    }
+
+    record Pause() implements NodeFault {}
+
+    /** With {@code oneWay}, the cut-off side still hears the others. */
+    record Partition(
+            @Default("kept") Clients clients,
+            @Default("false") boolean oneWay) implements NodeFault {}
+}

@@ -1,0 +1,160 @@
+package tidewell.scenario;
+
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tidewell.input.Default;
+import tidewell.input.FleetRow;
+import tidewell.input.InputException;
+import tidewell.input.Numbers;
+import tidewell.input.PoolRow;
+import tidewell.input.Range;
+import tidewell.input.Table;
+import tidewell.input.TextFiles;
+import tidewell.input.Yaml;
+
+/** Reads a scenario file and its three tables. */
+final class ScenarioReader {
+    static final List<String> TARGET_COLUMNS = List.of("at_s", "pool", "target_kw");
+    static final int MAX_NODES = 1_000;
+    static final double MAX_SECONDS = 31 * 86_400;
+
+    /** A drill may ask for more than was sold, but this much more is a mistake of units. */
+    private static final int MAX_TIMES_SOLD = 100;
+
+    private record Keys(
+            @Nullable String name,
+            @Default("0") long seed,
+            @Range(max = MAX_SECONDS) @Nullable Double durationSeconds,
+            @Range(min = 1, max = MAX_NODES) int nodes,
+            @Range(min = 1, max = MAX_NODES) int replicas,
+            Yaml pools,
+            Yaml fleet,
+            Yaml targets,
+            @Default("[]") List<Yaml> events) {}
+
+    private ScenarioReader() {}
+
+    static Scenario read(Path file, Predicate<SimUnit> keep) {
+        Yaml yaml = Yaml.read(file);
+        Keys keys = yaml.as(Keys.class);
+        if (keys.replicas > keys.nodes) {
+            throw yaml.get("replicas")
+                    .error(keys.replicas + " replicas do not fit on " + keys.nodes
+                            + " nodes. Use more nodes or fewer replicas.");
+        }
+        Map<String, PoolRow> pools = readPools(beside(file, keys.pools));
+        List<Target> targets = readTargets(beside(file, keys.targets), pools);
+        List<SimUnit> fleet = new ArrayList<>();
+        Set<String> makers = new TreeSet<>();
+        readFleet(beside(file, keys.fleet), pools, unit -> {
+            makers.add(unit.nameplate().maker());
+            if (keep.test(unit)) {
+                fleet.add(unit);
+            }
+        });
+        EventReader events = new EventReader(keys.seed, keys.nodes, pools.keySet(), makers);
+        return new Scenario(
+                keys.name == null ? String.valueOf(file.getFileName()) : keys.name,
+                keys.seed,
+                keys.durationSeconds == null
+                        ? targets.getLast().atSeconds() - targets.getFirst().atSeconds()
+                        : keys.durationSeconds,
+                keys.nodes,
+                keys.replicas,
+                List.copyOf(pools.values()),
+                List.copyOf(fleet),
+                targets,
+                keys.events.stream().map(events::read).toList());
+    }
+
+    private static Path beside(Path scenario, Yaml name) {
+        try {
+            Path table = scenario.resolveSibling(name.text());
+            if (Files.exists(table)) {
+                return table;
+            }
+            throw name.error("there is no file " + table + ". Give a path relative to the scenario file.");
+        } catch (InvalidPathException e) {
+            throw name.error(TextFiles.quote(name.text()) + " is not a path here. Rename the file.");
+        }
+    }
+
+    private static Map<String, PoolRow> readPools(Path file) {
+        Map<String, PoolRow> pools = new LinkedHashMap<>();
+        PoolRow.Parser parser = new PoolRow.Parser();
+        Table.read(file, PoolRow.COLUMNS, row -> {
+            PoolRow pool = parser.parse(row);
+            pools.put(pool.name(), pool);
+        });
+        requireRows(file, pools.size(), "pool");
+        return pools;
+    }
+
+    private static void readFleet(Path file, Map<String, PoolRow> pools, Consumer<SimUnit> eachUnit) {
+        FleetRow.Parser parser = new FleetRow.Parser(pools::containsKey);
+        Table.read(file, FleetRow.COLUMNS, row -> {
+            if (parser.count() == 0) {
+                SimUnit.refuseUnknownColumns(row);
+            }
+            eachUnit.accept(SimUnit.parse(parser.parse(row), row));
+        });
+        requireRows(file, parser.count(), "unit");
+    }
+
+    private static List<Target> readTargets(Path file, Map<String, PoolRow> pools) {
+        record Moment(String pool, long millis) {}
+        List<Target> targets = new ArrayList<>();
+        Map<Moment, Long> lines = new HashMap<>();
+        Table.read(file, TARGET_COLUMNS, row -> {
+            Target target = parseTarget(row, pools);
+            Long earlier = lines.put(new Moment(target.pool(), Math.round(target.atSeconds() * 1000)), row.line());
+            if (earlier != null) {
+                throw row.error(
+                        "at_s",
+                        target.pool() + " already has a target at this time, on line " + earlier
+                                + ". Remove the duplicate.");
+            }
+            targets.add(target);
+        });
+        requireRows(file, targets.size(), "target");
+        targets.sort(Comparator.comparingDouble(Target::atSeconds));
+        return List.copyOf(targets);
+    }
+
+    private static Target parseTarget(Table row, Map<String, PoolRow> pools) {
+        PoolRow pool = pools.get(row.text("pool"));
+        if (pool == null) {
+            throw row.error(
+                    "pool",
+                    TextFiles.quote(row.text("pool"))
+                            + " is an unknown pool. Correct the name, or add it to the pools table.");
+        }
+        double kw = row.number("target_kw");
+        double soldKw = pool.soldWatts() / 1000.0;
+        if (Math.abs(kw) > MAX_TIMES_SOLD * soldKw) {
+            throw row.error(
+                    "target_kw",
+                    Numbers.plain(kw) + " kW is over " + MAX_TIMES_SOLD + " times the " + Numbers.plain(soldKw)
+                            + " kW that " + pool.name() + " sold. If it is in watts, divide it by 1000.");
+        }
+        return new Target(row.number("at_s", 0, MAX_SECONDS), pool.name(), kw);
+    }
+
+    private static void requireRows(Path file, int rows, String what) {
+        if (rows == 0) {
+            throw new InputException(file + ": it has a header but no rows. Add at least one " + what + ".");
+        }
+    }
+}
