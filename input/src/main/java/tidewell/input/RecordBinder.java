@@ -75,8 +75,7 @@ final class RecordBinder {
             case "String" -> value.text();
             case "double", "Double" -> value.number(min, max);
             case "long", "Long" -> value.whole(min, max);
-            case "int", "Integer" ->
-                (int) value.whole(toInt(min), toInt(max));
+            case "int", "Integer" -> (int) value.whole(toInt(min), toInt(max));
             case "boolean", "Boolean" ->
                 Words.flag(value.text()).orElseThrow(() -> value.error(Words.notAFlag(value.text())));
             default ->
@@ -88,8 +87,8 @@ final class RecordBinder {
     }
 
     private static int toInt(double bound) {
- return Math.clamp((long) bound, Integer.MIN_VALUE, Integer.MAX_VALUE);
-}
+        return Math.clamp((long) bound, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
 
     private static Object mapKey(String key, Yaml item, Type type) {
         if (type.equals(String.class)) {
