@@ -16,4 +16,17 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- The shipped recipes travel in the jar, so a release archive has them too. -->
+      <resource>
+        <directory>../scenarios</directory>
+        <targetPath>tidewell/scenario/shipped</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -27,6 +27,10 @@ public final class Numbers {
         if (!Double.isFinite(value)) {
             return Double.toString(value);
         }
+        String digits = Double.toString(value + 0.0);
+        if (digits.indexOf('E') < 0) {
+            return digits.endsWith(".0") ? digits.substring(0, digits.length() - 2) : digits;
+        }
         return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
     }
 

@@ -40,7 +40,7 @@ public final class TableWriter implements AutoCloseable {
                     new OutputStreamWriter(file.toString().endsWith(".gz") ? new QuickGzip(bytes) : bytes, UTF_8),
                     columns);
         } catch (IOException e) {
-            throw new InputException(file + ": it cannot be written (" + e + "). Choose another place.", e);
+            throw TextFiles.unwritable(file, e);
         }
     }
 

@@ -8,6 +8,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -54,6 +55,15 @@ public final class TextFiles {
             default -> "it cannot be read (" + failure.getMessage() + "). Check that it is a whole file.";
         };
         return new InputException(source + ": " + problem, failure);
+    }
+
+    public static InputException unwritable(Path file, IOException failure) {
+        String cause = switch (failure) {
+            case AccessDeniedException _ -> "permission denied";
+            case FileAlreadyExistsException inTheWay -> inTheWay.getFile() + " is not a folder";
+            default -> failure.getMessage();
+        };
+        return new InputException(file + ": it cannot be written (" + cause + "). Choose another place.", failure);
     }
 
     /** Somebody's text as a message may show it: quoted, short, and with nothing that a terminal would obey. */

@@ -2,6 +2,7 @@ package tidewell.input;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -9,8 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.common.ScalarStyle;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
@@ -24,6 +27,7 @@ import org.snakeyaml.engine.v2.schema.CoreSchema;
 
 /** A value in a YAML file. It knows its line and key, so every complaint about it can name them. */
 public final class Yaml {
+    private static final int NO_LINE = 0;
     private static final int MAX_ALIASES = 10_000;
     private static final LoadSettings SETTINGS = LoadSettings.builder()
             .setSchema(new CoreSchema())
@@ -34,8 +38,14 @@ public final class Yaml {
     private final String key;
     private final int line;
     private final Node node;
+    private final Map<String, Yaml> overrides;
 
     private Yaml(String source, String key, int line, Node node) {
+        this(source, key, line, node, Map.of());
+    }
+
+    private Yaml(String source, String key, int line, Node node, Map<String, Yaml> overrides) {
+        this.overrides = overrides;
         this.source = source;
         this.key = key;
         this.line = line;
@@ -75,6 +85,36 @@ public final class Yaml {
         return RecordBinder.bind(this, recordType, List.of(otherKeys));
     }
 
+    /** This mapping with one key set to a value that was given elsewhere, such as on the command line. */
+    public Yaml with(String name, Yaml value) {
+        Map<String, Yaml> changed = new LinkedHashMap<>(overrides);
+        changed.put(name, new Yaml(value.source, "", NO_LINE, value.node));
+        return new Yaml(source, key, line, node, changed);
+    }
+
+    /** Text taken as it is, whatever YAML would make of it. */
+    public static Yaml literal(String source, String text) {
+        return new Yaml(source, "", NO_LINE, new ScalarNode(Tag.STR, text, ScalarStyle.DOUBLE_QUOTED));
+    }
+
+    /** The value that this text spells in YAML. */
+    public Yaml parsed() {
+        return read(source, new StringReader(text()));
+    }
+
+    /** This value as one line of YAML. */
+    public String inline() {
+        return switch (node) {
+            case MappingNode _ ->
+                entries().entrySet().stream()
+                        .map(entry -> entry.getKey() + ": " + entry.getValue().inline())
+                        .collect(Collectors.joining(", ", "{", "}"));
+            case SequenceNode _ -> items().stream().map(Yaml::inline).collect(Collectors.joining(", ", "[", "]"));
+            case ScalarNode scalar when scalar.isPlain() && text().matches("[\\w.+-]*") -> text();
+            default -> "'" + text().replace("'", "''") + "'";
+        };
+    }
+
     public boolean isMapping() {
         return node instanceof MappingNode;
     }
@@ -102,13 +142,14 @@ public final class Yaml {
                 throw value.error("the key is given twice. Remove one.");
             }
         }
+        entries.putAll(overrides);
         return entries;
     }
 
     void allowOnly(Collection<String> known) {
         entries().forEach((name, value) -> {
             if (!known.contains(name)) {
-                throw new InputException(source + " line " + value.line + ": unknown key " + TextFiles.quote(name)
+                throw new InputException(value.place() + ": unknown key " + TextFiles.quote(name)
                         + ". The keys here are: " + String.join(", ", known) + ".");
             }
         });
@@ -152,7 +193,11 @@ public final class Yaml {
 
     /** An error in this value. The problem gives the cause and what to do. */
     public InputException error(String problem) {
-        return new InputException(source + " line " + line + (key.isEmpty() ? "" : ", " + key) + ": " + problem);
+        return new InputException(place() + (key.isEmpty() ? "" : ", " + key) + ": " + problem);
+    }
+
+    private String place() {
+        return line == NO_LINE ? source : source + " line " + line;
     }
 
     private static int lineOf(Optional<Mark> mark) {

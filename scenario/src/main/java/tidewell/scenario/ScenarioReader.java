@@ -48,12 +48,13 @@ final class ScenarioReader {
 
     static Scenario read(Path file, Predicate<SimUnit> keep) {
         Yaml yaml = Yaml.read(file);
-        Keys keys = yaml.as(Keys.class);
-        if (keys.replicas > keys.nodes) {
-            throw yaml.get("replicas")
-                    .error(keys.replicas + " replicas do not fit on " + keys.nodes
-                            + " nodes. Use more nodes or fewer replicas.");
+        if (Recipe.isRecipe(yaml)) {
+            throw new InputException(
+                    file + ": this is a recipe, with no tables yet. Make a scenario of it with: tidewell generate "
+                            + file + " --out DIR");
         }
+        Keys keys = yaml.as(Keys.class);
+        requireRoom(yaml, keys.nodes, keys.replicas);
         Map<String, PoolRow> pools = readPools(beside(file, keys.pools));
         List<Target> targets = readTargets(beside(file, keys.targets), pools);
         List<SimUnit> fleet = new ArrayList<>();
@@ -77,6 +78,14 @@ final class ScenarioReader {
                 List.copyOf(fleet),
                 targets,
                 keys.events.stream().map(events::read).toList());
+    }
+
+    static void requireRoom(Yaml file, int nodes, int replicas) {
+        if (replicas > nodes) {
+            throw file.find("replicas")
+                    .orElseGet(() -> file.get("nodes"))
+                    .error(replicas + " replicas do not fit on " + nodes + " nodes. Use more nodes or fewer replicas.");
+        }
     }
 
     private static Path beside(Path scenario, Yaml name) {

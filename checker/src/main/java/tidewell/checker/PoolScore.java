@@ -1,0 +1,39 @@
+package tidewell.checker;
+
+import java.util.List;
+import tidewell.scenario.Target;
+
+/**
+ * How one pool's true power followed its targets. The warm-up is left out of every figure.
+ *
+ * @param verdicts one for each target, in order, those of the warm-up included
+ * @param errorKwSeconds the integral of |power - target in force|
+ * @param wantedKwSeconds the integral of |target in force|
+ * @param overshoot the furthest beyond the corridor, away from zero, as a share of the target
+ * @param outsideSeconds the longest unbroken time outside the corridor
+ */
+public record PoolScore(
+        List<Verdict> verdicts,
+        double errorKwSeconds,
+        double wantedKwSeconds,
+        double overshoot,
+        double outsideSeconds) {
+
+    /** What power alone says of one target. It is {@code scored} unless it was due in the warm-up. */
+    public record Verdict(
+            Target target, double bandKw, boolean scored, boolean reached, boolean inCorridor, boolean impossible) {
+        public boolean delivered(boolean accepted) {
+            return accepted && reached && inCorridor;
+        }
+
+        /** {@code warned} means that a notice for its epoch arrived within the deadline. */
+        public boolean silentMiss(boolean accepted, boolean warned) {
+            return scored && accepted && !reached && !warned;
+        }
+    }
+
+    /** Judges one pool's targets, of which there is at least one, in time order. */
+    public static PoolScore judge(double soldKw, List<Target> targets, PowerTrace power) {
+        return new PowerJudge(soldKw, targets, power).judge();
+    }
+}

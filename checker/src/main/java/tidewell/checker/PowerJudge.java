@@ -1,0 +1,131 @@
+package tidewell.checker;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidewell.scenario.Target;
+
+/** Walks one pool's power millisecond by millisecond. Power that is not known is outside every corridor. */
+final class PowerJudge {
+    private static final long DEADLINE_MILLIS = Rules.DEADLINE_SECONDS * 1000L;
+    private static final long WARM_UP_MILLIS = Rules.WARM_UP_SECONDS * 1000L;
+
+    private final double soldKw;
+    private final List<Target> targets;
+    private final PowerTrace power;
+    private final long firstMicros;
+    /** From the first target. One more entry ends the last target's time in force. */
+    private final long[] dueMillis;
+
+    private double errorKwMillis;
+    private double wantedKwMillis;
+    private double overshoot;
+    private long outsideMillis;
+    private long longestOutsideMillis;
+
+    private record Corridor(double lowKw, double highKw) {}
+
+    PowerJudge(double soldKw, List<Target> targets, PowerTrace power) {
+        this.soldKw = soldKw;
+        this.targets = targets;
+        this.power = power;
+        double firstSeconds = targets.getFirst().atSeconds();
+        firstMicros = Rules.micros(firstSeconds);
+        dueMillis = new long[targets.size() + 1];
+        for (int i = 0; i < targets.size(); i++) {
+            dueMillis[i] = (long) Math.rint((targets.get(i).atSeconds() - firstSeconds) * 1000);
+        }
+        dueMillis[targets.size()] = dueMillis[targets.size() - 1] + Rules.LAST_HOLD_SECONDS * 1000L;
+    }
+
+    PoolScore judge() {
+        List<PoolScore.Verdict> verdicts = new ArrayList<>();
+        for (int i = 0; i < targets.size(); i++) {
+            Target target = targets.get(i);
+            double bandKw = Rules.bandKw(soldKw, target.kw());
+            boolean scored = target.atSeconds() >= targets.getFirst().atSeconds() + Rules.WARM_UP_SECONDS - 1e-6;
+            boolean reached = reached(i, bandKw);
+            verdicts.add(new PoolScore.Verdict(
+                    target, bandKw, scored, reached, followCorridor(i), !reached && beyondFleet(i, bandKw)));
+        }
+        return new PoolScore(
+                List.copyOf(verdicts),
+                errorKwMillis / 1000,
+                wantedKwMillis / 1000,
+                overshoot,
+                longestOutsideMillis / 1000.0);
+    }
+
+    /** Power is continuous, so having been on both sides of the band means having been in it. */
+    private boolean reached(int target, double bandKw) {
+        double kw = targets.get(target).kw();
+        PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
+        boolean highEnough = false;
+        boolean lowEnough = false;
+        for (long ms = 0; ms <= DEADLINE_MILLIS && !(highEnough && lowEnough); ms++) {
+            double now = delivered.read(micros(dueMillis[target] + ms));
+            highEnough |= now >= kw - bandKw;
+            lowEnough |= now <= kw + bandKw;
+        }
+        return highEnough && lowEnough;
+    }
+
+    private boolean beyondFleet(int target, double bandKw) {
+        double kw = targets.get(target).kw();
+        PowerTrace.Cursor limit = power.new Cursor(kw > 0 ? power.upKw() : power.downKw(), micros(dueMillis[target]));
+        boolean beyond = true;
+        for (long ms = 0; ms <= DEADLINE_MILLIS && beyond; ms++) {
+            beyond = limit.read(micros(dueMillis[target] + ms)) < Math.abs(kw) - bandKw;
+        }
+        return beyond;
+    }
+
+    /** Measures the time in which this target is in force, and says whether power kept to the corridor. */
+    private boolean followCorridor(int target) {
+        int oldest = target;
+        while (oldest > 0 && dueMillis[oldest] + DEADLINE_MILLIS > dueMillis[target]) {
+            oldest--;
+        }
+        Corridor corridor = corridor(oldest, target);
+        PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
+        boolean always = true;
+        for (long ms = dueMillis[target]; ms < dueMillis[target + 1]; ms++) {
+            while (dueMillis[oldest + 1] + DEADLINE_MILLIS <= ms) {
+                oldest++;
+                corridor = corridor(oldest, target);
+            }
+            double kw = delivered.read(micros(ms));
+            boolean inside = corridor.lowKw <= kw && kw <= corridor.highKw;
+            always &= inside;
+            if (ms >= WARM_UP_MILLIS) {
+                measure(Double.isNaN(kw) ? 0 : kw, targets.get(target).kw(), corridor, inside);
+            }
+        }
+        return always;
+    }
+
+    private Corridor corridor(int oldest, int newest) {
+        double lowKw = Double.POSITIVE_INFINITY;
+        double highKw = Double.NEGATIVE_INFINITY;
+        for (Target target : targets.subList(oldest, newest + 1)) {
+            double bandKw = Rules.bandKw(soldKw, target.kw());
+            lowKw = Math.min(lowKw, target.kw() - bandKw);
+            highKw = Math.max(highKw, target.kw() + bandKw);
+        }
+        return new Corridor(lowKw, highKw);
+    }
+
+    private void measure(double kw, double wantedKw, Corridor corridor, boolean inside) {
+        errorKwMillis += Math.abs(kw - wantedKw);
+        wantedKwMillis += Math.abs(wantedKw);
+        outsideMillis = inside ? 0 : outsideMillis + 1;
+        if (!inside) {
+            double beyondKw = Math.max(kw - Math.max(corridor.highKw, 0), Math.min(corridor.lowKw, 0) - kw);
+            overshoot = Math.max(overshoot, beyondKw / Math.max(Math.abs(wantedKw), soldKw / 10));
+            longestOutsideMillis = Math.max(longestOutsideMillis, outsideMillis);
+        }
+    }
+
+    private long micros(long millisFromFirst) {
+        return firstMicros + millisFromFirst * 1000;
+    }
+}

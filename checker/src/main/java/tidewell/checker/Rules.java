@@ -1,0 +1,26 @@
+package tidewell.checker;
+
+/** The terms by which a drill is scored. */
+public final class Rules {
+    public static final long SECOND_MICROS = 1_000_000;
+    /** Simulators sample true power at every multiple of this. */
+    public static final long TICK_MICROS = 100_000;
+
+    public static final int DEADLINE_SECONDS = 4;
+    public static final int WARM_UP_SECONDS = 10;
+    /** A target counts as under a fault until this long after the fault's end. */
+    public static final int AFTER_FAULT_SECONDS = 10;
+    /** How long the last target is judged for. */
+    public static final int LAST_HOLD_SECONDS = 2;
+
+    private Rules() {}
+
+    /** 3% of the target, or of a tenth of the sold power if that is more. The edge itself is inside. */
+    public static double bandKw(double soldKw, double targetKw) {
+        return 0.03 * Math.max(Math.abs(targetKw), soldKw / 10) + 1e-9;
+    }
+
+    public static long micros(double seconds) {
+        return (long) Math.rint(seconds * SECOND_MICROS);
+    }
+}

@@ -1,0 +1,91 @@
+package tidewell.scenario;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidewell.input.Default;
+import tidewell.input.FleetRow;
+import tidewell.input.InputException;
+import tidewell.input.PoolRow;
+import tidewell.input.Range;
+import tidewell.input.Yaml;
+
+/** The keys of a recipe. The defaults are the unkind fleet of 60,000 units that sells 240 MW in 12 pools. */
+record RecipeKeys(
+        @Default("generated") String name,
+        @Default("1") long seed,
+
+        @Default("120") @Range(min = 1, max = ScenarioReader.MAX_SECONDS)
+        double durationSeconds,
+
+        @Default("3") @Range(min = 1, max = ScenarioReader.MAX_NODES)
+        int nodes,
+
+        @Default("3") @Range(min = 1, max = ScenarioReader.MAX_NODES)
+        int replicas,
+
+        @Default("60000") @Range(min = 1, max = FleetRow.MAX_UNITS)
+        int units,
+
+        @Default("12") @Range(min = 1, max = PoolRow.MAX_POOLS)
+        int pools,
+
+        @Range(min = 1) @Nullable Integer largestPool,
+
+        @Default("[15, 26, 20, 13, 11, 8, 4.5, 2.5]") @Range(min = 0.001)
+        List<Double> makerShares,
+
+        @Default("0.2") @Range(max = 1) double slowShare,
+        @Default("0.1") @Range(max = 1) double weakShare,
+        @Default("0.05") @Range(max = 1) double directShare,
+        @Default("2.4") @Range(min = 0.1, max = 100) double nameplateRatio,
+        @Default("60") @Range(min = 1, max = 60_000) double latencyMillis,
+        @Default("50") @Range(max = 100) double chargePct,
+        @Default("0.5") @Range(max = 1000) double dropsPerH,
+        @Default("smooth") Shape shape,
+        @Nullable String signal,
+        @Default("0") @Range double signalFromSeconds,
+        @Default("0") @Range double signalStaggerSeconds,
+        @Default("2") @Range(min = 0.1) double periodSeconds,
+        @Default("[]") List<Activation> activations,
+        @Default("[]") List<Yaml> events) {
+
+    static final int MAX_TARGETS = 10_000_000;
+
+    enum Shape {
+        /** Wanders like a fast regulation signal. */
+        SMOOTH,
+        /** Holds a level, and then jumps to any other. */
+        SHARP
+    }
+
+    /** A time in which every pool is held near this share of its sold power, so that a fault finds it loaded. */
+    record Activation(
+            @Range double fromSeconds,
+            @Range double toSeconds,
+            @Range(min = -10, max = 10) double level) {
+        Activation {
+            if (toSeconds < fromSeconds) {
+                throw new InputException("to_s is before from_s. Swap them.");
+            }
+        }
+    }
+
+    RecipeKeys {
+        if (pools > units) {
+            throw new InputException(units + " units cannot fill " + pools + " pools. Use more units or fewer pools.");
+        }
+        int least = Math.ceilDiv(units, pools);
+        int most = units - pools + 1;
+        if (largestPool != null && (largestPool < least || largestPool > most)) {
+            throw new InputException("the largest of " + pools + " pools with " + units + " units in all cannot have "
+                    + largestPool + ". Set largest_pool from " + least + " to " + most + ".");
+        }
+        if (makerShares.isEmpty()) {
+            throw new InputException("maker_shares is empty. Give a share for each maker.");
+        }
+        if (durationSeconds / periodSeconds * pools > MAX_TARGETS) {
+            throw new InputException(
+                    "that is over " + MAX_TARGETS + " targets. Shorten duration_s, or use fewer pools.");
+        }
+    }
+}
