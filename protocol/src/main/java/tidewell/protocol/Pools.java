@@ -14,8 +14,8 @@ public final class Pools {
                 .setDeadlineMs(4_000)
                 .setBandPct(3)
                 .setBandFloorPct(10)
-                .setKeepTargetMs(20_000)
-                .setRampDownMs(10_000)
+                .setKeepTargetMs(10_000)
+                .setRampDownMs(4_000)
                 .setFenceMs(1_500)
                 .build();
     }

@@ -1,0 +1,90 @@
+package tidewell.dispatch;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tidewell.dispatch.wire.Forward;
+import tidewell.dispatch.wire.PeerMessage;
+import tidewell.dispatch.wire.Reply;
+
+/** Carries targets from a follower to the coordinator, and the answers back. */
+final class Forwarder {
+    private static final int MAX_FORWARDED = 256;
+
+    private record Forwarded(Attempt attempt, int coordinator) {}
+
+    private final Surroundings world;
+    private final Map<Long, Forwarded> forwarded = new LinkedHashMap<>();
+
+    /** Starts at random, so that a reply meant for an earlier process matches nothing. */
+    private long nextId;
+
+    Forwarder(Surroundings world) {
+        this.world = world;
+        nextId = world.processId() * 0x9E3779B97F4A7C15L;
+    }
+
+    void forward(Attempt attempt, int coordinator) {
+        if (forwarded.size() >= MAX_FORWARDED) {
+            attempt.refuse(Answer.Cause.UNAVAILABLE, "too many targets are waiting on this node: try another");
+            return;
+        }
+        forwarded.put(nextId, new Forwarded(attempt, coordinator));
+        var forward = Forward.newBuilder()
+                .setId(nextId++)
+                .setSeq(attempt.seq())
+                .setTargetW(attempt.targetWatts())
+                .setAgeMs(world.nowMillis() - attempt.dueMillis());
+        world.send(coordinator, PeerMessage.newBuilder().setForward(forward));
+    }
+
+    /** The coordinator's side: a forwarded target as an attempt whose answer goes back over the wire. */
+    Attempt received(int follower, Forward forward) {
+        var offer = new Offer(forward.getSeq(), forward.getTargetW(), forward.getAgeMs());
+        return new Attempt(offer, world.nowMillis(), answer -> {
+            var reply = encode(answer).setId(forward.getId());
+            world.send(follower, PeerMessage.newBuilder().setReply(reply));
+        });
+    }
+
+    void replied(Reply reply) {
+        Forwarded waiting = forwarded.remove(reply.getId());
+        if (waiting != null) {
+            waiting.attempt().answer(decode(reply));
+        }
+    }
+
+    /** Gives up on targets whose answer is overdue, or that went to another node than {@code coordinator}. */
+    void expire(int coordinator) {
+        long nowMillis = world.nowMillis();
+        var lost = forwarded.values().stream()
+                .filter(waiting -> waiting.coordinator() != coordinator
+                        || waiting.attempt().waitedTooLong(nowMillis))
+                .toList();
+        forwarded.values().removeAll(lost);
+        lost.forEach(waiting -> waiting.attempt()
+                .answer(new Answer.Unknown(
+                        "node " + waiting.coordinator() + " was given the target and has not answered")));
+    }
+
+    private static Reply.Builder encode(Answer answer) {
+        var reply = Reply.newBuilder();
+        return switch (answer) {
+            case Answer.Accepted(long epoch) ->
+                reply.setOutcome(Reply.Outcome.ACCEPTED).setEpoch(epoch);
+            case Answer.Unknown(String reason) ->
+                reply.setOutcome(Reply.Outcome.UNKNOWN).setReason(reason);
+            case Answer.Refused(Answer.Cause cause, String reason) ->
+                reply.setOutcome(Reply.Outcome.valueOf(cause.name())).setReason(reason);
+        };
+    }
+
+    private static Answer decode(Reply reply) {
+        return switch (reply.getOutcome()) {
+            case ACCEPTED -> new Answer.Accepted(reply.getEpoch());
+            case INVALID -> new Answer.Refused(Answer.Cause.INVALID, reply.getReason());
+            case CONFLICT -> new Answer.Refused(Answer.Cause.CONFLICT, reply.getReason());
+            // The wire may repeat a message, and a copy that came at a better moment may have been proposed.
+            case UNAVAILABLE, UNKNOWN, UNRECOGNIZED -> new Answer.Unknown(reply.getReason());
+        };
+    }
+}

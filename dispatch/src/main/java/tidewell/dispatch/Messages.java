@@ -1,0 +1,35 @@
+package tidewell.dispatch;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.util.Optional;
+
+/** Parses messages without copying the bytes nested in them. */
+final class Messages {
+    private Messages() {}
+
+    /** For bytes from the network: empty if they are malformed. */
+    static <T> Optional<T> parse(Parser<T> parser, ByteString bytes) {
+        try {
+            return Optional.of(read(parser, bytes));
+        } catch (InvalidProtocolBufferException malformed) {
+            return Optional.empty();
+        }
+    }
+
+    /** For bytes from the log, which are checksummed. */
+    static <T> T trusted(Parser<T> parser, ByteString bytes) {
+        try {
+            return read(parser, bytes);
+        } catch (InvalidProtocolBufferException malformed) {
+            throw new IllegalStateException("the log holds bytes that this release cannot read", malformed);
+        }
+    }
+
+    private static <T> T read(Parser<T> parser, ByteString bytes) throws InvalidProtocolBufferException {
+        var input = bytes.newCodedInput();
+        input.enableAliasing(true);
+        return parser.parseFrom(input);
+    }
+}

@@ -1,0 +1,384 @@
+package tidewell.dispatch;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.wire.PeerMessage;
+import tidewell.dispatch.wire.Relayed;
+import tidewell.dispatch.wire.Summary;
+import tidewell.planner.Planner;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Ledger;
+import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.StateMachine;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.ClockEcho;
+import tidewell.protocol.log.Enrolment;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Hello;
+import tidewell.protocol.unit.Report;
+import tidewell.protocol.unit.Reports;
+
+/**
+ * One node's part in one pool. It always holds shards, follows the fleet and watches deadlines; while its log leads,
+ * it coordinates too. It has no socket, thread or clock of its own, and every call is on the pool's loop.
+ */
+public final class PoolReplica implements StateMachine {
+    private static final int TICK_MILLIS = 100;
+
+    /** What exists only while this replica leads. */
+    private record Term(Proposer proposer, Coordinator coordinator, Clerk clerk) {}
+
+    private final Surroundings world;
+    private final Planner planner;
+    private final Ledger ledger;
+    private final PoolState state = new PoolState();
+    private final Uncommitted uncommitted = new Uncommitted();
+    private final Shards shards = new Shards(state);
+    private final ReportFeed feed;
+    private final FenceWait fence;
+    private final TargetInForce target;
+    private final Notices notices;
+    private final Watch watch;
+    private final Forwarder forwarder;
+    private Enrolment wanted = Enrolment.getDefaultInstance();
+    private Layout layout = new Layout(0, List.of());
+    private int successor = ReplicatedLog.NOBODY;
+    private long lastTokenHeld;
+    private @Nullable Parts running;
+    private @Nullable Term term;
+
+    public PoolReplica(Surroundings world, Planner planner, Ledger ledger) {
+        this.world = world;
+        this.planner = planner;
+        this.ledger = ledger;
+        feed = new ReportFeed(state, planner, this::takeRecords);
+        fence = new FenceWait(world.nowMillis());
+        target = new TargetInForce(planner);
+        notices = new Notices(world);
+        watch = new Watch(state, planner, notices);
+        forwarder = new Forwarder(world);
+    }
+
+    public void start(ReplicatedLog log) {
+        running = new Parts(world, log, state, planner, new Peers(world, log), target, notices);
+        running.peers().layout(layout);
+        world.loop().execute(this::tick);
+    }
+
+    public void stop() {
+        running = null;
+        resign();
+        forwarder.expire(ReplicatedLog.NOBODY);
+    }
+
+    // ---- From the catalog ----
+
+    public void layout(Layout next) {
+        layout = next;
+        shards.layout(next);
+        if (running != null) {
+            running.peers().layout(next);
+        }
+    }
+
+    /** Says what the pool should be. The coordinator logs the difference, unless the log already has this version. */
+    public void define(long version, PoolSettings settings, List<Unit> unitsBySlot) {
+        wanted = Enrolment.newBuilder()
+                .setVersion(version)
+                .setSettings(settings)
+                .addAllUnits(unitsBySlot)
+                .build();
+    }
+
+    /** Hands the pool over just after the next target, so that the fence wait ends before the one after it. */
+    public void handOver(int node) {
+        successor = term == null || node == world.node() ? ReplicatedLog.NOBODY : node;
+    }
+
+    // ---- From the operator ----
+
+    public void offer(Offer offer, Consumer<Answer> reply) {
+        var attempt = new Attempt(offer, world.nowMillis(), reply);
+        int leader = running == null ? ReplicatedLog.NOBODY : running.log().leader();
+        if (running != null && leader != world.node() && running.peers().inReach(leader)) {
+            forwarder.forward(attempt, leader);
+        } else {
+            coordinate(attempt);
+        }
+    }
+
+    private void coordinate(Attempt attempt) {
+        followLeadership();
+        if (running == null || term == null || !running.peers().majorityInReach()) {
+            attempt.refuse(Answer.Cause.UNAVAILABLE, "this node cannot reach the pool's coordinator and majority now");
+        } else if (!state.roster().defined()) {
+            attempt.refuse(Answer.Cause.UNAVAILABLE, "the pool is still being set up: try again");
+        } else {
+            term.coordinator().offer(attempt);
+        }
+    }
+
+    /** Empty until the log has defined the pool. It walks all units, so ask about once a second. */
+    public Optional<PoolStatus> status() {
+        if (running == null || !state.roster().defined()) {
+            return Optional.empty();
+        }
+        ReplicatedLog log = running.log();
+        long nowMillis = world.nowMillis();
+        Allocation last = state.last();
+        long wallAgeMillis = last.getEpoch() == 0 ? 0 : (world.clock().wallMicros() - last.getDueUs()) / 1_000;
+        return Optional.of(new PoolStatus(
+                state.settings(),
+                state.roster().version(),
+                log.members(),
+                log.leader(),
+                log.term(),
+                log.caughtUp()
+                        && running.peers().inReach(log.leader())
+                        && running.peers().majorityInReach(),
+                last.getEpoch(),
+                last.getRevision(),
+                last.getSeq(),
+                last.getTargetW(),
+                nowMillis - target.dueMillis(last).orElse(nowMillis - wallAgeMillis),
+                feed.unitsWithUnstoredRecords(),
+                planner.figures(nowMillis)));
+    }
+
+    // ---- From units ----
+
+    public void hello(UnitLink link, Hello hello) {
+        boolean complete = running != null
+                && running.log().caughtUp()
+                && state.roster().defined()
+                && state.roster().version() >= wanted.getVersion();
+        shards.hello(link, hello, complete);
+    }
+
+    /** @param readMillis read from the clock after the payload left the socket */
+    public void reports(UnitLink link, ByteString payload, long readMillis) {
+        Optional<Reports> batch = Messages.parse(Reports.parser(), payload);
+        if (batch.isEmpty()) {
+            link.reject("the payload is not a Reports message");
+        } else if (running != null && shards.take(link, batch.get(), readMillis)) {
+            running.peers().relay(batch.get().getShard(), payload, readMillis);
+            feed.take(batch.get(), readMillis);
+        }
+    }
+
+    public void closed(UnitLink link) {
+        List<Integer> slots = shards.closed(link);
+        if (running != null) {
+            running.peers().relayClosed(slots);
+            linksClosed(running.peers(), slots);
+        }
+    }
+
+    private void linksClosed(Peers peers, List<Integer> slots) {
+        slots.forEach(slot -> feed.linkClosed(slot, peers.holdersInReach(slot), world.nowMillis()));
+    }
+
+    private void takeRecords(Report report) {
+        if (term != null) {
+            term.clerk().take(report);
+        }
+    }
+
+    // ---- From the other replicas ----
+
+    public void receive(int node, ByteString bytes) {
+        PeerMessage message = Messages.parse(PeerMessage.parser(), bytes).orElse(PeerMessage.getDefaultInstance());
+        if (running == null) {
+            return;
+        }
+        switch (message.getKindCase()) {
+            case SUMMARY -> summarized(running.peers(), node, message.getSummary());
+            case FORWARD -> coordinate(forwarder.received(node, message.getForward()));
+            case REPLY -> forwarder.replied(message.getReply());
+            case NOTICE -> notices.raise(message.getNotice());
+            case KIND_NOT_SET -> {} // From a newer release.
+        }
+    }
+
+    private void summarized(Peers peers, int node, Summary summary) {
+        long nowMillis = world.nowMillis();
+        peers.heard(node, summary.getClock());
+        for (Relayed relayed : summary.getRelayedList()) {
+            Messages.parse(Reports.parser(), relayed.getReports())
+                    .ifPresent(batch -> feed.take(batch, nowMillis - relayed.getAgeMs()));
+        }
+        linksClosed(peers, summary.getClosedSlotsList());
+        watch.heard(summary.getVerdicts());
+    }
+
+    // ---- From the log ----
+
+    @Override
+    public void appended(long appendedTerm, ByteString bytes) {
+        long nowMillis = world.nowMillis();
+        Entry entry = uncommitted.add(bytes, nowMillis);
+        if (entry.hasAllocation() && entry.getToken() == appendedTerm) {
+            Allocation allocation = entry.getAllocation();
+            fence.received(allocation, nowMillis);
+            if (allocation.getRevision() == 0) {
+                watch.appended(allocation, nowMillis - allocation.getAgeMs());
+            }
+        }
+    }
+
+    @Override
+    public void apply(long appendedTerm, ByteString bytes) {
+        Optional<Uncommitted.Arrival> arrival = uncommitted.take(bytes);
+        Entry entry = arrival.map(Uncommitted.Arrival::entry).orElseGet(() -> Messages.trusted(Entry.parser(), bytes));
+        if (entry.getToken() != appendedTerm) {
+            return;
+        }
+        switch (entry.getKindCase()) {
+            case ENROLMENT -> enrol(entry.getEnrolment());
+            case ALLOCATION -> allocate(entry, arrival);
+            case DELIVERIES -> state.apply(entry.getDeliveries());
+            case NOTICE -> notices.logged(entry.getNotice());
+            case LEDGER -> {}
+            case KIND_NOT_SET -> throw new IllegalStateException("the log has an entry of a newer release: upgrade");
+        }
+        ledger.record(entry);
+        if (term != null && term.proposer().token() == entry.getToken()) {
+            term.proposer().committed(entry);
+            if (entry.hasAllocation()) {
+                term.coordinator().committed(entry.getAllocation());
+            }
+        }
+    }
+
+    private void enrol(Enrolment enrolment) {
+        state.apply(enrolment);
+        shards.enrolled(enrolment.getUnitsList());
+        feed.grow(state.roster().size());
+        planner.enrol(enrolment.getSettings(), enrolment.getUnitsList());
+    }
+
+    private void allocate(Entry entry, Optional<Uncommitted.Arrival> arrival) {
+        Allocation allocation = entry.getAllocation();
+        long nowMillis = world.nowMillis();
+        state.apply(allocation);
+        // An echo of another process is on another clock, and one older than the fence window gives only dead commands.
+        Optional<ClockEcho> echo = allocation.getEchoesList().stream()
+                .filter(reading -> reading.getProcessId() == world.processId())
+                .filter(reading -> nowMillis < reading.getClockMs() + allocation.getFenceMs())
+                .findAny();
+        echo.ifPresent(reading -> shards.command(entry.getToken(), allocation, reading.getClockMs()));
+        arrival.ifPresent(came -> target.committed(allocation, came.atMillis()));
+        if (echo.isPresent()) {
+            planner.commanded(state.lastStamp(), allocation.getSetpoints(), nowMillis);
+        }
+        if (allocation.getRevision() == 0 && arrival.isPresent()) {
+            watch.checkAllocated(allocation);
+        }
+        if (echo.isPresent() && term != null && term.proposer().token() == entry.getToken()) {
+            watch.ownUp();
+            if (allocation.getRevision() == 0) {
+                world.loop().execute(this::handOverIfAsked);
+            }
+        }
+    }
+
+    @Override
+    public List<ByteString> snapshot() {
+        return Stream.concat(state.snapshot().stream(), ledger.snapshot().stream())
+                .toList();
+    }
+
+    @Override
+    public void restore(List<ByteString> chunks) {
+        resign();
+        fence.restored(world.nowMillis());
+        ledger.restore(state.restore(chunks, this::enrol));
+    }
+
+    // ---- Time ----
+
+    private void tick() {
+        Parts parts = running;
+        if (parts == null) {
+            return;
+        }
+        world.loop().schedule(this::tick, TICK_MILLIS);
+        followLeadership();
+        long nowMillis = world.nowMillis();
+        int leader = parts.log().leader();
+        Term leading = term;
+        watch.tick(nowMillis, leading != null && parts.peers().majorityInReach());
+        parts.peers().summarize(leading == null ? Optional.empty() : Optional.of(watch.verdicts()));
+        forwarder.expire(leader);
+        if (leading != null) {
+            lead(leading, nowMillis);
+        } else if (leader != world.node() && parts.peers().inReach(leader)) {
+            notices.retry(
+                    state.last().getEpoch(),
+                    notice -> world.send(leader, PeerMessage.newBuilder().setNotice(notice)));
+        }
+    }
+
+    private void lead(Term leading, long nowMillis) {
+        long ageMillis = nowMillis - target.dueMillis(state.last()).orElse(nowMillis - Integer.MAX_VALUE);
+        if (ageMillis > 2L * state.settings().getPeriodMs()) {
+            handOverIfAsked();
+        }
+        leading.coordinator().tick();
+        notices.retry(state.last().getEpoch(), leading.clerk()::log);
+        if (!leading.coordinator().hushed(nowMillis)) {
+            leading.clerk().tick(wanted, nowMillis);
+        }
+    }
+
+    private void followLeadership() {
+        Parts parts = running;
+        if (parts == null) {
+            return;
+        }
+        ReplicatedLog log = parts.log();
+        if (log.leader() != world.node() || log.term() != lastTokenHeld) {
+            resign();
+        }
+        // A token is taken up only once, since a second coordinator would not know what the first has in flight.
+        if (log.leads() && log.term() > lastTokenHeld) {
+            lastTokenHeld = log.term();
+            long nowMillis = world.nowMillis();
+            long fenceEndMillis = fence.endMillis(state.largestFenceMillis());
+            var proposer = new Proposer(log);
+            var coordinator = new Coordinator(parts, proposer, fenceEndMillis);
+            term = new Term(proposer, coordinator, new Clerk(state, ledger, proposer, nowMillis));
+            watch.takeOver();
+            world.loop().schedule(this::fenceEnded, Math.max(0, fenceEndMillis - nowMillis) + 1);
+        }
+    }
+
+    private void fenceEnded() {
+        followLeadership();
+        if (term != null) {
+            term.coordinator().tick();
+        }
+    }
+
+    private void handOverIfAsked() {
+        if (running != null && successor != ReplicatedLog.NOBODY) {
+            running.log().handOver(successor);
+            successor = ReplicatedLog.NOBODY;
+        }
+    }
+
+    private void resign() {
+        Term ended = term;
+        term = null;
+        successor = ReplicatedLog.NOBODY;
+        if (ended != null) {
+            ended.coordinator().resign();
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package tidewell.dispatch;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tidewell.dispatch.wire.AcceptedTarget;
+import tidewell.dispatch.wire.PoolSnapshot;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.log.Enrolment;
+import tidewell.protocol.log.PoolSettings;
+
+/** What all replicas of a pool agree on. Only committed entries and snapshots change it. */
+final class PoolState {
+    /** How far back a retry still finds its epoch: over an hour of targets. */
+    private static final int MAX_RECENT_TARGETS = 2_048;
+
+    private static final int SNAPSHOT_FORMAT = 1;
+
+    private final Roster roster = new Roster();
+    private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
+    private Allocation last = Allocation.getDefaultInstance();
+    private int largestFenceMillis;
+    private long[] storedThrough = new long[0];
+
+    void apply(Enrolment enrolment) {
+        roster.apply(enrolment);
+        storedThrough = Arrays.copyOf(storedThrough, roster.size());
+    }
+
+    void apply(Allocation allocation) {
+        if (Stamp.of(allocation.getEpoch(), allocation.getRevision()) <= lastStamp()) {
+            throw new IllegalStateException("epoch %d revision %d is out of order in the log"
+                    .formatted(allocation.getEpoch(), allocation.getRevision()));
+        }
+        last = allocation.toBuilder().clearSetpoints().clearEchoes().build();
+        largestFenceMillis = Math.max(largestFenceMillis, allocation.getFenceMs());
+        if (allocation.getRevision() == 0) {
+            remember(AcceptedTarget.newBuilder()
+                    .setSeq(allocation.getSeq())
+                    .setEpoch(allocation.getEpoch())
+                    .setTargetW(allocation.getTargetW())
+                    .build());
+        }
+    }
+
+    void apply(Deliveries deliveries) {
+        for (int i = 0; i < deliveries.getSlotsCount(); i++) {
+            storedThrough[deliveries.getSlots(i)] = deliveries.getStamps(i);
+        }
+    }
+
+    private void remember(AcceptedTarget target) {
+        recentBySeq.put(target.getSeq(), target);
+        if (recentBySeq.size() > MAX_RECENT_TARGETS) {
+            recentBySeq.pollFirstEntry();
+        }
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    PoolSettings settings() {
+        return roster.settings();
+    }
+
+    /** The newest revision, without its setpoints. Its epoch is 0 before the first target. */
+    Allocation last() {
+        return last;
+    }
+
+    long lastStamp() {
+        return Stamp.of(last.getEpoch(), last.getRevision());
+    }
+
+    Optional<AcceptedTarget> accepted(long seq) {
+        return Optional.ofNullable(recentBySeq.get(seq));
+    }
+
+    int largestFenceMillis() {
+        return largestFenceMillis;
+    }
+
+    /** The stamp of the unit's newest record in the log. All its earlier records are there too. */
+    long storedThrough(int slot) {
+        return storedThrough[slot];
+    }
+
+    List<ByteString> snapshot() {
+        var head = PoolSnapshot.newBuilder()
+                .setFormat(SNAPSHOT_FORMAT)
+                .setEnrolmentChunks(roster.chunks().size())
+                .setLast(last)
+                .addAllRecent(recentBySeq.values())
+                .setLargestFenceMs(largestFenceMillis);
+        Arrays.stream(storedThrough).forEach(head::addStoredThrough);
+        return Stream.concat(Stream.of(head.build().toByteString()), roster.chunks().stream())
+                .toList();
+    }
+
+    /**
+     * Moves on to a snapshot. A roster only ever grows, so the snapshot's enrolments are simply applied over it.
+     *
+     * @return the chunks that follow this state's own
+     */
+    List<ByteString> restore(List<ByteString> chunks, Consumer<Enrolment> enrol) {
+        var head = Messages.trusted(PoolSnapshot.parser(), chunks.getFirst());
+        if (head.getFormat() != SNAPSHOT_FORMAT) {
+            throw new IllegalStateException("the snapshot has format %d, and this release reads %d: upgrade this node"
+                    .formatted(head.getFormat(), SNAPSHOT_FORMAT));
+        }
+        int end = 1 + head.getEnrolmentChunks();
+        chunks.subList(1, end).forEach(chunk -> enrol.accept(Messages.trusted(Enrolment.parser(), chunk)));
+        last = head.getLast();
+        recentBySeq.clear();
+        head.getRecentList().forEach(this::remember);
+        largestFenceMillis = head.getLargestFenceMs();
+        Arrays.setAll(storedThrough, head::getStoredThrough);
+        return chunks.subList(end, chunks.size());
+    }
+}

@@ -1,0 +1,75 @@
+package tidewell.dispatch;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.function.Predicate;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+/**
+ * Delivery records on their way into the log, for one term.
+ *
+ * <p>A report always starts at the unit's oldest unacknowledged record, and a term's entries commit in order. So one
+ * mark for each unit is enough to store every record exactly once. What does not fit is left for the unit to repeat.
+ */
+final class RecordQueue {
+    /** The backlog's budget: one entry of this size is in flight at a time, so a target never waits behind more. */
+    private static final int MAX_RECORDS_PER_ENTRY = 32_768;
+
+    private static final int MAX_QUEUED_ENTRIES = 16;
+
+    private final PoolState state;
+    private final Deque<Deliveries.Builder> entries = new ArrayDeque<>();
+    private long[] queuedThrough = new long[0];
+
+    RecordQueue(PoolState state) {
+        this.state = state;
+    }
+
+    void take(Report report) {
+        int slot = report.getSlot();
+        if (slot >= queuedThrough.length) {
+            queuedThrough = Arrays.copyOf(queuedThrough, state.roster().size());
+        }
+        long mark = Math.max(queuedThrough[slot], state.storedThrough(slot));
+        for (DeliveryRecord record : report.getRecordsList()) {
+            long stamp = Stamp.of(record.getEpoch(), record.getRevision());
+            if (stamp <= mark) {
+                continue;
+            }
+            // A record of a command that was never issued would raise the mark over true ones.
+            if (stamp > state.lastStamp() || !makeRoom()) {
+                break;
+            }
+            entries.getLast()
+                    .addSlots(slot)
+                    .addStamps(stamp)
+                    .addDeliveredW(record.getDeliveredW())
+                    .addInForceMs(record.getInForceMs())
+                    .addFirstSinceBoot(record.getFirstSinceBoot());
+            mark = stamp;
+        }
+        queuedThrough[slot] = mark;
+    }
+
+    private boolean makeRoom() {
+        if (!entries.isEmpty() && entries.getLast().getSlotsCount() < MAX_RECORDS_PER_ENTRY) {
+            return true;
+        }
+        return entries.size() < MAX_QUEUED_ENTRIES && entries.add(Deliveries.newBuilder());
+    }
+
+    boolean hasFullEntry() {
+        return entries.size() > 1;
+    }
+
+    /** Offers the oldest records to the log. They stay queued unless it takes them. */
+    void drainOne(Predicate<Deliveries.Builder> log) {
+        if (!entries.isEmpty() && log.test(entries.getFirst())) {
+            entries.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package tidewell.dispatch;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tidewell.protocol.log.Enrolment;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+
+/** A pool's settings and units, as the log has enrolled them. */
+final class Roster {
+    /** Keeps an enrolment small enough not to hold up a target. */
+    private static final int MAX_UNITS_PER_ENTRY = 10_000;
+
+    private final List<Unit> units = new ArrayList<>();
+    private final Map<String, Integer> slotByName = new HashMap<>();
+    private PoolSettings settings = PoolSettings.getDefaultInstance();
+    private long version = -1;
+    private List<ByteString> chunks = List.of();
+
+    void apply(Enrolment enrolment) {
+        settings = enrolment.getSettings();
+        version = enrolment.getVersion();
+        chunks = List.of();
+        for (Unit unit : enrolment.getUnitsList()) {
+            if (unit.getSlot() < units.size()) {
+                units.set(unit.getSlot(), unit);
+            } else {
+                units.add(unit.getSlot(), unit);
+            }
+            slotByName.merge(unit.getName(), unit.getSlot(), Math::max);
+        }
+    }
+
+    /** The next step toward the wanted roster. Only the last step carries its version. */
+    Optional<Enrolment> stepToward(Enrolment wanted) {
+        if (!wanted.hasSettings() || wanted.getVersion() <= version) {
+            return Optional.empty();
+        }
+        var step = Enrolment.newBuilder().setVersion(wanted.getVersion()).setSettings(wanted.getSettings());
+        for (Unit unit : wanted.getUnitsList()) {
+            if (has(unit.getSlot()) && unit(unit.getSlot()).equals(unit)) {
+                continue;
+            }
+            if (step.getUnitsCount() == MAX_UNITS_PER_ENTRY) {
+                return Optional.of(step.setVersion(version).build());
+            }
+            step.addUnits(unit);
+        }
+        return Optional.of(step.build());
+    }
+
+    /** Enrolments that rebuild this roster. They are kept, since rosters change far less often than snapshots. */
+    List<ByteString> chunks() {
+        if (chunks.isEmpty() && defined()) {
+            chunks = IntStream.rangeClosed(0, units.size() / MAX_UNITS_PER_ENTRY)
+                    .mapToObj(this::chunk)
+                    .toList();
+        }
+        return chunks;
+    }
+
+    private ByteString chunk(int number) {
+        int from = number * MAX_UNITS_PER_ENTRY;
+        return Enrolment.newBuilder()
+                .setVersion(version)
+                .setSettings(settings)
+                .addAllUnits(units.subList(from, Math.min(units.size(), from + MAX_UNITS_PER_ENTRY)))
+                .build()
+                .toByteString();
+    }
+
+    boolean defined() {
+        return !settings.getName().isEmpty();
+    }
+
+    PoolSettings settings() {
+        return settings;
+    }
+
+    long version() {
+        return version;
+    }
+
+    int size() {
+        return units.size();
+    }
+
+    boolean has(int slot) {
+        return slot >= 0 && slot < units.size();
+    }
+
+    Unit unit(int slot) {
+        return units.get(slot);
+    }
+
+    Optional<Unit> named(String name) {
+        return Optional.ofNullable(slotByName.get(name)).map(units::get);
+    }
+}

@@ -1,0 +1,202 @@
+package tidewell.dispatch;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Admission;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Hello;
+import tidewell.protocol.unit.Receipt;
+import tidewell.protocol.unit.Receipts;
+import tidewell.protocol.unit.Report;
+import tidewell.protocol.unit.Reports;
+
+/** The shards that this replica holds: their links, and the commands and receipts that go down them. */
+final class Shards {
+    private static final int MAX_COMMANDS_PER_MESSAGE = 4_096;
+
+    /** A report with this many records is a backlog, which cannot wait for a command to carry its receipt. */
+    private static final int BACKLOG_RECORDS = 8;
+
+    /** One link, the units that have spoken on it, and the commands being gathered for it. */
+    private static final class Client {
+        final UnitLink link;
+        final Set<Integer> slots = new LinkedHashSet<>(2);
+        Commands.@Nullable Builder gathering;
+
+        Client(UnitLink link) {
+            this.link = link;
+        }
+    }
+
+    private final PoolState state;
+    private final ClockPairs clocks = new ClockPairs();
+    private final Map<UnitLink, Client> clients = new LinkedHashMap<>();
+    private @Nullable Client[] clientBySlot = new Client[0];
+    private Layout layout = new Layout(0, List.of());
+
+    Shards(PoolState state) {
+        this.state = state;
+    }
+
+    void enrolled(List<Unit> changed) {
+        clocks.grow(state.roster().size());
+        clientBySlot = Arrays.copyOf(clientBySlot, state.roster().size());
+        for (Unit unit : changed) {
+            Client client = clientBySlot[unit.getSlot()];
+            if (client != null && !client.link.speaksFor(unit)) {
+                clientBySlot[unit.getSlot()] = null;
+            }
+        }
+    }
+
+    void layout(Layout next) {
+        if (!next.equals(layout)) {
+            layout = next;
+            var message = Downlink.newBuilder().setWelcome(layout.welcome()).build();
+            clients.keySet().forEach(link -> link.send(message));
+        }
+    }
+
+    /** @param rosterComplete whether a name that is not enrolled here is not enrolled at all */
+    void hello(UnitLink link, Hello hello, boolean rosterComplete) {
+        clients.computeIfAbsent(link, Client::new);
+        var welcome = layout.welcome();
+        for (String name : hello.getUnitsList()) {
+            var admission = Admission.newBuilder().setUnit(name);
+            Optional<Unit> unit = state.roster().named(name).filter(link::speaksFor);
+            if (unit.isPresent()) {
+                welcome.addUnits(admission.setSlot(unit.get().getSlot()));
+            } else if (rosterComplete) {
+                welcome.addUnits(admission.setRefusal("not enrolled in this pool, or not this client's unit"));
+            }
+        }
+        link.send(Downlink.newBuilder().setWelcome(welcome).build());
+    }
+
+    /** Takes reports from a link, and says whether they are fit to be believed and relayed. */
+    boolean take(UnitLink link, Reports batch, long readMillis) {
+        Client client = clients.computeIfAbsent(link, Client::new);
+        if (!vouchesFor(client, batch)) {
+            return false;
+        }
+        var receipts = Receipts.newBuilder();
+        for (Report report : batch.getReportsList()) {
+            int slot = report.getSlot();
+            if (!client.equals(clientBySlot[slot])) {
+                clientBySlot[slot] = client;
+                client.slots.add(slot);
+            }
+            clocks.add(slot, report.getBootId(), report.getClockMs(), readMillis);
+            if (needsReceipt(report)) {
+                long stored = state.storedThrough(slot);
+                receipts.addReceipts(Receipt.newBuilder()
+                        .setSlot(slot)
+                        .setEpoch(Stamp.epoch(stored))
+                        .setRevision(Stamp.revision(stored)));
+            }
+        }
+        if (receipts.getReceiptsCount() > 0 && !link.congested()) {
+            link.send(Downlink.newBuilder().setReceipts(receipts).build());
+        }
+        return true;
+    }
+
+    private boolean vouchesFor(Client client, Reports batch) {
+        String cloud = batch.getCloud();
+        if (!cloud.isEmpty()
+                && !client.link.speaksFor(Unit.newBuilder().setMaker(cloud).build())) {
+            client.link.reject("this client is not the cloud that it names");
+            return false;
+        }
+        for (Report report : batch.getReportsList()) {
+            int slot = report.getSlot();
+            if (!state.roster().has(slot)) {
+                return false; // This replica may be behind on enrolments, so the client is not to blame.
+            }
+            if (!client.equals(clientBySlot[slot])
+                    && !client.link.speaksFor(state.roster().unit(slot))) {
+                client.link.reject("slot " + slot + " is not this client's unit");
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A unit with a setpoint in force will either get another command, with a receipt on it, or fall idle. */
+    private boolean needsReceipt(Report report) {
+        if (report.getRecordsCount() == 0
+                || (report.getHoldLeftMs() > 0 && report.getRecordsCount() < BACKLOG_RECORDS)) {
+            return false;
+        }
+        DeliveryRecord oldest = report.getRecords(0);
+        return Stamp.of(oldest.getEpoch(), oldest.getRevision()) <= state.storedThrough(report.getSlot());
+    }
+
+    /** Forgets a link, and gives the units that it leaves without one. */
+    List<Integer> closed(UnitLink link) {
+        Client client = clients.remove(link);
+        if (client == null) {
+            return List.of();
+        }
+        var orphans = client.slots.stream()
+                .filter(slot -> client.equals(clientBySlot[slot]))
+                .toList();
+        orphans.forEach(slot -> clientBySlot[slot] = null);
+        return orphans;
+    }
+
+    /** Sends a committed revision to the units linked here. {@code echoMillis} must be this process's own reading. */
+    void command(long token, Allocation allocation, long echoMillis) {
+        Setpoints setpoints = allocation.getSetpoints();
+        List<Client> addressed = new ArrayList<>();
+        for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+            int slot = setpoints.getSlots(i);
+            Client client = clientBySlot[slot];
+            long applyByMillis = clocks.applyByMillis(slot, echoMillis, allocation.getFenceMs());
+            if (client == null || applyByMillis == ClockPairs.EXPIRED) {
+                continue;
+            }
+            if (client.gathering == null) {
+                client.gathering = Commands.newBuilder()
+                        .setToken(token)
+                        .setEpoch(allocation.getEpoch())
+                        .setRevision(allocation.getRevision());
+                addressed.add(client);
+            }
+            client.gathering.addCommands(Command.newBuilder()
+                    .setSlot(slot)
+                    .setBootId(clocks.bootId(slot))
+                    .setApplyByMs(applyByMillis)
+                    .setSetpointW(setpoints.getWatts(i))
+                    .setHoldMs(setpoints.getHoldMs(i))
+                    .setStoredEpoch(Stamp.epoch(state.storedThrough(slot)))
+                    .setStoredRevision(Stamp.revision(state.storedThrough(slot))));
+            if (client.gathering.getCommandsCount() == MAX_COMMANDS_PER_MESSAGE) {
+                flush(client);
+            }
+        }
+        addressed.forEach(Shards::flush);
+    }
+
+    private static void flush(Client client) {
+        if (client.gathering != null && !client.link.congested()) {
+            client.link.send(Downlink.newBuilder().setCommands(client.gathering).build());
+        }
+        client.gathering = null;
+    }
+}

@@ -1,0 +1,36 @@
+package tidewell.dispatch;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import tidewell.protocol.log.Entry;
+
+/** Entries between their arrival and their commit. It saves a second parse, and remembers when each came. */
+final class Uncommitted {
+    private static final int MAX_ENTRIES = 256;
+
+    record Arrival(ByteString bytes, Entry entry, long atMillis) {}
+
+    private final Deque<Arrival> arrivals = new ArrayDeque<>();
+
+    Entry add(ByteString bytes, long nowMillis) {
+        if (arrivals.size() == MAX_ENTRIES) {
+            arrivals.removeFirst();
+        }
+        arrivals.addLast(new Arrival(bytes, Messages.trusted(Entry.parser(), bytes), nowMillis));
+        return arrivals.getLast().entry();
+    }
+
+    /** Empty for an entry that was read back from disk. Any that came before this one were overwritten. */
+    Optional<Arrival> take(ByteString bytes) {
+        if (arrivals.stream().noneMatch(arrival -> arrival.bytes().equals(bytes))) {
+            return Optional.empty();
+        }
+        Arrival arrival;
+        do {
+            arrival = arrivals.removeFirst();
+        } while (!arrival.bytes().equals(bytes));
+        return Optional.of(arrival);
+    }
+}

@@ -1,0 +1,152 @@
+package tidewell.dispatch;
+
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tidewell.dispatch.wire.Verdicts;
+import tidewell.planner.Outlook;
+import tidewell.planner.Planner;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
+
+/**
+ * Makes sure that no target is missed in silence. Every replica watches each target from the moment it reaches its
+ * log, so a notice still goes out when the coordinator or the majority is lost.
+ */
+final class Watch {
+    /** The last call comes this long before the deadline: a tick, and the notice's way to the operator. */
+    private static final int LAST_CALL_LEAD_MILLIS = 350;
+
+    private static final int MAX_WATCHED = 1_024;
+
+    private record Watched(Allocation first, long dueMillis) {}
+
+    private final PoolState state;
+    private final Planner planner;
+    private final Notices notices;
+    private final NavigableMap<Long, Watched> watched = new TreeMap<>();
+
+    /** Epochs whose deadline passed while this replica stood still. Another has most likely judged them. */
+    private final NavigableSet<Long> sleptThrough = new TreeSet<>();
+
+    private long newestEpochSeen;
+
+    Watch(PoolState state, Planner planner, Notices notices) {
+        this.state = state;
+        this.planner = planner;
+        this.notices = notices;
+    }
+
+    void appended(Allocation first, long dueMillis) {
+        if (first.getEpoch() <= newestEpochSeen) {
+            notices.forget(first.getEpoch());
+            sleptThrough.remove(first.getEpoch());
+        }
+        newestEpochSeen = Math.max(newestEpochSeen, first.getEpoch());
+        watched.put(
+                first.getEpoch(), new Watched(first.toBuilder().clearSetpoints().build(), dueMillis));
+        if (watched.size() > MAX_WATCHED) {
+            watched.pollFirstEntry();
+        }
+    }
+
+    /** A target that revision 0 could not give to answering units gets a notice, however it turns out. */
+    void checkAllocated(Allocation first) {
+        double bandWatts = Pools.bandWatts(state.settings(), first.getTargetW());
+        long missingWatts = first.getTargetW() - first.getAllocatedW();
+        if (first.getOutdated()) {
+            notices.raise(first.getEpoch(), Notice.Kind.SHORT, missingWatts, "the target came too late to be followed");
+        } else if (Math.abs(first.getShortW()) > bandWatts) {
+            notices.raise(first.getEpoch(), Notice.Kind.SHORT, first.getShortW(), "the units cannot give this much");
+        } else if (Math.abs(missingWatts) > bandWatts) {
+            notices.raise(first.getEpoch(), Notice.Kind.UNCONFIRMED, missingWatts, "the plan leans on silent units");
+        }
+    }
+
+    void tick(long nowMillis, boolean coordinating) {
+        watched.values().removeIf(target -> judge(target, nowMillis, coordinating));
+    }
+
+    /** Says whether the verdict is final. A follower keeps its doubts to itself until the last call. */
+    private boolean judge(Watched target, long nowMillis, boolean coordinating) {
+        long epoch = target.first().getEpoch();
+        long leftMillis = target.dueMillis() + state.settings().getDeadlineMs() - nowMillis;
+        if (leftMillis < 0) {
+            sleptThrough.add(epoch);
+            return true;
+        }
+        boolean lastCall = leftMillis <= LAST_CALL_LEAD_MILLIS;
+        if (epoch > state.last().getEpoch()) {
+            if (lastCall) {
+                unconfirmed(epoch, target.first().getTargetW(), "this node has lost touch with the pool's majority");
+            }
+            return lastCall;
+        }
+        if (target.first().getOutdated()) {
+            return true;
+        }
+        boolean speak = coordinating || lastCall;
+        return switch (planner.outlook(epoch, nowMillis, lastCall)) {
+            case Outlook.Met _ -> true;
+            case Outlook.Shortfall(long watts, String cause)
+            when speak -> {
+                notices.raise(epoch, Notice.Kind.SHORT, watts, cause);
+                yield true;
+            }
+            case Outlook.Unconfirmed(long watts, String cause)
+            when speak -> {
+                unconfirmed(epoch, watts, cause);
+                yield lastCall;
+            }
+            default -> {
+                if (lastCall) {
+                    unconfirmed(epoch, target.first().getTargetW(), "the meters have not shown the target to be met");
+                }
+                yield lastCall;
+            }
+        };
+    }
+
+    /** A new coordinator answers for targets that were open when it restarted, unless it has heard their verdicts. */
+    void takeOver() {
+        long lastEpoch = state.last().getEpoch();
+        int openAtOnce = Math.ceilDiv(
+                state.settings().getDeadlineMs(), Math.max(1, state.settings().getPeriodMs()));
+        for (long epoch = Math.max(newestEpochSeen, lastEpoch - openAtOnce) + 1; epoch <= lastEpoch; epoch++) {
+            sleptThrough.add(epoch);
+        }
+        newestEpochSeen = Math.max(newestEpochSeen, lastEpoch);
+    }
+
+    /** Called when this replica has just proved that it leads: nobody else will speak for these epochs now. */
+    void ownUp() {
+        var committed = sleptThrough.headSet(state.last().getEpoch(), true);
+        committed.forEach(epoch -> unconfirmed(epoch, 0, "no node was able to judge this target in time"));
+        committed.clear();
+    }
+
+    Verdicts verdicts() {
+        var open = Stream.of(watched.keySet().stream(), sleptThrough.stream(), notices.unloggedEpochs())
+                .flatMap(epochs -> epochs)
+                .toList();
+        return Verdicts.newBuilder()
+                .setLastEpoch(state.last().getEpoch())
+                .addAllOpenEpochs(open)
+                .build();
+    }
+
+    void heard(Verdicts verdicts) {
+        Predicate<Long> settled = epoch -> epoch <= verdicts.getLastEpoch()
+                && !verdicts.getOpenEpochsList().contains(epoch);
+        watched.keySet().removeIf(settled);
+        sleptThrough.removeIf(settled);
+    }
+
+    private void unconfirmed(long epoch, long watts, String cause) {
+        notices.raise(epoch, Notice.Kind.UNCONFIRMED, watts, cause);
+    }
+}
