@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -19,8 +18,7 @@ import tidewell.input.Subcommand;
 @Command(
         name = "generate",
         description = "Writes a scenario folder: a seeded fleet, its pools and targets, and events.",
-        sortOptions = false,
-        modelTransformer = GenerateCommand.RecipeOptions.class)
+        sortOptions = false)
 public final class GenerateCommand implements Subcommand, Runnable {
     private record Key(String name, String label, String meaning) {
         String option() {
@@ -51,8 +49,7 @@ public final class GenerateCommand implements Subcommand, Runnable {
             new Key("signal_stagger_s", "S", "How much further in each next pool starts."),
             new Key("period_s", "S", "Time between targets."));
 
-    @Spec
-    CommandSpec spec;
+    private CommandSpec spec = CommandSpec.create();
 
     @Parameters(
             arity = "0..1",
@@ -67,6 +64,19 @@ public final class GenerateCommand implements Subcommand, Runnable {
 
     @Option(names = "--force", description = "Replace a scenario that is already there.")
     boolean force;
+
+    /** Options are passed on as text, so a value gets the same checks here as in a recipe file. */
+    @Spec
+    void addOptionsTo(CommandSpec command) {
+        spec = command;
+        for (Key key : KEYS) {
+            command.addOption(OptionSpec.builder(key.option())
+                    .type(String.class)
+                    .paramLabel(key.label)
+                    .description(key.meaning)
+                    .build());
+        }
+    }
 
     @Override
     public void run() {
@@ -89,21 +99,6 @@ public final class GenerateCommand implements Subcommand, Runnable {
         @Override
         public Iterator<String> iterator() {
             return Recipe.SHIPPED.iterator();
-        }
-    }
-
-    /** Options are passed on as text, so a value gets the same checks here as in a recipe file. */
-    static final class RecipeOptions implements IModelTransformer {
-        @Override
-        public CommandSpec transform(CommandSpec command) {
-            for (Key key : KEYS) {
-                command.addOption(OptionSpec.builder(key.option())
-                        .type(String.class)
-                        .paramLabel(key.label)
-                        .description(key.meaning)
-                        .build());
-            }
-            return command;
         }
     }
 }
