@@ -1,0 +1,154 @@
+package tidewell.agent;
+
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+/**
+ * One boot of a unit: it checks the fence, applies and ends setpoints, and records what was delivered. One thread makes
+ * all calls, with readings of the unit's own monotonic clock taken just before each.
+ */
+public final class Agent {
+    public static final int REPORT_PERIOD_MILLIS = 500;
+    public static final int MAX_HOLD_MILLIS = 10_000;
+    public static final int MAX_RECORDS_PER_REPORT = 64;
+    /** The end of the hold while no setpoint is in force. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    private final long bootId;
+    private final Inverter inverter;
+    private final Journal journal;
+    /** Keeps the journal in order across a reboot, whatever the dispatcher sends. */
+    private final long recordedBeforeBoot;
+
+    private long appliedStamp = Stamp.NONE;
+    private long appliedMillis;
+    private double joulesWhenApplied;
+    private int setpointWatts;
+    private long holdEndsMillis = NEVER;
+    private boolean recordedSinceBoot;
+
+    /** Returns the inverter to its baseline, since the hold of an earlier boot's setpoint is forgotten. */
+    public Agent(long bootId, Inverter inverter, Journal journal) {
+        if (bootId == 0) {
+            throw new IllegalArgumentException("a boot id is never zero");
+        }
+        this.bootId = bootId;
+        this.inverter = inverter;
+        this.journal = journal;
+        this.recordedBeforeBoot = journal.records().stream()
+                .mapToLong(MemoryJournal::stampOf)
+                .max()
+                .orElse(Stamp.NONE);
+        inverter.steer(0);
+    }
+
+    /** Checks a command and applies it, in one step. Its token and its receipt count even if it is refused. */
+    public Outcome handle(long token, long stamp, Command command, long nowMillis) {
+        expire(nowMillis);
+        stored(Stamp.of(command.getStoredEpoch(), command.getStoredRevision()));
+        if (token > journal.token()) {
+            journal.saveToken(token);
+        }
+        Outcome outcome = judge(token, stamp, command, nowMillis);
+        if (outcome == Outcome.APPLIED) {
+            apply(stamp, command, nowMillis);
+        }
+        return outcome;
+    }
+
+    /** A receipt: the cluster has stored every record up to and including this stamp. */
+    public void stored(long stamp) {
+        journal.forgetThrough(stamp);
+    }
+
+    /** When {@link #expire} must be called, even with every link down. */
+    public long holdEndsMillis() {
+        return holdEndsMillis;
+    }
+
+    /** Ends the setpoint if its hold has run out. */
+    public void expire(long nowMillis) {
+        if (nowMillis >= holdEndsMillis) {
+            // The inverter comes first: a journal that fails must not leave it running.
+            inverter.steer(0);
+            closeRecord(nowMillis, inverter.deliveredJoules());
+        }
+    }
+
+    public Report report(int slot, long nowMillis) {
+        expire(nowMillis);
+        var report = Report.newBuilder();
+        inverter.read(report);
+        report.setSlot(slot).setBootId(bootId).setClockMs(nowMillis);
+        if (appliedStamp != Stamp.NONE) {
+            report.setEpoch(Stamp.epoch(appliedStamp))
+                    .setRevision(Stamp.revision(appliedStamp))
+                    .setAppliedAgeMs(Math.clamp(nowMillis - appliedMillis, 0, Integer.MAX_VALUE));
+        }
+        if (inForce()) {
+            report.setSetpointW(setpointWatts).setHoldLeftMs((int) (holdEndsMillis - nowMillis));
+        }
+        for (DeliveryRecord record : journal.records()) {
+            if (report.addRecords(record).getRecordsCount() == MAX_RECORDS_PER_REPORT) {
+                break;
+            }
+        }
+        return report.build();
+    }
+
+    /** No setpoint is in force, and the cluster has every record. */
+    public boolean drained() {
+        return !inForce() && journal.records().isEmpty();
+    }
+
+    private Outcome judge(long token, long stamp, Command command, long nowMillis) {
+        if (token < journal.token()) {
+            return Outcome.STALE_TOKEN;
+        }
+        if (command.getBootId() != bootId) {
+            return Outcome.WRONG_BOOT;
+        }
+        if (stamp <= Math.max(appliedStamp, recordedBeforeBoot)) {
+            return stamp == appliedStamp ? Outcome.DUPLICATE : Outcome.SUPERSEDED;
+        }
+        if (nowMillis >= command.getApplyByMs()) {
+            return Outcome.LATE;
+        }
+        int recordsOwed = inForce() ? 2 : 1;
+        return journal.room() < recordsOwed ? Outcome.JOURNAL_FULL : Outcome.APPLIED;
+    }
+
+    private void apply(long stamp, Command command, long nowMillis) {
+        // The inverter comes first: a slow write to the journal must not carry the setpoint past its deadline.
+        inverter.steer(command.getSetpointW());
+        double meterJoules = inverter.deliveredJoules();
+        if (inForce()) {
+            closeRecord(nowMillis, meterJoules);
+        }
+        appliedStamp = stamp;
+        appliedMillis = nowMillis;
+        joulesWhenApplied = meterJoules;
+        setpointWatts = command.getSetpointW();
+        holdEndsMillis = nowMillis + Math.min(Integer.toUnsignedLong(command.getHoldMs()), MAX_HOLD_MILLIS);
+    }
+
+    private void closeRecord(long nowMillis, double meterJoules) {
+        long inForceMillis = nowMillis - appliedMillis;
+        double joules = meterJoules - joulesWhenApplied;
+        holdEndsMillis = NEVER;
+        journal.append(DeliveryRecord.newBuilder()
+                .setEpoch(Stamp.epoch(appliedStamp))
+                .setRevision(Stamp.revision(appliedStamp))
+                .setDeliveredW(inForceMillis == 0 ? 0 : (int) Math.round(joules * 1000 / inForceMillis))
+                .setInForceMs((int) inForceMillis)
+                .setFirstSinceBoot(!recordedSinceBoot)
+                .build());
+        recordedSinceBoot = true;
+    }
+
+    private boolean inForce() {
+        return holdEndsMillis != NEVER;
+    }
+}

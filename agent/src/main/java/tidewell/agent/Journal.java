@@ -1,0 +1,24 @@
+package tidewell.agent;
+
+import java.util.Collection;
+import tidewell.protocol.unit.DeliveryRecord;
+
+/** All that survives a reboot. A token or record is durable when the call that saves it returns. */
+public interface Journal {
+    /** The highest token saved, or 0. */
+    long token();
+
+    void saveToken(long token);
+
+    /** How many more records fit. */
+    int room();
+
+    /** Called only while there is room, and with rising (epoch, revision). */
+    void append(DeliveryRecord record);
+
+    /** The records not yet forgotten, oldest first. The caller only reads them. */
+    Collection<DeliveryRecord> records();
+
+    /** Forgets the records up to and including this stamp. It need not be durable, since a repeat is harmless. */
+    void forgetThrough(long stamp);
+}

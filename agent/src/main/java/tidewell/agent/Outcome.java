@@ -1,0 +1,18 @@
+package tidewell.agent;
+
+/** What became of a command that reached a unit. */
+public enum Outcome {
+    APPLIED,
+    /** The command last applied, again: normally its copy from the shard's other holder. */
+    DUPLICATE,
+    /** The unit has seen a higher token. */
+    STALE_TOKEN,
+    /** Its deadline was set on the clock of another boot. */
+    WRONG_BOOT,
+    /** The unit's clock has reached its deadline. */
+    LATE,
+    /** The unit has applied a later command. */
+    SUPERSEDED,
+    /** There is no room to record what it would deliver. */
+    JOURNAL_FULL
+}

@@ -1,0 +1,156 @@
+package tidewell.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+class AgentTest {
+    private static final long BOOT = 11;
+
+    private final IdealInverter inverter = new IdealInverter();
+    private final Journal journal = new MemoryJournal(100);
+    private Agent agent = new Agent(BOOT, inverter, journal);
+
+    /** Delivers its setpoint at once. */
+    private static final class IdealInverter implements Inverter {
+        int watts;
+        double joules;
+        long nowMillis;
+
+        long at(long millis) {
+            joules += watts * (double) (millis - nowMillis) / 1000;
+            nowMillis = millis;
+            return millis;
+        }
+
+        @Override
+        public void steer(int setpointWatts) {
+            watts = setpointWatts;
+        }
+
+        @Override
+        public double deliveredJoules() {
+            return joules;
+        }
+
+        @Override
+        public void read(Report.Builder report) {
+            report.setDeliveredW(watts);
+        }
+    }
+
+    private static Command.Builder command(int watts) {
+        return Command.newBuilder()
+                .setBootId(BOOT)
+                .setApplyByMs(1_000_000)
+                .setSetpointW(watts)
+                .setHoldMs(4_000);
+    }
+
+    private Outcome send(long token, long epoch, int revision, Command.Builder command, long atMillis) {
+        return agent.handle(token, Stamp.of(epoch, revision), command.build(), inverter.at(atMillis));
+    }
+
+    @Test
+    void appliesCommandsOnlyInRisingOrder() {
+        assertThat(send(1, 2, 1, command(100), 0)).isEqualTo(Outcome.APPLIED);
+        assertThat(send(1, 2, 0, command(200), 1)).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(send(2, 1, 9, command(300), 2)).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(inverter.watts).isEqualTo(100);
+        assertThat(send(2, 3, 0, command(400), 3)).isEqualTo(Outcome.APPLIED);
+        assertThat(inverter.watts).isEqualTo(400);
+    }
+
+    @Test
+    void aCopyNeitherExtendsTheHoldNorMakesARecord() {
+        send(1, 1, 0, command(100), 0);
+        assertThat(send(1, 1, 0, command(100), 900)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(agent.holdEndsMillis()).isEqualTo(4_000);
+        agent.expire(inverter.at(4_000));
+        assertThat(send(1, 1, 0, command(100), 4_100)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(inverter.watts).isZero();
+        assertThat(journal.records()).hasSize(1);
+    }
+
+    @Test
+    void refusesFromTheDeadlineOn() {
+        assertThat(send(1, 1, 0, command(100).setApplyByMs(50), 49)).isEqualTo(Outcome.APPLIED);
+        assertThat(send(1, 2, 0, command(200).setApplyByMs(50), 50)).isEqualTo(Outcome.LATE);
+        assertThat(inverter.watts).isEqualTo(100);
+    }
+
+    @Test
+    void aRefusedCommandStillRaisesTheTokenAndCarriesItsReceipt() {
+        send(1, 1, 0, command(100), 0);
+        send(1, 2, 0, command(100), 10);
+        assertThat(send(5, 3, 0, command(1).setBootId(99).setStoredEpoch(1), 20))
+                .isEqualTo(Outcome.WRONG_BOOT);
+        assertThat(journal.records()).isEmpty();
+        assertThat(send(4, 4, 0, command(1), 30)).isEqualTo(Outcome.STALE_TOKEN);
+    }
+
+    @Test
+    void theHoldEndsWithinTenSecondsWhateverIsAsked() {
+        send(1, 1, 0, command(100).setHoldMs(-1), 0);
+        assertThat(agent.report(0, inverter.at(9_999)).getHoldLeftMs()).isEqualTo(1);
+        Report after = agent.report(0, inverter.at(10_000));
+        assertThat(inverter.watts).isZero();
+        assertThat(after.getSetpointW()).isZero();
+        assertThat(after.getEpoch()).isEqualTo(1);
+        assertThat(after.getAppliedAgeMs()).isEqualTo(10_000);
+    }
+
+    @Test
+    void recordsAreRepeatedUntilTheirReceipt() {
+        send(1, 1, 0, command(100), 0);
+        send(1, 1, 1, command(-300), 1_500);
+        assertThat(agent.report(0, inverter.at(5_500)).getRecordsList())
+                .extracting(
+                        DeliveryRecord::getRevision,
+                        DeliveryRecord::getDeliveredW,
+                        DeliveryRecord::getInForceMs,
+                        DeliveryRecord::getFirstSinceBoot)
+                .containsExactly(tuple(0, 100, 1_500, true), tuple(1, -300, 4_000, false));
+        agent.stored(Stamp.of(1, 0));
+        assertThat(agent.report(0, 6_000).getRecordsCount()).isEqualTo(1);
+        assertThat(agent.drained()).isFalse();
+        agent.stored(Stamp.of(1, 1));
+        assertThat(agent.drained()).isTrue();
+    }
+
+    @Test
+    void aRebootKeepsTheTokenAndClosedRecordsAndStopsTheInverter() {
+        send(7, 1, 0, command(100), 0);
+        send(7, 2, 0, command(200), 1_000);
+        agent = new Agent(BOOT + 1, inverter, journal);
+
+        assertThat(inverter.watts).isZero();
+        assertThat(agent.report(0, 5).getEpoch()).isZero();
+        assertThat(send(7, 3, 0, command(1), 5)).isEqualTo(Outcome.WRONG_BOOT);
+        assertThat(send(6, 3, 0, command(1).setBootId(BOOT + 1), 5)).isEqualTo(Outcome.STALE_TOKEN);
+        assertThat(send(7, 1, 0, command(1).setBootId(BOOT + 1), 5)).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(send(7, 3, 0, command(1).setBootId(BOOT + 1), 5)).isEqualTo(Outcome.APPLIED);
+        assertThat(agent.report(0, inverter.at(4_005)).getRecordsList())
+                .extracting(DeliveryRecord::getEpoch, DeliveryRecord::getFirstSinceBoot)
+                .containsExactly(tuple(1L, true), tuple(3L, true));
+    }
+
+    @Test
+    void aFullJournalRefusesCommandsAndDropsNoRecord() {
+        for (int epoch = 1; epoch <= 100; epoch++) {
+            assertThat(send(1, epoch, 0, command(epoch), epoch)).isEqualTo(Outcome.APPLIED);
+        }
+        assertThat(send(1, 101, 0, command(1), 101)).isEqualTo(Outcome.JOURNAL_FULL);
+
+        Report backlog = agent.report(0, inverter.at(4_100));
+        assertThat(journal.records()).hasSize(100);
+        assertThat(backlog.getRecordsCount()).isEqualTo(Agent.MAX_RECORDS_PER_REPORT);
+        assertThat(backlog.getRecords(0).getEpoch()).isEqualTo(1);
+        assertThat(send(1, 102, 0, command(1).setStoredEpoch(64), 4_200)).isEqualTo(Outcome.APPLIED);
+    }
+}

@@ -1,0 +1,162 @@
+package tidewell.simulator;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import tidewell.input.FleetRow;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Receipt;
+import tidewell.protocol.unit.Welcome;
+import tidewell.scenario.Event;
+import tidewell.scenario.Seeds;
+import tidewell.scenario.SimUnit;
+
+/**
+ * Simulated units and their makers' clouds, with no socket, thread or clock: time moves only in {@link #advanceTo}, and
+ * the same seed and calls give the same run. A unit reports once a Welcome has given it a slot.
+ */
+public final class Fleet {
+    public static final long SAMPLE_MICROS = 100_000;
+
+    private static final int TRACED_UNITS = 20;
+
+    private record ClientKey(String name, boolean cloud) {}
+
+    private final World world;
+    private final List<Site> sites = new ArrayList<>();
+    private final Map<String, PoolSites> pools = new LinkedHashMap<>();
+    private final Map<ClientKey, Client> clients = new LinkedHashMap<>();
+    private final List<Site> traced;
+    private final Faults faults;
+
+    public Fleet(long seed, List<SimUnit> units, long startMicros, Network network, History history) {
+        var timeline = new Timeline(startMicros);
+        world = new World(seed, timeline, network, history, new SplittableRandom(seed));
+        // A pool's units are sampled together, so they are allocated together.
+        units.stream()
+                .sorted(Comparator.comparing(unit -> unit.nameplate().pool()))
+                .forEachOrdered(this::add);
+        traced = sites.stream()
+                .sorted(Comparator.comparingLong(
+                        site -> Seeds.derive(~seed, site.unit.nameplate().unit())))
+                .limit(TRACED_UNITS)
+                .toList();
+        faults = new Faults(timeline, sites, clients.values());
+        timeline.every(SAMPLE_MICROS, (Math.floorDiv(startMicros, SAMPLE_MICROS) + 1) * SAMPLE_MICROS, this::sample);
+    }
+
+    public Collection<Client> clients() {
+        return Collections.unmodifiableCollection(clients.values());
+    }
+
+    /** The pool's shards, as its newest Welcome gave them. There are none before the first. */
+    public Welcome layout(String pool) {
+        return pool(pool).layout();
+    }
+
+    /** Sets when scenario time 0 is. Random silences start then too. */
+    public void schedule(List<Event.OnUnits> events, long zeroMicros) {
+        faults.schedule(events, zeroMicros);
+    }
+
+    /** Takes a node's message, as it is read from the socket. Its commands reach their units after their delays. */
+    public void receive(String pool, Downlink message, long arrivedMicros) {
+        PoolSites members = pool(pool);
+        switch (message.getKindCase()) {
+            case WELCOME -> members.welcome(message.getWelcome());
+            case COMMANDS -> receive(members, message.getCommands(), arrivedMicros);
+            case RECEIPTS -> {
+                for (Receipt receipt : message.getReceipts().getReceiptsList()) {
+                    Site site = members.at(receipt.getSlot());
+                    if (site != null) {
+                        site.receiveReceipt(Stamp.of(receipt.getEpoch(), receipt.getRevision()), arrivedMicros);
+                    }
+                }
+            }
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    /** Runs everything that is due, each thing at its own time, however far the caller has fallen behind. */
+    public void advanceTo(long nowMicros) {
+        world.timeline().advanceTo(nowMicros);
+    }
+
+    /** Ends all events and random silences, for good. */
+    public void finish() {
+        faults.finish();
+    }
+
+    /** No command is on its way, no setpoint is in force, and every record has its receipt. */
+    public boolean drained() {
+        return sites.stream().allMatch(Site::drained);
+    }
+
+    /** For tests and oracles, never for a dispatcher. */
+    public Truth truth(String pool, String unit) {
+        Site site = pool(pool).named(unit);
+        if (site == null) {
+            throw new IllegalArgumentException(unit + " is not simulated in " + pool);
+        }
+        site.catchUp();
+        Battery battery = site.battery;
+        return new Truth(
+                battery.deliveredWatts(),
+                battery.baselineWatts(),
+                battery.upWatts(),
+                battery.downWatts(),
+                battery.chargePercent(),
+                site.steerable());
+    }
+
+    private void add(SimUnit unit) {
+        FleetRow row = unit.nameplate();
+        boolean cloud = !row.direct();
+        PoolSites pool = pools.computeIfAbsent(row.pool(), PoolSites::new);
+        Client client = clients.computeIfAbsent(
+                new ClientKey(cloud ? row.maker() : row.unit(), cloud), key -> new Client(key.name, cloud, world));
+        Outbox outbox = client.outbox(pool);
+        var site = new Site(unit, world, client, outbox);
+        outbox.sites.add(site);
+        pool.add(site);
+        sites.add(site);
+    }
+
+    private PoolSites pool(String name) {
+        PoolSites pool = pools.get(name);
+        if (pool == null) {
+            throw new IllegalArgumentException("no unit of " + name + " is simulated");
+        }
+        return pool;
+    }
+
+    private void receive(PoolSites pool, Commands commands, long arrivedMicros) {
+        long stamp = Stamp.of(commands.getEpoch(), commands.getRevision());
+        for (Command command : commands.getCommandsList()) {
+            Site site = pool.at(command.getSlot());
+            if (site != null) {
+                var arrival = new History.Arrival(commands.getToken(), stamp, command.getSetpointW(), arrivedMicros);
+                faults.sent(site, arrival, command);
+                site.receive(arrival, command);
+            }
+        }
+    }
+
+    private void sample() {
+        long nowMicros = world.timeline().nowMicros();
+        pools.values().forEach(pool -> pool.sample(nowMicros, world.history()));
+        for (Site site : traced) {
+            Battery battery = site.battery;
+            world.history()
+                    .trace(nowMicros, site.unit.nameplate().unit(), battery.deliveredWatts(), battery.chargePercent());
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package tidewell.simulator;
+
+import tidewell.protocol.unit.Reports;
+
+/** Carries a fleet's messages to the nodes. The simulated delay and loss have already been applied. */
+public interface Network {
+    /** These reports go to every holder of their shard. */
+    void send(Client from, String pool, Reports reports);
+
+    /** The client's sockets close, and stay closed until {@link #connect}. */
+    default void disconnect(Client client) {}
+
+    /** The client comes back, and says Hello for all its units. */
+    default void connect(Client client) {}
+}

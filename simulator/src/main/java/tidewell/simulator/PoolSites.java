@@ -1,0 +1,80 @@
+package tidewell.simulator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tidewell.protocol.unit.Admission;
+import tidewell.protocol.unit.Welcome;
+
+/** This fleet's units of one pool, and what the pool's Welcomes have said. */
+final class PoolSites {
+    /** No pool comes near this, and it bounds what a wrong Welcome can make the simulator allocate. */
+    private static final int MAX_SLOTS = 1 << 26;
+
+    final String name;
+
+    private final List<Site> sites = new ArrayList<>();
+    private final Map<String, Site> byName = new HashMap<>();
+    private @Nullable Site[] bySlot = new Site[0];
+    private Welcome layout = Welcome.getDefaultInstance();
+
+    PoolSites(String name) {
+        this.name = name;
+    }
+
+    void add(Site site) {
+        sites.add(site);
+        byName.put(site.unit.nameplate().unit(), site);
+    }
+
+    @Nullable
+    Site named(String unit) {
+        return byName.get(unit);
+    }
+
+    @Nullable
+    Site at(int slot) {
+        return slot >= 0 && slot < bySlot.length ? bySlot[slot] : null;
+    }
+
+    /** The shards of the newest Welcome, without its units. */
+    Welcome layout() {
+        return layout;
+    }
+
+    void welcome(Welcome welcome) {
+        if (welcome.getShardsCount() > 0
+                && (layout.getShardsCount() == 0 || welcome.getLayoutVersion() > layout.getLayoutVersion())) {
+            layout = welcome.toBuilder().clearUnits().build();
+        }
+        for (Admission admission : welcome.getUnitsList()) {
+            Site site = byName.get(admission.getUnit());
+            int slot = admission.getSlot();
+            if (site != null && admission.hasSlot() && slot >= 0 && slot < MAX_SLOTS) {
+                if (slot >= bySlot.length) {
+                    bySlot = Arrays.copyOf(bySlot, 2 * slot + 1);
+                }
+                bySlot[slot] = site;
+                site.admit(slot);
+            }
+        }
+    }
+
+    void sample(long nowMicros, History history) {
+        double deliveredWatts = 0;
+        double upWatts = 0;
+        double downWatts = 0;
+        for (Site site : sites) {
+            site.catchUp();
+            deliveredWatts += site.battery.deliveredWatts();
+            if (site.steerable()) {
+                upWatts += site.battery.upWatts();
+                downWatts += site.battery.downWatts();
+            }
+        }
+        history.power(nowMicros, name, deliveredWatts, upWatts, downWatts);
+    }
+}

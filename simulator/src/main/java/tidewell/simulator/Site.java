@@ -1,0 +1,181 @@
+package tidewell.simulator;
+
+import java.util.Optional;
+import java.util.SplittableRandom;
+import tidewell.agent.Agent;
+import tidewell.agent.MemoryJournal;
+import tidewell.agent.Outcome;
+import tidewell.input.FleetRow;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Report;
+import tidewell.scenario.Seeds;
+import tidewell.scenario.SimUnit;
+
+/** One simulated unit: the real agent, with a battery, a clock and a network delay around it. */
+final class Site {
+    static final int NO_SLOT = -1;
+
+    private static final long REPORT_PERIOD_MICROS = Agent.REPORT_PERIOD_MILLIS * Timeline.MILLISECOND;
+    /** Over half an hour of commands at the highest rate allowed. */
+    private static final int JOURNAL_RECORDS = 4096;
+
+    final SimUnit unit;
+    final Battery battery;
+    final SplittableRandom random;
+    final Client client;
+
+    private final World world;
+    private final Outbox outbox;
+    private final Instruments instruments;
+    private final WatchedJournal journal;
+    private final DelayLine up;
+    private final DelayLine down;
+
+    private Condition condition = Condition.HEALTHY;
+    private UnitClock clock;
+    private Agent agent;
+    private long holdEndsMicros = Long.MAX_VALUE;
+    private int slot = NO_SLOT;
+    private int commandsOnTheWay;
+    private long throttledUntilMicros = Long.MIN_VALUE;
+    private long lastPassedStamp = Stamp.NONE;
+
+    Site(SimUnit unit, World world, Client client, Outbox outbox) {
+        this.unit = unit;
+        this.world = world;
+        this.client = client;
+        this.outbox = outbox;
+        FleetRow row = unit.nameplate();
+        random = new SplittableRandom(Seeds.derive(world.seed(), row.unit()));
+        battery = new Battery(unit, nowMicros());
+        instruments = new Instruments(battery, random);
+        journal = new WatchedJournal(
+                new MemoryJournal(JOURNAL_RECORDS), record -> world.history().record(row.pool(), row.unit(), record));
+        up = new DelayLine(unit.latencyMillis(), random);
+        down = new DelayLine(unit.latencyMillis(), world.downlinkRandom());
+        boot();
+        world.timeline().every(REPORT_PERIOD_MICROS, nowMicros() + random.nextLong(REPORT_PERIOD_MICROS), this::report);
+    }
+
+    void admit(int slot) {
+        this.slot = slot;
+    }
+
+    int slot() {
+        return slot;
+    }
+
+    Condition condition() {
+        return condition;
+    }
+
+    boolean steerable() {
+        return condition.hears && condition.follows;
+    }
+
+    boolean drained() {
+        return commandsOnTheWay == 0 && (condition.tripped ? journal.records().isEmpty() : agent.drained());
+    }
+
+    /** Brings the battery up to now, ending a hold at its exact time on the way. */
+    void catchUp() {
+        if (holdEndsMicros <= nowMicros()) {
+            battery.advanceTo(holdEndsMicros);
+            agent.expire(clock.millisAt(holdEndsMicros));
+            holdEndsMicros = Long.MAX_VALUE;
+        }
+        battery.advanceTo(nowMicros());
+    }
+
+    void suffer(Condition next) {
+        catchUp();
+        boolean reboots = condition.tripped && !next.tripped;
+        condition = next;
+        battery.suffer(next);
+        instruments.suffer(next);
+        if (next.tripped) {
+            holdEndsMicros = Long.MAX_VALUE;
+        } else if (reboots) {
+            boot();
+        }
+    }
+
+    /** A command comes from the network. It is lost if the link is cut as it goes in, or as it comes out. */
+    void receive(History.Arrival arrival, Command command) {
+        boolean passes = condition.hears && passesThrottle(arrival);
+        commandsOnTheWay++;
+        world.timeline().at(down.pass(arrival.arrivedMicros() + condition.downDelayMicros), () -> {
+            commandsOnTheWay--;
+            Optional<Outcome> outcome = passes && condition.hears ? handle(arrival, command) : Optional.empty();
+            if (outcome.orElse(null) != Outcome.DUPLICATE) {
+                log(arrival, outcome);
+            }
+        });
+    }
+
+    void receiveReceipt(long stamp, long arrivedMicros) {
+        if (condition.hears) {
+            world.timeline().at(down.pass(arrivedMicros + condition.downDelayMicros), () -> {
+                if (condition.hears) {
+                    agent.stored(stamp);
+                }
+            });
+        }
+    }
+
+    /** An old command is handed to the unit itself, whatever the state of its link. */
+    void replay(History.Arrival arrival, Command command) {
+        log(arrival, condition.tripped ? Optional.empty() : handle(arrival, command));
+    }
+
+    private Optional<Outcome> handle(History.Arrival arrival, Command command) {
+        catchUp();
+        Outcome outcome = agent.handle(arrival.token(), arrival.stamp(), command, clock.millisAt(nowMicros()));
+        long endsMillis = agent.holdEndsMillis();
+        holdEndsMicros = endsMillis == Agent.NEVER ? Long.MAX_VALUE : clock.microsAt(endsMillis);
+        return Optional.of(outcome);
+    }
+
+    /** The agent's clock was read at this same instant, so the history shows the fence as the unit judged it. */
+    private void log(History.Arrival arrival, Optional<Outcome> outcome) {
+        FleetRow row = unit.nameplate();
+        world.history().command(row.pool(), row.unit(), arrival, nowMicros(), outcome);
+    }
+
+    private boolean passesThrottle(History.Arrival arrival) {
+        if (condition.throttleMicros == 0 || arrival.stamp() == lastPassedStamp) {
+            return true;
+        }
+        if (arrival.arrivedMicros() < throttledUntilMicros) {
+            return false;
+        }
+        throttledUntilMicros = arrival.arrivedMicros() + condition.throttleMicros;
+        lastPassedStamp = arrival.stamp();
+        return true;
+    }
+
+    private void report() {
+        catchUp();
+        battery.wander((double) REPORT_PERIOD_MICROS / Timeline.SECOND, random);
+        if (slot == NO_SLOT || !condition.speaks) {
+            return;
+        }
+        Report report = agent.report(slot, clock.millisAt(nowMicros()));
+        world.timeline().at(up.pass(nowMicros() + condition.upDelayMicros), () -> {
+            // What a unit said before it tripped is already on its way.
+            if (condition.speaks || condition.tripped) {
+                outbox.add(report);
+            }
+        });
+    }
+
+    private void boot() {
+        clock = UnitClock.boot(nowMicros(), random);
+        agent = new Agent(random.nextLong() | 1, instruments, journal);
+    }
+
+    private long nowMicros() {
+        return world.timeline().nowMicros();
+    }
+}

@@ -1,0 +1,10 @@
+package tidewell.simulator;
+
+/** What a unit is really doing. {@code upWatts} and {@code downWatts} are its limits net of the baseline. */
+public record Truth(
+        double deliveredWatts,
+        double baselineWatts,
+        double upWatts,
+        double downWatts,
+        double chargePercent,
+        boolean steerable) {}
