@@ -277,9 +277,6 @@ public final class PoolReplica implements StateMachine {
         if (echo.isPresent()) {
             planner.commanded(state.lastStamp(), allocation.getSetpoints(), nowMillis);
         }
-        if (allocation.getRevision() == 0 && arrival.isPresent()) {
-            watch.checkAllocated(allocation);
-        }
         if (echo.isPresent() && term != null && term.proposer().token() == entry.getToken()) {
             watch.ownUp();
             if (allocation.getRevision() == 0) {

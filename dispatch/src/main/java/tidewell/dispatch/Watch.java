@@ -54,61 +54,57 @@ final class Watch {
         }
     }
 
-    /** A target that revision 0 could not give to answering units gets a notice, however it turns out. */
-    void checkAllocated(Allocation first) {
-        double bandWatts = Pools.bandWatts(state.settings(), first.getTargetW());
-        long missingWatts = first.getTargetW() - first.getAllocatedW();
-        if (first.getOutdated()) {
-            notices.raise(first.getEpoch(), Notice.Kind.SHORT, missingWatts, "the target came too late to be followed");
-        } else if (Math.abs(first.getShortW()) > bandWatts) {
-            notices.raise(first.getEpoch(), Notice.Kind.SHORT, first.getShortW(), "the units cannot give this much");
-        } else if (Math.abs(missingWatts) > bandWatts) {
-            notices.raise(first.getEpoch(), Notice.Kind.UNCONFIRMED, missingWatts, "the plan leans on silent units");
-        }
-    }
-
     void tick(long nowMillis, boolean coordinating) {
         watched.values().removeIf(target -> judge(target, nowMillis, coordinating));
     }
 
     /** Says whether the verdict is final. A follower keeps its doubts to itself until the last call. */
     private boolean judge(Watched target, long nowMillis, boolean coordinating) {
-        long epoch = target.first().getEpoch();
+        Allocation first = target.first();
+        long epoch = first.getEpoch();
         long leftMillis = target.dueMillis() + state.settings().getDeadlineMs() - nowMillis;
+        boolean committed = epoch <= state.last().getEpoch();
+        boolean lastCall = leftMillis <= LAST_CALL_LEAD_MILLIS;
+        if (first.getOutdated()) {
+            if (committed) {
+                notices.raise(epoch, Notice.Kind.SHORT, first.getTargetW(), "the target came too late to be followed");
+            }
+            return committed;
+        }
         if (leftMillis < 0) {
             sleptThrough.add(epoch);
             return true;
         }
-        boolean lastCall = leftMillis <= LAST_CALL_LEAD_MILLIS;
-        if (epoch > state.last().getEpoch()) {
-            if (lastCall) {
-                unconfirmed(epoch, target.first().getTargetW(), "this node has lost touch with the pool's majority");
-            }
-            return lastCall;
+        Outlook outlook = committed
+                ? planner.outlook(epoch, nowMillis, lastCall)
+                : new Outlook.Unconfirmed(first.getTargetW(), "this node has lost touch with the pool's majority");
+        if (lastCall || (coordinating && committed)) {
+            return speak(first, outlook, lastCall);
         }
-        if (target.first().getOutdated()) {
+        return outlook instanceof Outlook.Met && fullyAllocated(first);
+    }
+
+    private boolean speak(Allocation first, Outlook outlook, boolean lastCall) {
+        long epoch = first.getEpoch();
+        if (outlook instanceof Outlook.Shortfall(long watts, String cause)) {
+            notices.raise(epoch, Notice.Kind.SHORT, watts, cause);
             return true;
         }
-        boolean speak = coordinating || lastCall;
-        return switch (planner.outlook(epoch, nowMillis, lastCall)) {
-            case Outlook.Met _ -> true;
-            case Outlook.Shortfall(long watts, String cause)
-            when speak -> {
-                notices.raise(epoch, Notice.Kind.SHORT, watts, cause);
-                yield true;
-            }
-            case Outlook.Unconfirmed(long watts, String cause)
-            when speak -> {
-                unconfirmed(epoch, watts, cause);
-                yield lastCall;
-            }
-            default -> {
-                if (lastCall) {
-                    unconfirmed(epoch, target.first().getTargetW(), "the meters have not shown the target to be met");
-                }
-                yield lastCall;
-            }
-        };
+        if (outlook instanceof Outlook.Unconfirmed(long watts, String cause)) {
+            unconfirmed(epoch, watts, cause);
+        } else if (!fullyAllocated(first)) {
+            long restWatts = first.getTargetW() - first.getAllocatedW();
+            unconfirmed(epoch, restWatts, "the setpoints of answering units do not sum to the target");
+        } else if (lastCall && outlook instanceof Outlook.Open) {
+            unconfirmed(epoch, first.getTargetW(), "the meters have not shown the target to be met");
+        }
+        return lastCall || outlook instanceof Outlook.Met;
+    }
+
+    /** A target that revision 0 did not give to answering units gets a notice, however it turns out. */
+    private boolean fullyAllocated(Allocation first) {
+        return Math.abs(first.getTargetW() - first.getAllocatedW())
+                < Pools.bandWatts(state.settings(), first.getTargetW());
     }
 
     /** A new coordinator answers for targets that were open when it restarted, unless it has heard their verdicts. */

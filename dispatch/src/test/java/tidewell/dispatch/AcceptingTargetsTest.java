@@ -1,0 +1,101 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
+
+class AcceptingTargetsTest {
+    private final Bench bench = new Bench();
+
+    @Test
+    void aTargetIsAcceptedOnlyOnceCommitted() {
+        bench.committing = false;
+        List<Answer> answers = bench.node(0).offer(1, 5_000, 0);
+        bench.run(500);
+        assertThat(answers).isEmpty();
+
+        bench.committing = true;
+        bench.run(1);
+        assertThat(answers).containsExactly(new Answer.Accepted(1));
+    }
+
+    @Test
+    void aTargetThatNeverCommitsIsUnknownAndOneBehindItIsRefused() {
+        bench.committing = false;
+        List<Answer> first = bench.node(0).offer(1, 5_000, 0);
+        List<Answer> second = bench.node(0).offer(2, 6_000, 0);
+        bench.run(2_200);
+
+        assertThat(first).singleElement().isInstanceOf(Answer.Unknown.class);
+        assertThat(second).singleElement().isInstanceOf(Answer.Refused.class);
+        assertThat(bench.allocations()).extracting(Allocation::getSeq).containsExactly(1L);
+    }
+
+    @Test
+    void aRetryOnAnyNodeGetsTheSameEpoch() {
+        assertThat(bench.answer(1, 10, 5_000)).isEqualTo(new Answer.Accepted(1));
+        assertThat(bench.answer(0, 11, 6_000)).isEqualTo(new Answer.Accepted(2));
+        assertThat(bench.answer(2, 10, 5_000)).isEqualTo(new Answer.Accepted(1));
+        assertThat(bench.allocations()).hasSize(2);
+    }
+
+    @Test
+    void anOldSeqOrAnotherValueIsAConflict() {
+        bench.answer(0, 10, 5_000);
+        assertRefused(bench.answer(1, 9, 5_000), Answer.Cause.CONFLICT);
+        assertRefused(bench.answer(1, 10, 5_001), Answer.Cause.CONFLICT);
+    }
+
+    @Test
+    void wattsTakenForKilowattsAreRefused() {
+        assertRefused(bench.answer(0, 1, 1_000 * Bench.POOL.getSoldW()), Answer.Cause.INVALID);
+        assertRefused(bench.answer(0, 1, Long.MIN_VALUE), Answer.Cause.INVALID);
+    }
+
+    @Test
+    void aCutOffNodeRefusesNewTargetsAndDoesNotConfirmOldOnes() {
+        bench.answer(0, 1, 5_000);
+        bench.node(0).cutOff = true;
+        assertThat(bench.answer(0, 1, 5_000)).isInstanceOf(Answer.Unknown.class);
+
+        bench.run(1_000);
+        assertRefused(bench.answer(0, 2, 6_000), Answer.Cause.UNAVAILABLE);
+        assertRefused(bench.answer(1, 2, 6_000), Answer.Cause.UNAVAILABLE);
+    }
+
+    @Test
+    void aTargetPastItsDeadlineIsRecordedButMovesNothing() {
+        List<Answer> answers = bench.node(0).offer(1, 50_000, 4_500);
+        bench.run(3_000);
+
+        assertThat(answers).containsExactly(new Answer.Accepted(1));
+        assertThat(bench.allocations())
+                .singleElement()
+                .matches(late -> late.getSetpoints().getSlotsCount() == 0);
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).contains(Notice.Kind.SHORT);
+    }
+
+    @Test
+    void aSnapshotCarriesTheAcceptedTargets() {
+        bench.answer(0, 10, 5_000);
+        List<ByteString> snapshot = bench.node(0).replica.snapshot();
+        assertThat(bench.node(1).replica.snapshot()).isEqualTo(snapshot);
+
+        var restored = new PoolState();
+        assertThat(restored.restore(snapshot, restored::apply)).isEmpty();
+        assertThat(restored.accepted(10).orElseThrow().getEpoch()).isEqualTo(1);
+        assertThat(restored.roster().named("u1")).contains(Bench.UNITS.get(1));
+        assertThat(restored.snapshot()).isEqualTo(snapshot);
+    }
+
+    private static void assertRefused(Answer answer, Answer.Cause cause) {
+        assertThat(answer)
+                .isInstanceOfSatisfying(
+                        Answer.Refused.class,
+                        refused -> assertThat(refused.cause()).isEqualTo(cause));
+    }
+}

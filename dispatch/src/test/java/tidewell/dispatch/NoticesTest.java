@@ -1,0 +1,99 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tidewell.planner.Outlook;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Notice;
+
+class NoticesTest {
+    private final Bench bench = new Bench();
+
+    @Test
+    void theCoordinatorsVerdictSilencesFollowersThatCannotTell() {
+        bench.node(1).planner.outlook = new Outlook.Open();
+        bench.answer(0, 1, 50_000);
+        bench.run(6_000);
+        assertThat(bench.nodes).allMatch(node -> node.notices.isEmpty());
+    }
+
+    @Test
+    void aShortfallIsToldByEveryReplicaAndLoggedOnce() {
+        bench.node(0).planner.shortWatts = 20_000;
+        bench.node(0).planner.outlook = new Outlook.Shortfall(20_000, "empty");
+        bench.answer(0, 1, 50_000);
+        bench.run(110);
+        assertThat(bench.nodes)
+                .allSatisfy(node ->
+                        assertThat(node.notices).extracting(Notice::getWatts).containsExactly(20_000L));
+
+        bench.run(3_000);
+        assertThat(bench.log()).filteredOn(Entry::hasNotice).hasSize(1);
+    }
+
+    @Test
+    void leaningOnSilentUnitsIsUnconfirmedEvenIfTheTargetIsMet() {
+        bench.node(0).planner.heldWatts = 5_000;
+        bench.answer(0, 1, 50_000);
+        bench.run(110);
+        assertThat(bench.node(0).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.UNCONFIRMED);
+    }
+
+    @Test
+    void aFollowerGivesTheNoticeThatADeadCoordinatorOwed() {
+        bench.node(0).planner.heldWatts = 5_000;
+        bench.answer(0, 1, 50_000);
+        bench.node(0).paused = true;
+        bench.run(3_900);
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.UNCONFIRMED);
+    }
+
+    @Test
+    void aFollowerSpeaksInTimeWhenItNeverLearnsOfTheCommit() {
+        bench.committing = false;
+        bench.node(0).offer(1, 50_000, 500);
+        bench.run(1);
+        bench.node(0).paused = true;
+        bench.run(3_400);
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.UNCONFIRMED);
+    }
+
+    @Test
+    void aCoordinatorThatWakesSaysNothingOfTargetsThatItsSuccessorJudged() {
+        bench.node(0).planner.outlook = new Outlook.Open();
+        bench.answer(0, 1, 50_000);
+        bench.node(0).paused = true;
+        bench.elect(1);
+        bench.run(8_000);
+        bench.node(0).paused = false;
+        bench.elect(0);
+        bench.run(1_900);
+        assertThat(bench.nodes).allMatch(node -> node.notices.isEmpty());
+    }
+
+    @Test
+    void aTargetThatEveryNodeSleptThroughIsOwnedUpTo() {
+        bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());
+        bench.answer(0, 1, 50_000);
+        bench.nodes.forEach(node -> node.paused = true);
+        bench.run(6_000);
+        bench.nodes.forEach(node -> node.paused = false);
+        bench.run(200);
+        bench.answer(0, 2, 50_000);
+        assertThat(bench.node(0).notices).extracting(Notice::getEpoch).containsExactly(1L);
+    }
+
+    @Test
+    void aSilentOperatorIsToldAndThePoolRampsToZero() {
+        bench.answer(0, 1, 40_000);
+        bench.run(30_000);
+
+        assertThat(bench.allocations())
+                .extracting(Allocation::getAllocatedW)
+                .containsExactly(40_000L, 30_000L, 20_000L, 10_000L, 0L);
+        assertThat(bench.allocations()).allMatch(step -> step.getAllocatedW() + step.getShortW() == 40_000);
+        assertThat(bench.node(2).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.OPERATOR_SILENT);
+    }
+}

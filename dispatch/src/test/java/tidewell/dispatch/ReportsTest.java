@@ -1,0 +1,95 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Admission;
+import tidewell.protocol.unit.Hello;
+
+class ReportsTest {
+    private final Bench bench = new Bench();
+    private final TestLink first = new TestLink(bench, 0, "acme");
+    private final TestLink second = new TestLink(bench, 1, "acme");
+
+    @Test
+    void everyReplicaHearsEachReportOnce() {
+        first.report();
+        second.report();
+        bench.run(200);
+        assertThat(bench.nodes).allMatch(node -> node.planner.heard.size() == 1);
+    }
+
+    @Test
+    void aRecordIsStoredOnceThroughRepeatsAndAFailover() {
+        LongStream.rangeClosed(1, 3).forEach(seq -> bench.answer(0, seq, 5_000));
+        second.report(1, 2);
+        bench.run(700);
+        bench.elect(2);
+        bench.run(200);
+        second.report(1, 2, 3);
+        bench.run(700);
+
+        assertThat(storedEpochs()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void aReceiptIsGivenOnlyForWhatIsCommitted() {
+        bench.answer(0, 1, 5_000);
+        bench.committing = false;
+        first.report(1);
+        bench.run(700);
+        assertThat(first.report(1).receiptEpochs()).isEmpty();
+
+        bench.committing = true;
+        bench.run(10);
+        assertThat(first.report(1).receiptEpochs()).containsExactly(1L);
+    }
+
+    @Test
+    void aRecordOfAFutureCommandDoesNotShutOutTrueOnes() {
+        bench.answer(0, 1, 5_000);
+        first.report(99);
+        bench.run(700);
+        first.report(1);
+        bench.run(700);
+        assertThat(storedEpochs()).containsExactly(1L);
+    }
+
+    @Test
+    void aMakerSpeaksOnlyForItsOwnUnits() {
+        TestLink other = new TestLink(bench, 0, "volta").report();
+        bench.node(0)
+                .replica
+                .hello(other, Hello.newBuilder().addUnits("u0").addUnits("u1").build());
+        bench.run(200);
+
+        assertThat(other.rejections).hasSize(1);
+        assertThat(bench.nodes).allMatch(node -> node.planner.heard.isEmpty());
+        assertThat(other.sent.getLast().getWelcome().getUnitsList())
+                .extracting(Admission::hasSlot)
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void aUnitHasLostItsLinkOnlyWhenBothHoldersHave() {
+        first.report();
+        second.report();
+        bench.node(1).replica.closed(second);
+        bench.run(200);
+        assertThat(bench.node(2).planner.closed).isEmpty();
+
+        bench.node(0).replica.closed(first);
+        bench.run(200);
+        assertThat(bench.node(2).planner.closed).containsExactly(0);
+    }
+
+    private List<Long> storedEpochs() {
+        return bench.log().stream()
+                .flatMap(entry -> entry.getDeliveries().getStampsList().stream())
+                .map(Stamp::epoch)
+                .toList();
+    }
+}

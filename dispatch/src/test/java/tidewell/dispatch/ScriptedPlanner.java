@@ -1,0 +1,70 @@
+package tidewell.dispatch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidewell.planner.Figures;
+import tidewell.planner.Outlook;
+import tidewell.planner.Plan;
+import tidewell.planner.Planner;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+
+/** Gives each target to unit 0, and says of it whatever the test wants. */
+final class ScriptedPlanner implements Planner {
+    final List<Report> heard = new ArrayList<>();
+    final List<Integer> closed = new ArrayList<>();
+    Outlook outlook = new Outlook.Met();
+    long heldWatts;
+    long shortWatts;
+    private long targetWatts;
+
+    @Override
+    public void enrol(PoolSettings settings, List<Unit> changed) {}
+
+    @Override
+    public void heard(Report report, long heardMillis) {
+        heard.add(report);
+    }
+
+    @Override
+    public void cloudHeard(String maker, long heardMillis) {}
+
+    @Override
+    public void linkClosed(int slot, long nowMillis) {
+        closed.add(slot);
+    }
+
+    @Override
+    public void commanded(long stamp, Setpoints setpoints, long nowMillis) {}
+
+    @Override
+    public void aim(long epoch, long watts, long dueMillis) {
+        targetWatts = watts;
+    }
+
+    @Override
+    public Plan plan(long nowMillis) {
+        long watts = targetWatts - heldWatts - shortWatts;
+        var setpoints = Setpoints.newBuilder().addSlots(0).addWatts((int) watts).addHoldMs(5_000);
+        return new Plan(setpoints.build(), watts, heldWatts, shortWatts);
+    }
+
+    @Override
+    public Optional<Plan> revise(long nowMillis) {
+        return Optional.empty();
+    }
+
+    @Override
+    public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
+        return outlook;
+    }
+
+    @Override
+    public Figures figures(long nowMillis) {
+        var none = new Figures.Direction(0, 0, 0, false, 0, 0, 0);
+        return new Figures(0, 0, 0, 0, 0, none, none, List.of());
+    }
+}

@@ -1,0 +1,74 @@
+package tidewell.dispatch;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Receipt;
+import tidewell.protocol.unit.Report;
+import tidewell.protocol.unit.Reports;
+
+/** A link of one maker to one node, on which unit 0 reports. The unit's clock reads the bench's time plus an hour. */
+final class TestLink implements UnitLink {
+    static final long UNIT_ORIGIN_MILLIS = 3_600_000;
+
+    final List<Downlink> sent = new ArrayList<>();
+    final List<String> rejections = new ArrayList<>();
+    long bootId = 7;
+    private final Bench bench;
+    private final Bench.Node node;
+    private final String maker;
+
+    TestLink(Bench bench, int node, String maker) {
+        this.bench = bench;
+        this.node = bench.node(node);
+        this.maker = maker;
+    }
+
+    /** Reports with records for revision 0 of these epochs. */
+    TestLink report(long... epochs) {
+        var report = Report.newBuilder().setBootId(bootId).setClockMs(UNIT_ORIGIN_MILLIS + bench.nowMillis);
+        Arrays.stream(epochs)
+                .forEach(epoch -> report.addRecords(DeliveryRecord.newBuilder().setEpoch(epoch)));
+        node.replica.reports(
+                this, Reports.newBuilder().addReports(report).build().toByteString(), node.nowMillis());
+        return this;
+    }
+
+    List<Commands> commands() {
+        return sent.stream()
+                .filter(Downlink::hasCommands)
+                .map(Downlink::getCommands)
+                .toList();
+    }
+
+    List<Long> receiptEpochs() {
+        return sent.stream()
+                .flatMap(message -> message.getReceipts().getReceiptsList().stream())
+                .map(Receipt::getEpoch)
+                .toList();
+    }
+
+    @Override
+    public boolean speaksFor(Unit unit) {
+        return unit.getMaker().equals(maker);
+    }
+
+    @Override
+    public boolean congested() {
+        return false;
+    }
+
+    @Override
+    public void send(Downlink message) {
+        sent.add(message);
+    }
+
+    @Override
+    public void reject(String reason) {
+        rejections.add(reason);
+    }
+}
