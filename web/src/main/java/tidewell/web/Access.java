@@ -10,6 +10,8 @@ public enum Access {
     READ("a viewer or admin identity, or that of the pool's operator"),
     /** As {@link #READ}, but every operator passes: the handler filters with {@link Identity#mayRead}. */
     READ_FILTERED("a viewer, admin or operator identity"),
+    /** Follows notices, filtered in the same way. */
+    LISTEN("a viewer, admin or operator identity"),
     /** Sends targets to the path's {@code {pool}}. */
     OPERATE("the identity of the pool's operator"),
     /** Changes the fleet, the pools or the cluster. */
@@ -25,7 +27,7 @@ public enum Access {
         boolean allowed = switch (this) {
             case ANYONE -> true;
             case READ -> pool == null ? identity.readsAllPools() : identity.mayRead(pool);
-            case READ_FILTERED -> identity.readsAllPools() || identity.role() == Role.OPERATOR;
+            case READ_FILTERED, LISTEN -> identity.readsAllPools() || identity.role() == Role.OPERATOR;
             case OPERATE -> pool != null && identity.mayOperate(pool);
             case ADMINISTER -> identity.mayAdminister();
         };

@@ -1,53 +1,85 @@
 package tidewell.web;
 
-import java.io.IOException;
+import java.io.File;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import javax.net.ssl.KeyManagerFactory;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
-import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
 
-/** One identity's folder: {@code cert.pem}, {@code key.pem}, and the {@code ca.pem} that it trusts. */
+/**
+ * One identity's folder: its {@code cert.pem} and {@code key.pem}, the {@code ca.pem} that it trusts, and the
+ * {@code crl.pem} of revoked certificates. The files can be replaced while it is in use.
+ */
 public final class Credentials {
+    private final @Nullable Path folder;
     private final SSLContext context;
+    private volatile KeySet keys;
+    private volatile @Nullable String problem;
+    private List<String> versions;
 
-    private Credentials(SSLContext context) {
-        this.context = context;
+    Credentials(KeySet first, @Nullable Path folder, List<String> versions) {
+        this.folder = folder;
+        this.keys = first;
+        this.versions = versions;
+        this.context = CurrentContext.of(() -> keys.context());
     }
 
     public static Credentials load(Path folder) {
-        List<X509Certificate> chain = Pem.certificates(folder.resolve("cert.pem"));
-        try {
-            KeyStore store = KeyStore.getInstance("PKCS12");
-            store.load(null, null);
-            store.setCertificateEntry(
-                    "ca", Pem.certificates(folder.resolve("ca.pem")).getFirst());
-            var trust = TrustManagerFactory.getInstance("PKIX");
-            trust.init(store);
-            var key = Pem.key(folder.resolve("key.pem"), chain.getFirst());
-            store.setKeyEntry("own", key, new char[0], chain.toArray(X509Certificate[]::new));
-            var keys = KeyManagerFactory.getInstance("SunX509");
-            keys.init(store, new char[0]);
-            SSLContext context = SSLContext.getInstance("TLSv1.3");
-            context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-            return new Credentials(context);
-        } catch (IOException | GeneralSecurityException problem) {
-            throw new InputException(folder + " is not a usable identity: " + problem.getMessage(), problem);
-        }
+        List<String> versions = versionsIn(folder);
+        return new Credentials(KeySet.read(folder), folder, versions);
     }
 
-    static SSLParameters parameters() {
-        var parameters = new SSLParameters();
-        parameters.setProtocols(new String[] {"TLSv1.3"});
-        return parameters;
+    private static List<String> versionsIn(Path folder) {
+        return Stream.of(KeySet.CERTIFICATE, KeySet.KEY, KeySet.AUTHORITIES, KeySet.REVOCATIONS)
+                .map(name -> new File(folder.toFile(), name))
+                .map(file -> file.lastModified() + " " + file.length())
+                .toList();
+    }
+
+    /**
+     * Reads the folder again if it has changed. A set that is half copied or broken leaves the last good one in use.
+     *
+     * @return whether a new set is in use
+     */
+    public synchronized boolean refresh() {
+        if (folder == null) {
+            return false;
+        }
+        List<String> found = versionsIn(folder);
+        if (found.equals(versions) && problem == null) {
+            return false;
+        }
+        versions = found;
+        try {
+            keys = KeySet.read(folder);
+            problem = null;
+        } catch (InputException unusable) {
+            problem = unusable.getMessage();
+        }
+        return problem == null;
+    }
+
+    /** Why the files now in the folder are not the ones in use. */
+    public Optional<String> problem() {
+        return Optional.ofNullable(problem);
+    }
+
+    /** Empty if the certificate is revoked, expired or not from a trusted authority. */
+    public Optional<Identity> own() {
+        return identify(keys.own());
+    }
+
+    public Instant expiry() {
+        return keys.own().getNotAfter().toInstant();
     }
 
     /** For clients and servers alike. */
@@ -55,12 +87,37 @@ public final class Credentials {
         return context;
     }
 
-    /** Who is at the other end. */
+    static SSLParameters serverParameters() {
+        var parameters = new SSLParameters();
+        parameters.setProtocols(new String[] {"TLSv1.3"});
+        parameters.setNeedClientAuth(true);
+        return parameters;
+    }
+
+    public SSLEngine serverEngine() {
+        SSLEngine engine = context.createSSLEngine();
+        engine.setUseClientMode(false);
+        engine.setSSLParameters(serverParameters());
+        return engine;
+    }
+
+    /** It accepts any node's certificate, whatever the host. Ask {@link #identify} which node it is. */
+    public SSLEngine clientEngine() {
+        SSLEngine engine = context.createSSLEngine();
+        engine.setUseClientMode(true);
+        return engine;
+    }
+
+    /** Who is at the other end. Empty once its certificate is revoked or expired, however old the connection. */
     public Optional<Identity> identify(SSLSession session) {
         try {
-            return Identity.of((X509Certificate) session.getPeerCertificates()[0]);
+            return identify((X509Certificate) session.getPeerCertificates()[0]);
         } catch (SSLPeerUnverifiedException anonymous) {
             return Optional.empty();
         }
+    }
+
+    private Optional<Identity> identify(X509Certificate certificate) {
+        return keys.stillTrusts(certificate) ? Identity.of(certificate) : Optional.empty();
     }
 }

@@ -10,8 +10,11 @@ final class LazyBody extends OutputStream {
 
     private final HttpExchange exchange;
     private final int status;
+    private final Runnable recheck;
 
-    LazyBody(HttpExchange exchange, int status) {
+    /** {@code recheck} throws once the client's certificate no longer holds, since a stream may last for months. */
+    LazyBody(HttpExchange exchange, int status, Runnable recheck) {
+        this.recheck = recheck;
         this.exchange = exchange;
         this.status = status;
     }
@@ -39,6 +42,7 @@ final class LazyBody extends OutputStream {
 
     @Override
     public void flush() throws IOException {
+        recheck.run();
         out().flush();
     }
 }

@@ -2,23 +2,31 @@ package tidewell.web;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidewell.input.InputException;
 
-/** Reads the PEM files of an identity. */
-public final class Pem {
+/** Reads and writes the PEM files of an identity. */
+final class Pem {
+    private static final int LINE_CHARS = 64;
+
     private interface Parser<T> {
         T parse(byte[] file) throws GeneralSecurityException;
     }
@@ -26,7 +34,7 @@ public final class Pem {
     private Pem() {}
 
     /** At least one. */
-    public static List<X509Certificate> certificates(Path file) {
+    static List<X509Certificate> certificates(Path file) {
         return read(file, "a certificate", bytes -> {
             var found = CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(bytes));
             if (found.isEmpty()) {
@@ -36,19 +44,38 @@ public final class Pem {
         });
     }
 
-    public static X509CRL revocations(Path file) {
+    static X509CRL revocations(Path file) {
         return read(file, "a revocation list", bytes ->
                 (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(bytes)));
     }
 
     /** The unencrypted PKCS #8 key that belongs to this certificate. */
-    public static PrivateKey key(Path file, X509Certificate certificate) {
+    static PrivateKey key(Path file, X509Certificate certificate) {
         return read(file, "an unencrypted PKCS #8 key", bytes -> {
             String base64 = new String(bytes, StandardCharsets.US_ASCII).replaceAll("-----[A-Z ]+-----", "");
             return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
                     .generatePrivate(
                             new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
         });
+    }
+
+    static Set<BigInteger> serials(X509CRL list) {
+        return Stream.ofNullable(list.getRevokedCertificates())
+                .flatMap(Set::stream)
+                .map(X509CRLEntry::getSerialNumber)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    static String text(String label, byte[] encoded) {
+        String base64 = Base64.getMimeEncoder(LINE_CHARS, new byte[] {'\n'}).encodeToString(encoded);
+        return "-----BEGIN " + label + "-----\n" + base64 + "\n-----END " + label + "-----\n";
+    }
+
+    /** Replaces the file in one step, since a node may be reading it. Only its owner can read it. */
+    static void write(Path file, String text) throws IOException {
+        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".new", "");
+        Files.writeString(draft, text);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static <T> T read(Path file, String what, Parser<T> parser) {

@@ -13,7 +13,7 @@ import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import javax.net.ssl.SSLParameters;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +22,9 @@ import tidewell.input.InputException;
 /** Serves a {@link Router} with the JDK's HTTP server, on a virtual thread for each request. */
 public final class WebServer implements AutoCloseable {
     public static final int MAX_CONNECTIONS = 2_000;
+    /** Of requests other than targets, which are never refused for the sake of these. */
+    public static final int MAX_OTHER_REQUESTS = 256;
+
     public static final int MAX_HEADER_BYTES = 32 << 10;
     public static final int MAX_REQUEST_SECONDS = 120;
 
@@ -39,6 +42,7 @@ public final class WebServer implements AutoCloseable {
 
     private final HttpServer server;
     private final @Nullable Credentials credentials;
+    private final Semaphore otherRequests = new Semaphore(MAX_OTHER_REQUESTS);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     private WebServer(HttpServer server, @Nullable Credentials credentials) {
@@ -58,9 +62,7 @@ public final class WebServer implements AutoCloseable {
         server.setHttpsConfigurator(new HttpsConfigurator(credentials.sslContext()) {
             @Override
             public void configure(HttpsParameters connection) {
-                SSLParameters parameters = Credentials.parameters();
-                parameters.setNeedClientAuth(true);
-                connection.setSSLParameters(parameters);
+                connection.setSSLParameters(Credentials.serverParameters());
             }
         });
         return new WebServer(server, credentials);
@@ -85,7 +87,7 @@ public final class WebServer implements AutoCloseable {
             Identity identity = identify(exchange);
             Router.Match match = router.match(method, exchange.getRequestURI().getRawPath());
             match.route().access().check(identity, match.parameters().get("pool"));
-            send(exchange, match.route().handler().handle(new Request(exchange, identity, match.parameters())));
+            run(match.route(), exchange, new Request(exchange, identity, match.parameters()));
         } catch (IOException | InterruptedException | RuntimeException problem) {
             if (LazyBody.begun(exchange)) {
                 if (!(problem instanceof IOException || problem instanceof UncheckedIOException)) {
@@ -97,6 +99,20 @@ public final class WebServer implements AutoCloseable {
             sendWhole(exchange, explain(exchange, problem));
         }
         exchange.close();
+    }
+
+    private void run(Router.Route route, HttpExchange exchange, Request request)
+            throws IOException, InterruptedException {
+        // The operator's targets and notices have limits of their own, so readers cannot crowd them out.
+        int permits = route.access() == Access.OPERATE || route.access() == Access.LISTEN ? 0 : 1;
+        if (!otherRequests.tryAcquire(permits)) {
+            throw HttpException.unavailable("this node is busy with " + MAX_OTHER_REQUESTS + " requests: try again");
+        }
+        try {
+            send(exchange, route.handler().handle(request));
+        } finally {
+            otherRequests.release(permits);
+        }
     }
 
     private Identity identify(HttpExchange exchange) {
@@ -122,10 +138,11 @@ public final class WebServer implements AutoCloseable {
         };
     }
 
-    private static void send(HttpExchange exchange, Response response) throws IOException, InterruptedException {
+    private void send(HttpExchange exchange, Response response) throws IOException, InterruptedException {
         if (response.body() instanceof Response.Streamed streamed) {
             setHeaders(exchange, response);
-            var out = new BufferedOutputStream(new LazyBody(exchange, response.status()), STREAM_BUFFER_BYTES);
+            var out = new BufferedOutputStream(
+                    new LazyBody(exchange, response.status(), () -> identify(exchange)), STREAM_BUFFER_BYTES);
             streamed.writeTo(out);
             out.flush();
         } else {

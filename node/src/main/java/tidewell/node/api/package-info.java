@@ -1,0 +1,2 @@
+/** The operator's HTTP routes: targets and notices. */
+package tidewell.node.api;

@@ -1,0 +1,31 @@
+package tidewell.node.mqtt;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tidewell.input.Names;
+
+/** A topic that a client may publish to. */
+record Topic(String pool, boolean hello) {
+    static final String EXPECTED = "tidewell/v1/POOL/hello or tidewell/v1/POOL/reports";
+
+    private static final Pattern UP = Pattern.compile("tidewell/v1/([^/]+)/(hello|reports)");
+    private static final Pattern DOWN_FILTER =
+            Pattern.compile("#|(tidewell|\\+)/(#|(v1|\\+)/(#|(\\+|[^/#+]+)/(#|\\+|down)))");
+
+    static Optional<Topic> parse(String name) {
+        Matcher parts = UP.matcher(name);
+        return parts.matches() && Names.poolProblem(parts.group(1)).isEmpty()
+                ? Optional.of(new Topic(parts.group(1), parts.group(2).equals("hello")))
+                : Optional.empty();
+    }
+
+    static String down(String pool) {
+        return "tidewell/v1/" + pool + "/down";
+    }
+
+    /** Whether a subscription with this filter can match a topic that the node publishes to. */
+    static boolean coversDown(String filter) {
+        return DOWN_FILTER.matcher(filter).matches();
+    }
+}

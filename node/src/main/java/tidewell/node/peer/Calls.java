@@ -1,0 +1,77 @@
+package tidewell.node.peer;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import tidewell.web.Json;
+
+/** Questions from one node to another. A payload is the call's 8-byte id, then JSON. */
+public final class Calls {
+    /** A kind of question, and the type of its answer. */
+    public record Kind<Q, A>(String name, Class<Q> question, Class<A> answer) {}
+
+    private final Peers peers;
+    // A random start keeps a reply to an earlier process from being taken for one to this.
+    private final AtomicLong ids = new AtomicLong(ThreadLocalRandom.current().nextLong());
+    private final Map<Long, CompletableFuture<ByteString>> open = new ConcurrentHashMap<>();
+    private final Map<String, Function<ByteString, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
+
+    public Calls(Peers peers) {
+        this.peers = peers;
+        peers.on(Part.CALL, this::called);
+        peers.on(Part.REPLY, (_, reply) -> {
+            CompletableFuture<ByteString> call = open.get(idOf(reply));
+            if (call != null) {
+                call.complete(reply.payload());
+            }
+        });
+    }
+
+    /** The handler runs on an I/O thread, so it must not wait. */
+    public <Q, A> void answer(Kind<Q, A> kind, Function<Q, CompletableFuture<A>> handler) {
+        handlers.put(kind.name(), payload -> handler.apply(unpack(payload, kind.question())));
+    }
+
+    /** The result fails if no answer comes in time, in which case the question may or may not have arrived. */
+    public <Q, A> CompletableFuture<A> ask(int node, Kind<Q, A> kind, Q question, Duration patience) {
+        long id = ids.incrementAndGet();
+        var reply = new CompletableFuture<ByteString>();
+        open.put(id, reply);
+        peers.send(node, new Message(Part.CALL, kind.name(), pack(id, question)));
+        return reply.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> open.keySet().remove(id))
+                .thenApply(payload -> unpack(payload, kind.answer()));
+    }
+
+    private void called(int from, Message call) {
+        var handler = handlers.get(call.group());
+        if (handler != null) {
+            long id = idOf(call);
+            var _ = handler.apply(call.payload())
+                    .thenAccept(answer -> peers.send(from, new Message(Part.REPLY, call.group(), pack(id, answer))));
+        }
+    }
+
+    private static long idOf(Message message) {
+        return message.payload().asReadOnlyByteBuffer().getLong();
+    }
+
+    private static ByteString pack(long id, Object value) {
+        byte[] json = Json.MAPPER.writeValueAsBytes(value);
+        return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES + json.length)
+                .putLong(id)
+                .put(json)
+                .flip());
+    }
+
+    private static <T> T unpack(ByteString payload, Class<T> type) {
+        return Json.MAPPER.readValue(payload.substring(Long.BYTES).newInput(), type);
+    }
+}

@@ -1,0 +1,71 @@
+package tidewell.node.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.timeout.ReadTimeoutException;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidewell.node.runtime.Sockets;
+
+/** A connection that another node dialled. Nothing goes back on it but a byte now and then, as a sign of life. */
+final class Inbound extends ByteToMessageDecoder {
+    private static final long SIGN_OF_LIFE_GAP_MILLIS = 200;
+
+    private final Peers peers;
+    private @Nullable Greeting greeting;
+    private long nextSignMillis = Long.MIN_VALUE;
+
+    Inbound(Peers peers) {
+        this.peers = peers;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) {
+        if (!context.channel().isActive()) {
+            bytes.skipBytes(bytes.readableBytes());
+            return;
+        }
+        if (greeting == null) {
+            if (bytes.readableBytes() < Greeting.BYTES) {
+                return;
+            }
+            greeting = peers.admit(Greeting.read(bytes), context.channel());
+        }
+        // Given for any bytes, not for whole frames: a snapshot on a slow network takes seconds.
+        long nowMillis = peers.clock.nowMillis();
+        if (nowMillis >= nextSignMillis && context.channel().isWritable()) {
+            nextSignMillis = nowMillis + SIGN_OF_LIFE_GAP_MILLIS;
+            Sockets.send(context.channel(), Unpooled.copyBoolean(true));
+        }
+        readFrame(greeting.from(), bytes);
+    }
+
+    private void readFrame(int from, ByteBuf bytes) {
+        if (bytes.readableBytes() < Integer.BYTES) {
+            return;
+        }
+        int length = bytes.getInt(bytes.readerIndex());
+        if (length < 0 || length > Message.MAX_FRAME_BYTES) {
+            throw new DecoderException("it announced a frame of " + length + " bytes");
+        }
+        if (bytes.readableBytes() - Integer.BYTES >= length) {
+            ByteBuf frame = bytes.skipBytes(Integer.BYTES).readSlice(length);
+            if (length > 0) {
+                peers.deliver(from, Message.read(frame));
+            }
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
+        if (!(problem instanceof IOException || problem instanceof ReadTimeoutException)) {
+            peers.log.warn("closed the peer connection from "
+                    + context.channel().remoteAddress() + ": " + problem.getMessage());
+        }
+        Sockets.close(context.channel());
+    }
+}

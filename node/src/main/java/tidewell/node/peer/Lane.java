@@ -1,0 +1,32 @@
+package tidewell.node.peer;
+
+/** Each lane to a node has its own connection and its own bound, so that no message waits behind a slower kind. */
+enum Lane {
+    /** Raft's votes and entries, and every small message, which takes in forwarded targets and their answers. */
+    URGENT(32 << 20),
+    /** Relayed reports. They go stale quickly, so few are kept. */
+    REPORTS(8 << 20),
+    /** Snapshots, sealed segments and the fleet's definition. */
+    BULK(64 << 20);
+
+    private static final int SMALL_BYTES = 512;
+    private static final int LARGEST_URGENT_BYTES = 2 << 20;
+    private static final int LARGEST_URGENT_CATALOG_BYTES = 16 << 10;
+
+    /** With this much unsent, further messages are dropped. */
+    final long maxQueuedBytes;
+
+    Lane(long maxQueuedBytes) {
+        this.maxQueuedBytes = maxQueuedBytes;
+    }
+
+    static Lane of(Message message) {
+        int bytes = message.payload().size();
+        return switch (message.part()) {
+            case RAFT -> bytes <= LARGEST_URGENT_BYTES ? URGENT : BULK;
+            case CATALOG -> bytes <= LARGEST_URGENT_CATALOG_BYTES ? URGENT : BULK;
+            case DISPATCH, CALL, REPLY -> bytes <= SMALL_BYTES ? URGENT : REPORTS;
+            case LEDGER -> BULK;
+        };
+    }
+}

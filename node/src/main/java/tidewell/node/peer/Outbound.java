@@ -1,0 +1,200 @@
+package tidewell.node.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import tidewell.node.runtime.Sockets;
+import tidewell.node.runtime.Tally.Count;
+
+/**
+ * One lane to one node. It dials when there is something to send, and hangs up when idle or when the other end gives
+ * no sign of life. What waited for a connection that failed is dropped, so nothing arrives long out of date.
+ */
+final class Outbound {
+    private static final long REDIAL_MILLIS = 100;
+    private static final long TICK_MILLIS = 250;
+    // Ticks are counted, not time, so that a pause of this process is not blamed on the other.
+    private static final int DEAD_AFTER_TICKS = 6;
+    private static final int HANDSHAKE_TICKS = 14;
+    private static final int IDLE_AFTER_TICKS = 240;
+    private static final int MESSAGE_OVERHEAD_BYTES = 128;
+
+    private final Peers peers;
+    private final int node;
+    private final Lane lane;
+    private final EventLoop thread;
+    private final Queue<Message> waiting = new ConcurrentLinkedQueue<>();
+    private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicBoolean pumpDue = new AtomicBoolean();
+    private boolean dialling;
+    private @Nullable Connection live;
+
+    Outbound(Peers peers, int node, Lane lane) {
+        this.peers = peers;
+        this.node = node;
+        this.lane = lane;
+        this.thread = peers.sockets.nextThread();
+    }
+
+    void send(Message message) {
+        if (unsentBytes.get() > lane.maxQueuedBytes) {
+            peers.tally.add(Count.PEER_MESSAGES_SHED);
+            return;
+        }
+        unsentBytes.addAndGet(weight(message));
+        waiting.add(message);
+        if (pumpDue.compareAndSet(false, true)) {
+            later(this::pump, 0);
+        }
+    }
+
+    private static long weight(Message message) {
+        return (long) message.payload().size() + MESSAGE_OVERHEAD_BYTES;
+    }
+
+    private void later(Runnable task, long delayMillis) {
+        try {
+            if (delayMillis == 0) {
+                thread.execute(task);
+            } else {
+                var _ = thread.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+            }
+        } catch (RejectedExecutionException stopping) {
+            waiting.clear();
+        }
+    }
+
+    private void pump() {
+        pumpDue.set(false);
+        Connection connection = live;
+        if (connection != null) {
+            connection.writeWaiting();
+        } else if (!dialling && !waiting.isEmpty()) {
+            dialling = true;
+            // A name server may take seconds, and this thread carries other nodes' heartbeats.
+            Thread.startVirtualThread(() -> {
+                InetSocketAddress address = peers.resolve(node);
+                later(() -> dial(address), 0);
+            });
+        }
+    }
+
+    private void dial(InetSocketAddress address) {
+        if (address.isUnresolved()) {
+            lost("its host name is not known");
+            return;
+        }
+        peers.sockets
+                .dial(thread, address, channel -> channel.pipeline().addLast(new Connection(channel)))
+                .addListener(dialled -> {
+                    if (!dialled.isSuccess()) {
+                        lost(dialled.cause().getMessage());
+                    }
+                });
+    }
+
+    private void lost(@Nullable String cause) {
+        live = null;
+        for (Message message = waiting.poll(); message != null; message = waiting.poll()) {
+            unsentBytes.addAndGet(-weight(message));
+        }
+        if (lane == Lane.URGENT && cause != null) {
+            peers.lost(node, cause);
+        }
+        dialling = true;
+        later(
+                () -> {
+                    dialling = false;
+                    pump();
+                },
+                REDIAL_MILLIS);
+    }
+
+    private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+        private final Channel channel;
+        private int ticksToLive = peers.sockets.secure() ? HANDSHAKE_TICKS : DEAD_AFTER_TICKS;
+        private int idleTicks;
+        private boolean heard;
+        private @Nullable String cause = "it closed the connection";
+
+        Connection(Channel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            Sockets.send(channel, peers.greeting(node).bytes());
+            later(this::tick, TICK_MILLIS);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf signOfLife) {
+            ticksToLive = DEAD_AFTER_TICKS;
+            if (!heard) {
+                peers.checkIdentity(channel, node);
+                heard = true;
+                live = this;
+                if (lane == Lane.URGENT) {
+                    peers.reached(node);
+                }
+                writeWaiting();
+            }
+        }
+
+        void writeWaiting() {
+            idleTicks = 0;
+            for (Message message = waiting.poll(); message != null; message = waiting.poll()) {
+                long weight = weight(message);
+                peers.tally.add(Count.PEER_BYTES_SENT, message.payload().size());
+                channel.write(message.frame(channel.alloc())).addListener(_ -> unsentBytes.addAndGet(-weight));
+            }
+            channel.flush();
+        }
+
+        private void tick() {
+            if (!channel.isActive()) {
+                return;
+            }
+            if (ticksToLive < DEAD_AFTER_TICKS && heard) {
+                Sockets.send(channel, Unpooled.copyInt(0));
+            }
+            if (--ticksToLive < 0) {
+                hangUp("it gives no sign of life");
+            } else if (++idleTicks > IDLE_AFTER_TICKS && unsentBytes.get() == 0) {
+                hangUp(null);
+            } else {
+                later(this::tick, TICK_MILLIS);
+            }
+        }
+
+        private void hangUp(@Nullable String why) {
+            cause = why;
+            // Past TLS, whose farewell would wait for an end that does not read.
+            var _ = channel.pipeline().firstContext().close();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
+            boolean expected = problem instanceof IOException || problem instanceof DecoderException;
+            hangUp(expected ? problem.getMessage() : problem.toString());
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            lost(cause);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package tidewell.node.peer;
+
+import java.util.Arrays;
+
+/** Which part of a node a message is for. */
+public enum Part {
+    RAFT(1),
+    DISPATCH(2),
+    LEDGER(3),
+    CATALOG(4),
+    CALL(5),
+    REPLY(6);
+
+    private static final Part[] BY_CODE = new Part[Byte.MAX_VALUE + 1];
+
+    static {
+        Arrays.stream(values()).forEach(part -> BY_CODE[part.code] = part);
+    }
+
+    final int code;
+
+    Part(int code) {
+        this.code = code;
+    }
+
+    static Part of(int code) {
+        if (code < 0 || BY_CODE[code] == null) {
+            throw new IllegalArgumentException("no part has the code " + code);
+        }
+        return BY_CODE[code];
+    }
+}

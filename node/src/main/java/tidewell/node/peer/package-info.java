@@ -1,0 +1,2 @@
+/** The connections between nodes. */
+package tidewell.node.peer;

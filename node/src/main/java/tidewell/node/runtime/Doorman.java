@@ -1,0 +1,50 @@
+package tidewell.node.runtime;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.TimeUnit;
+import tidewell.protocol.Clock;
+
+/**
+ * Stands at a listening socket. It paces a storm of connections by leaving them in the kernel's backlog, where they
+ * cost nothing, and closes those beyond the limit at once.
+ */
+public final class Doorman extends ChannelInboundHandlerAdapter {
+    private static final int SLICES_PER_SECOND = 25;
+
+    private final Sockets sockets;
+    private final int maxConnections;
+    private final int perSlice;
+    private final QuietLog log;
+    private int admitted;
+
+    public Doorman(Sockets sockets, int maxConnections, int perSecond, Clock clock) {
+        this.sockets = sockets;
+        this.maxConnections = maxConnections;
+        this.perSlice = Math.max(1, perSecond / SLICES_PER_SECOND);
+        this.log = new QuietLog(Doorman.class, clock);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+        if (sockets.connections() < maxConnections) {
+            context.fireChannelRead(accepted);
+        } else {
+            // It belongs to no thread yet, so it cannot be closed in the usual way.
+            ((Channel) accepted).unsafe().closeForcibly();
+            log.warn(context.channel().localAddress() + " turned a connection away at its limit of " + maxConnections
+                    + ": raise max_links and the limit on open files, or add nodes");
+        }
+        if (++admitted == perSlice) {
+            context.channel().config().setAutoRead(false);
+            var _ = context.executor()
+                    .schedule(() -> resume(context), 1_000 / SLICES_PER_SECOND, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void resume(ChannelHandlerContext context) {
+        admitted = 0;
+        context.channel().config().setAutoRead(true);
+    }
+}

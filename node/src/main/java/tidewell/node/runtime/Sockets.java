@@ -1,0 +1,147 @@
+package tidewell.node.runtime;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+import tidewell.web.Credentials;
+import tidewell.web.Identity;
+
+/** The I/O threads and connections of one port, with mutual TLS on each if the node has credentials. */
+public final class Sockets implements AutoCloseable {
+    private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int BACKLOG = 16_384;
+    private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+    private static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+
+    private final EventLoopGroup threads;
+    private final @Nullable Credentials credentials;
+    private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+
+    public Sockets(String name, int threadCount, @Nullable Credentials credentials) {
+        this.credentials = credentials;
+        threads = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(name, true),
+                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    public boolean secure() {
+        return credentials != null;
+    }
+
+    public EventLoop nextThread() {
+        return threads.next();
+    }
+
+    public int connections() {
+        return connections.size();
+    }
+
+    /** Takes the port. Nothing is accepted until the returned channel is set to read. */
+    public Channel bind(InetSocketAddress address, ChannelHandler doorman, Consumer<Channel> setUp) throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(threads)
+                .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.AUTO_READ, false)
+                .handler(doorman)
+                .childHandler(initializer(Credentials::serverEngine, setUp))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(bound.cause().getMessage(), bound.cause());
+        }
+        return bound.channel();
+    }
+
+    /** Closing such a connection resets it, so that what was still unsent is not delivered late. */
+    public ChannelFuture dial(EventLoop thread, InetSocketAddress address, Consumer<Channel> setUp) {
+        return new Bootstrap()
+                .group(thread)
+                .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.SO_LINGER, 0)
+                .handler(initializer(Credentials::clientEngine, setUp))
+                .connect(address);
+    }
+
+    private ChannelHandler initializer(Function<Credentials, SSLEngine> engine, Consumer<Channel> setUp) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                connections.add(channel);
+                if (credentials != null) {
+                    // The handshake's arithmetic runs elsewhere, so that newcomers do not hold up those connected.
+                    var tls = new SslHandler(engine.apply(credentials), ForkJoinPool.commonPool());
+                    tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+                    channel.pipeline().addLast(tls);
+                }
+                setUp.accept(channel);
+            }
+        };
+    }
+
+    /** Who is at the other end of a connection that has carried data. Empty if its certificate no longer holds. */
+    public Optional<Identity> identify(Channel channel) {
+        if (credentials == null) {
+            return Optional.of(Identity.LOCAL);
+        }
+        return Optional.ofNullable(channel.pipeline().get(SslHandler.class))
+                .flatMap(tls -> credentials.identify(tls.engine().getSession()));
+    }
+
+    /** Closes the connections whose certificates have expired or been revoked since their handshakes. */
+    public void closeUntrusted() {
+        for (Channel channel : connections) {
+            SslHandler tls = channel.pipeline().get(SslHandler.class);
+            if (tls != null
+                    && tls.handshakeFuture().isSuccess()
+                    && identify(channel).isEmpty()) {
+                close(channel);
+            }
+        }
+    }
+
+    public static void close(Channel channel) {
+        var _ = channel.close();
+    }
+
+    /** A write that fails reaches the pipeline as an exception. */
+    public static void send(Channel channel, Object message) {
+        var _ = channel.writeAndFlush(message, channel.voidPromise());
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

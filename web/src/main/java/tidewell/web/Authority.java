@@ -1,0 +1,160 @@
+package tidewell.web;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tidewell.input.InputException;
+import tidewell.input.TextFiles;
+
+/**
+ * A cluster's certificate authority. Its folder holds {@code authority/}, which is secret, and beside it a folder for
+ * each identity, to be handed to its owner.
+ */
+public final class Authority {
+    public static final Duration DEFAULT_LIFE = Duration.ofDays(730);
+
+    private static final String OWN_FOLDER = "authority";
+    /** Every certificate ever made, oldest first, so that one can be revoked after its folder is gone. */
+    private static final String REGISTER = "issued.pem";
+
+    private interface Step<T> {
+        T take() throws GeneralSecurityException, IOException;
+    }
+
+    private final Path root;
+    private final Path own;
+    private final Signer signer;
+
+    private Authority(Path root, Signer signer) {
+        this.root = root;
+        this.own = root.resolve(OWN_FOLDER);
+        this.signer = signer;
+    }
+
+    public static Authority create(Path root) {
+        if (Files.exists(root.resolve(OWN_FOLDER))) {
+            throw new InputException(root + " already holds an authority: add to it with `tidewell pki issue`");
+        }
+        return writing(root, () -> {
+            var authority = new Authority(root, Signer.create());
+            Files.createDirectories(authority.own);
+            Pem.write(
+                    authority.own.resolve(KeySet.KEY),
+                    Pem.text("PRIVATE KEY", authority.signer.key().getEncoded()));
+            Pem.write(authority.own.resolve(KeySet.AUTHORITIES), text(authority.signer.certificate()));
+            authority.publish(Set.of());
+            return authority;
+        });
+    }
+
+    public static Authority open(Path root) {
+        Path own = root.resolve(OWN_FOLDER);
+        X509Certificate certificate =
+                Pem.certificates(own.resolve(KeySet.AUTHORITIES)).getFirst();
+        return new Authority(root, new Signer(certificate, Pem.key(own.resolve(KeySet.KEY), certificate)));
+    }
+
+    /** As {@code maker-acme}, or just {@code admin} where the name is that of the role. */
+    public Path folder(Identity identity) {
+        String role = identity.role().word();
+        return root.resolve(identity.name().equals(role) ? role : role + "-" + NodeClient.encode(identity.name()));
+    }
+
+    public Path issue(Identity identity, List<String> hosts) {
+        return issue(identity, hosts, DEFAULT_LIFE);
+    }
+
+    /**
+     * Writes the identity's folder with a new key. An earlier certificate holds until it is revoked.
+     *
+     * @param hosts for a node, the names and addresses by which clients reach it
+     */
+    public Path issue(Identity identity, List<String> hosts, Duration life) {
+        return writing(root, () -> {
+            KeyPair keys = Signer.newKeys();
+            String certificate = text(signer.certify(identity, keys.getPublic(), hosts, life));
+            Files.writeString(own.resolve(REGISTER), certificate, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            Path folder = Files.createDirectories(folder(identity));
+            Pem.write(
+                    folder.resolve(KeySet.KEY),
+                    Pem.text("PRIVATE KEY", keys.getPrivate().getEncoded()));
+            Pem.write(folder.resolve(KeySet.CERTIFICATE), certificate);
+            for (String shared : List.of(KeySet.AUTHORITIES, KeySet.REVOCATIONS)) {
+                Pem.write(folder.resolve(shared), Files.readString(own.resolve(shared)));
+            }
+            return folder;
+        });
+    }
+
+    /** An identity that exists only in memory, for simulated units. It is not registered, so it cannot be revoked. */
+    public Credentials credentials(Identity identity) {
+        return writing(root, () -> {
+            KeyPair keys = Signer.newKeys();
+            X509Certificate certificate = signer.certify(identity, keys.getPublic(), List.of(), DEFAULT_LIFE);
+            var set = KeySet.of(certificate, keys.getPrivate(), List.of(signer.certificate()), Set.of());
+            return new Credentials(set, null, List.of());
+        });
+    }
+
+    /**
+     * Revokes the certificates of this role and name, and puts the new list in every node's folder.
+     *
+     * @return how many were revoked that were not before
+     */
+    public int revoke(Role role, String name, boolean keepNewest) {
+        List<BigInteger> serials = Pem.certificates(own.resolve(REGISTER)).stream()
+                .filter(issued -> Identity.of(issued)
+                        .filter(identity ->
+                                identity.role() == role && identity.name().equals(name))
+                        .isPresent())
+                .map(X509Certificate::getSerialNumber)
+                .toList();
+        if (serials.isEmpty()) {
+            throw new InputException(root + " has issued nothing to " + role.word() + " " + TextFiles.quote(name)
+                    + ": check the role and the name");
+        }
+        var revoked = new HashSet<>(Pem.serials(Pem.revocations(own.resolve(KeySet.REVOCATIONS))));
+        int before = revoked.size();
+        revoked.addAll(serials.subList(0, serials.size() - (keepNewest ? 1 : 0)));
+        return writing(root, () -> {
+            publish(revoked);
+            return revoked.size() - before;
+        });
+    }
+
+    private void publish(Set<BigInteger> revoked) throws GeneralSecurityException, IOException {
+        String list = Pem.text("X509 CRL", signer.revocationList(revoked));
+        Pem.write(own.resolve(KeySet.REVOCATIONS), list);
+        try (DirectoryStream<Path> nodes = Files.newDirectoryStream(root, Role.NODE.word() + "-*")) {
+            for (Path node : nodes) {
+                if (Files.isDirectory(node)) {
+                    Pem.write(node.resolve(KeySet.REVOCATIONS), list);
+                }
+            }
+        }
+    }
+
+    private static String text(X509Certificate certificate) throws GeneralSecurityException {
+        return Pem.text("CERTIFICATE", certificate.getEncoded());
+    }
+
+    private static <T> T writing(Path root, Step<T> step) {
+        try {
+            return step.take();
+        } catch (IOException problem) {
+            throw TextFiles.unwritable(root, problem);
+        } catch (GeneralSecurityException problem) {
+            throw new IllegalStateException("this Java cannot make P-256 certificates", problem);
+        }
+    }
+}
