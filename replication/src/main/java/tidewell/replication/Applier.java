@@ -1,0 +1,56 @@
+package tidewell.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import tidewell.protocol.StateMachine;
+
+/**
+ * Holds calls to the state machine until Raft has finished its step. Followers are thus told of a commit before the
+ * leader spends time applying it, and the state machine may propose from inside any call.
+ */
+final class Applier {
+    private final StateMachine machine;
+    private final Queue<Runnable> calls = new ArrayDeque<>();
+    private Position applied = Position.START;
+
+    Applier(StateMachine machine) {
+        this.machine = machine;
+    }
+
+    void appended(int term, ByteString entry) {
+        calls.add(() -> machine.appended(term, entry));
+    }
+
+    void committed(Position position, Object operation) {
+        calls.add(() -> {
+            applied = position;
+            if (operation instanceof ByteString entry) {
+                machine.apply(position.term(), entry);
+            }
+        });
+    }
+
+    void restore(Snapshot snapshot) {
+        calls.add(() -> {
+            applied = snapshot.position();
+            machine.restore(Snapshot.join(snapshot.pieces()));
+        });
+    }
+
+    List<ByteString> snapshotPieces() {
+        drain();
+        return Snapshot.cut(machine.snapshot());
+    }
+
+    void drain() {
+        for (Runnable call = calls.poll(); call != null; call = calls.poll()) {
+            call.run();
+        }
+    }
+
+    Position applied() {
+        return applied;
+    }
+}

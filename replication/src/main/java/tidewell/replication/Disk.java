@@ -1,0 +1,30 @@
+package tidewell.replication;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+
+/** A replica's folder. After the replica has opened, only background jobs touch it, and two at most at a time. */
+public interface Disk extends AutoCloseable {
+    List<String> list() throws IOException;
+
+    ByteString read(String file) throws IOException;
+
+    /** Cuts the file to {@code offset}, creating it if need be, and appends. None of it is safe before a sync. */
+    void write(String file, long offset, ByteString bytes) throws IOException;
+
+    /** Makes the file and its name survive a loss of power. */
+    void sync(String file) throws IOException;
+
+    /** Atomic and durable. It replaces {@code to}. */
+    void rename(String from, String to) throws IOException;
+
+    /** Does nothing if there is no such file. */
+    void delete(String file) throws IOException;
+
+    /** Runs a job off the loop. */
+    void inBackground(Runnable job);
+
+    @Override
+    void close();
+}

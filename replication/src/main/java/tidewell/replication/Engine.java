@@ -1,0 +1,324 @@
+package tidewell.replication;
+
+import static tidewell.replication.Codec.MODELS;
+import static tidewell.replication.RaftTime.TICK_MILLIS;
+
+import com.google.protobuf.ByteString;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.statemachine.NoOp;
+import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.persistence.RestoredRaftState;
+import io.microraft.transport.Transport;
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import tidewell.protocol.Loop;
+import tidewell.replication.Membership.Step;
+import tidewell.replication.format.Ballot;
+import tidewell.replication.format.Envelope;
+import tidewell.replication.format.Roster;
+import tidewell.replication.format.Standing;
+
+/** MicroRaft, running on a replica's loop, clock, wire and store. It starts once the restart rule is passed. */
+@SuppressWarnings("FutureReturnValueIgnored") // Outcomes are read from the log and the roster.
+final class Engine implements RaftNodeExecutor, Transport {
+    /** A follower stands, and a leader steps down, after this many ticks of silence. */
+    private static final int SILENT_TICKS = 8;
+
+    private static final long CANDIDACY_MILLIS = 150;
+    private static final int MAX_UNCOMMITTED_ENTRIES = 256;
+    private static final int MAX_BATCH_ENTRIES = 64;
+    private static final long MAX_BACKLOG_BYTES = 256L << 20;
+    private static final int MAX_HELD_MESSAGES = 512;
+
+    /** Room in MicroRaft's ring of entries for those that open terms, which no limit may refuse. */
+    private static final int SPARE_ENTRIES = 2_048;
+
+    /** A leader whose own disk is this far behind its followers' hands over. */
+    private static final long MAX_DISK_LAG_MILLIS = 5_000;
+
+    /** A node is current if it lacks no more than this many committed entries. */
+    private static final int CURRENT_WITHIN_ENTRIES = 4;
+
+    /** What a replica keeps across the start of its engine. */
+    record Parts(RaftLog.Group group, Store store, Applier applier, RaftTime time, Loop loop, Post post) {}
+
+    private final RaftLog.Group group;
+    private final Store store;
+    private final Loop loop;
+    private final Post post;
+    private final Random random;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private final Elections elections;
+    private final Followers followers;
+    private int heldMessages;
+
+    Engine(Parts parts, Stored stored, RestartRule.Outcome outcome, boolean damaged, Random random) {
+        group = parts.group;
+        store = parts.store;
+        loop = parts.loop;
+        post = parts.post;
+        this.random = random;
+        long snapshotIndex = stored.snapshot().map(s -> s.position().index()).orElse(0L);
+        var persistence = new Persistence(this::node, store, parts.applier, snapshotIndex);
+        node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(group.name())
+                .setRestoredState(restored(group, stored, outcome))
+                .setConfig(config(group, stored))
+                .setExecutor(this)
+                .setTransport(this)
+                .setStore(persistence)
+                .setStateMachine(persistence)
+                .setClock(parts.time.withZone(ZoneOffset.UTC))
+                .setRandom(random)
+                .build();
+        state = node.state();
+        elections = new Elections(node, store, parts.time, loop, outcome.floor(), damaged);
+        followers = new Followers(node, post);
+    }
+
+    void start(long committedIndex) {
+        store.ballot(Ballot.newBuilder()
+                .setTerm(state.term())
+                .setVotedFor(group.self())
+                .build());
+        if (group.self() != group.founders().getFirst()) {
+            elections.keepQuiet(Elections.HEAD_START_MILLIS);
+        }
+        node.start().join();
+        if (committedIndex > state.commitIndex()) {
+            state.commitIndex(committedIndex);
+            node.applyLogEntries();
+        }
+    }
+
+    void receive(int from, Envelope envelope) {
+        if (elections.admits(envelope)) {
+            Envelope admitted = envelope.hasMismatchAtNextIndex() ? followers.rewind(from, envelope) : envelope;
+            node.handle(Envelopes.unwrap(group.name(), new Peer(from), admitted));
+            elections.received(envelope);
+        }
+    }
+
+    /** Ends a step: followers learn of a commit at once, since it is they who send the commands. */
+    void announceCommit() {
+        followers.beat(true);
+    }
+
+    void tick() {
+        followers.beat(false);
+        if (leading()) {
+            shedLeadershipIfDiskLags();
+        } else if (state.leader() != null && store.lagMillis() >= TICK_MILLIS) {
+            // Replies wait for the disk. This one acknowledges nothing, and keeps the leader from stepping down.
+            post.send(
+                    leader(),
+                    Envelope.newBuilder()
+                            .setTerm(state.term())
+                            .setAppended(Envelopes.EMPTY)
+                            .build());
+        }
+    }
+
+    boolean propose(ByteString entry) {
+        long lastIndex = last().index();
+        if (lastIndex - state.commitIndex() >= MAX_UNCOMMITTED_ENTRIES || store.backlogBytes() >= MAX_BACKLOG_BYTES) {
+            return false;
+        }
+        node.replicate(entry);
+        return last().index() > lastIndex;
+    }
+
+    /** Gives the commit index once a majority has confirmed that this replica still leads; else nothing. */
+    void confirmCommitIndex(LongConsumer then) {
+        node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .thenAccept(result -> then.accept(result.getCommitIndex()));
+    }
+
+    void handOver(int member) {
+        node.transferLeadership(new Peer(member));
+    }
+
+    void reconcile(List<Integer> wanted, Predicate<Integer> alive) {
+        Roster roster = roster();
+        if (roster.getIndex() != state.committedGroupMembers().getLogIndex()
+                || state.leadershipTransferState() != null) {
+            return;
+        }
+        Predicate<Integer> current =
+                member -> followers.matchIndex(member) >= Math.max(1, state.commitIndex() - CURRENT_WITHIN_ENTRIES);
+        new Membership(group.self(), roster, wanted, alive, current).next().ifPresent(step -> {
+            switch (step) {
+                case Step.Change(var members, var voters) ->
+                    node.replicate(Codec.change(Codec.roster(0, members, voters)));
+                case Step.HandOver(int member) -> handOver(member);
+            }
+        });
+    }
+
+    Standing.Builder standing() {
+        return RestartRule.standing(state.term(), last(), Codec.roster(state.committedGroupMembers()), roster());
+    }
+
+    Elections elections() {
+        return elections;
+    }
+
+    int term() {
+        return state.term();
+    }
+
+    int leader() {
+        return Peer.nodeOf(state.leader());
+    }
+
+    boolean leading() {
+        return state.role() == RaftRole.LEADER;
+    }
+
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+        int to = Peer.nodeOf(target);
+        Envelope envelope = Envelopes.wrap(message, last().index());
+        switch (envelope.getKindCase()) {
+            case APPEND_WITH_COMMIT_INDEX, SNAPSHOT -> {
+                // A leader's requests promise nothing, so they travel while its own disk syncs. One that has stepped
+                // down would still hand out pieces of its snapshot.
+                if (leading()) {
+                    followers.sent(to, envelope);
+                    post.send(to, envelope);
+                }
+            }
+            case PRE_VOTE -> {
+                if (elections.mayCanvass()) {
+                    post.send(to, envelope);
+                }
+            }
+            default -> sendWhenDurable(to, envelope);
+        }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return true;
+    }
+
+    /** Every call to MicroRaft is made on the loop already. */
+    @Override
+    public void execute(Runnable task) {
+        task.run();
+    }
+
+    /** MicroRaft's flush would count the leader's copy before it is durable. {@link Persistence} counts it. */
+    @Override
+    public void submit(Runnable task) {
+        if (!(task instanceof FlushTask)) {
+            loop.execute(task);
+        }
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        switch (task) {
+            case LeaderElectionTimeoutTask _ -> elections.limitCandidacy(delay);
+            // The jitter parts two followers whose ticks coincide, and who would split every vote.
+            case HeartbeatTask _ ->
+                loop.schedule(() -> heartbeat(task), random.nextLong(TICK_MILLIS / 2, TICK_MILLIS * 3 / 2));
+            default -> loop.schedule(task, unit == TimeUnit.SECONDS ? delay * TICK_MILLIS : unit.toMillis(delay));
+        }
+    }
+
+    /** A sole voter elects itself without a message to drop, even if it is only replaying a roster of long ago. */
+    private void heartbeat(Runnable task) {
+        if (state.leaderElectionQuorumSize() == 1 && !elections.reachesFloor()) {
+            schedule(task, 1, TimeUnit.SECONDS);
+        } else {
+            task.run();
+        }
+    }
+
+    private void sendWhenDurable(int to, Envelope envelope) {
+        if (envelope.hasTakeOver()) {
+            post.send(to, envelope);
+        } else if (heldMessages < MAX_HELD_MESSAGES) {
+            heldMessages++;
+            store.whenDurable(() -> {
+                heldMessages--;
+                elections.sent(envelope);
+                post.send(to, envelope);
+            });
+        }
+    }
+
+    private void shedLeadershipIfDiskLags() {
+        if (store.lagMillis() > MAX_DISK_LAG_MILLIS
+                && state.commitIndex() > state.leaderState().flushedLogIndex()) {
+            Peer.nodesOf(state.remoteVotingMembers()).stream()
+                    .max(Comparator.comparingLong(followers::matchIndex))
+                    .ifPresent(this::handOver);
+        }
+    }
+
+    private RaftNodeImpl node() {
+        return node;
+    }
+
+    private Position last() {
+        return Codec.position(state.log().lastLogOrSnapshotEntry());
+    }
+
+    Roster roster() {
+        return Codec.roster(state.effectiveGroupMembers());
+    }
+
+    private static RaftConfig config(RaftLog.Group group, Stored stored) {
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(1)
+                .setLeaderHeartbeatTimeoutSecs(SILENT_TICKS)
+                .setLeaderElectionTimeoutMillis(CANDIDACY_MILLIS)
+                .setAppendEntriesRequestBatchSize(MAX_BATCH_ENTRIES)
+                .setCommitCountToTakeSnapshot(group.snapshotEntries())
+                .setMaxPendingLogEntryCount(SPARE_ENTRIES + stored.entries().size())
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+                .build();
+    }
+
+    /** The replica starts as one that has voted for itself, so it votes for nobody else in the adopted term. */
+    private static RestoredRaftState restored(RaftLog.Group group, Stored stored, RestartRule.Outcome outcome) {
+        var self = new Peer(group.self());
+        var first = stored.firstRoster(group.founders()).toBuilder().setIndex(0);
+        if (first.getVotersCount() == 1 && !stored.last().reaches(outcome.floor())) {
+            // MicroRaft makes a sole founder leader as it starts. The log that this one lacks brings the real roster.
+            first.addMembers(Peer.NOBODY.node()).addVoters(Peer.NOBODY.node());
+        }
+        return new RestoredRaftState(
+                MODELS.createRaftEndpointPersistentStateBuilder()
+                        .setLocalEndpoint(self)
+                        .setVoting(first.getVotersList().contains(group.self()))
+                        .build(),
+                Codec.view(first.build()),
+                MODELS.createRaftTermPersistentStateBuilder()
+                        .setTerm(outcome.term())
+                        .setVotedFor(self)
+                        .build(),
+                stored.snapshot().map(Codec::snapshotEntry).orElse(null),
+                stored.entries().stream().map(Codec::entry).toList());
+    }
+}

@@ -1,0 +1,86 @@
+package tidewell.replication;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tidewell.replication.format.Roster;
+
+/**
+ * A leader's next step from the roster that it has toward the one that is wanted. A step changes one node, new voters
+ * come before old ones go, and no step leaves the group without a live majority.
+ *
+ * @param alive the node was heard just now
+ * @param current the node holds the log, or all but its last moments
+ */
+record Membership(int self, Roster roster, List<Integer> wanted, Predicate<Integer> alive, Predicate<Integer> current) {
+    sealed interface Step {
+        record Change(List<Integer> members, List<Integer> voters) implements Step {}
+
+        record HandOver(int node) implements Step {}
+    }
+
+    Optional<Step> next() {
+        if (wanted.isEmpty()) {
+            return Optional.empty();
+        }
+        return dropLearner().or(this::promote).or(this::addLearner).or(this::dropVoter);
+    }
+
+    private Optional<Step> dropLearner() {
+        return learners().filter(node -> !wanted.contains(node)).findFirst().map(this::without);
+    }
+
+    private Optional<Step> promote() {
+        return learners()
+                .filter(alive.and(current))
+                .findFirst()
+                .map(node -> new Step.Change(roster.getMembersList(), plus(roster.getVotersList(), node)));
+    }
+
+    /** Only a node that runs is added, since every restart waits for every member. */
+    private Optional<Step> addLearner() {
+        return wanted.stream()
+                .filter(alive.and(node -> !roster.getMembersList().contains(node)))
+                .findFirst()
+                .map(node -> new Step.Change(plus(roster.getMembersList(), node), roster.getVotersList()));
+    }
+
+    private Optional<Step> dropVoter() {
+        List<Integer> voters = roster.getVotersList();
+        if (!voters.containsAll(wanted)) {
+            return Optional.empty();
+        }
+        Optional<Integer> leaving = voters.stream()
+                .filter(node -> node != self && !wanted.contains(node))
+                .min(Comparator.comparing(alive::test));
+        if (leaving.isPresent()) {
+            return leaving.filter(node -> hasLiveMajority(minus(voters, node))).map(this::without);
+        }
+        return wanted.contains(self)
+                ? Optional.empty()
+                : wanted.stream().filter(alive.and(current)).findFirst().map(Step.HandOver::new);
+    }
+
+    private boolean hasLiveMajority(List<Integer> voters) {
+        return voters.stream().filter(alive.or(node -> node == self)).count() > voters.size() / 2;
+    }
+
+    private Stream<Integer> learners() {
+        return roster.getMembersList().stream()
+                .filter(node -> !roster.getVotersList().contains(node));
+    }
+
+    private Step without(int node) {
+        return new Step.Change(minus(roster.getMembersList(), node), minus(roster.getVotersList(), node));
+    }
+
+    private static List<Integer> plus(List<Integer> nodes, int node) {
+        return Stream.concat(nodes.stream(), Stream.of(node)).toList();
+    }
+
+    private static List<Integer> minus(List<Integer> nodes, int node) {
+        return nodes.stream().filter(other -> other != node).toList();
+    }
+}

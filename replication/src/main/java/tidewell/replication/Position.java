@@ -1,0 +1,20 @@
+package tidewell.replication;
+
+import java.util.Comparator;
+
+/** A place in the log, ordered as Raft orders logs: by term, then by index. */
+record Position(int term, long index) implements Comparable<Position> {
+    static final Position START = new Position(0, 0);
+
+    private static final Comparator<Position> ORDER =
+            Comparator.comparingInt(Position::term).thenComparingLong(Position::index);
+
+    boolean reaches(Position other) {
+        return compareTo(other) >= 0;
+    }
+
+    @Override
+    public int compareTo(Position other) {
+        return ORDER.compare(this, other);
+    }
+}

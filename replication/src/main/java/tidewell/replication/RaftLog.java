@@ -1,0 +1,336 @@
+package tidewell.replication;
+
+import static tidewell.replication.RaftTime.TICK_MILLIS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.StateMachine;
+import tidewell.protocol.Wire;
+import tidewell.replication.ReplicaStatus.Phase;
+import tidewell.replication.format.Envelope;
+import tidewell.replication.format.Roster;
+import tidewell.replication.format.Standing;
+
+/** One replica of a durable Raft group. Every call is made on its loop, and it has no thread or clock of its own. */
+public final class RaftLog implements ReplicatedLog, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+
+    /** A node that was heard this recently is taken to be running. */
+    private static final long ALIVE_MILLIS = 1_000;
+
+    /**
+     * @param founders the members that the group was created with: the same on every replica, for ever. The first is
+     *     favoured as leader.
+     * @param joined this replica was added after the founding, so it must never help to found the group again
+     * @param snapshotEntries the entries between snapshots, which bounds the log: the same on every replica, for ever
+     */
+    public record Group(String name, int self, List<Integer> founders, boolean joined, int snapshotEntries) {
+        private static final int SNAPSHOT_ENTRIES = 400;
+
+        public Group(String name, int self, List<Integer> founders, boolean joined) {
+            this(name, self, founders, joined, SNAPSHOT_ENTRIES);
+        }
+
+        public Group(String name, int self, List<Integer> founders) {
+            this(name, self, founders, !founders.contains(self));
+        }
+    }
+
+    private final Group group;
+    private final Disk disk;
+    private final Wire wire;
+    private final RandomGenerator random;
+    private final StepLoop steps;
+    private final RaftTime time;
+    private final Store store;
+    private final Applier applier;
+    private final RestartRule rule;
+    private final Reads reads;
+    private final Map<Integer, Long> heardMillis = new TreeMap<>();
+    private final Set<Integer> unreadablePeers = new HashSet<>();
+    private Stored stored;
+    private Optional<String> damage;
+    private @Nullable Engine engine;
+    private List<Integer> wanted = List.of();
+    private boolean vouched;
+
+    private RaftLog(
+            Group group, Disk disk, Clock clock, Loop loop, Wire wire, StateMachine machine, RandomGenerator random)
+            throws IOException {
+        this.group = group;
+        this.disk = disk;
+        this.wire = wire;
+        this.random = random;
+        var header = Store.header(group.name, group.self);
+        Recovery.Found found = Recovery.read(disk, header);
+        stored = found.stored();
+        damage = found.damage();
+        steps = new StepLoop(loop, this::endStep);
+        time = new RaftTime(clock);
+        store = new Store(disk, header, found, clock, steps);
+        applier = new Applier(machine);
+        rule = new RestartRule(group.self, random);
+        reads = new Reads(clock, random);
+    }
+
+    /**
+     * Reads the disk, and starts on the loop. A damaged or full disk shows in {@link #status}.
+     *
+     * @throws UncheckedIOException if the folder cannot be read, or is another node's, group's or release's
+     */
+    public static RaftLog open(
+            Group group, Disk disk, Clock clock, Loop loop, Wire wire, StateMachine machine, RandomGenerator random) {
+        try {
+            var log = new RaftLog(group, disk, clock, loop, wire, machine, random);
+            log.damage.ifPresent(LOG::error);
+            log.rule.begin(log.standing().build());
+            log.steps.execute(log::tick);
+            return log;
+        } catch (IOException e) {
+            disk.close();
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    /** Takes what another replica gave its wire. The log keeps parts of {@code message} without copying them. */
+    public void receive(int node, ByteString message) {
+        try {
+            Envelope envelope = Envelopes.decode(message);
+            steps.run(() -> receive(node, envelope));
+        } catch (InvalidProtocolBufferException e) {
+            if (unreadablePeers.add(node)) {
+                LOG.error("{}: cannot read a message from node {}: {}", group.name, node, e.getMessage());
+            }
+        }
+    }
+
+    /** Sets the voters to aim for. Tell every replica, since it is whichever leads that makes the changes. */
+    public void reconcileMembers(List<Integer> voters) {
+        wanted = List.copyOf(voters);
+    }
+
+    /**
+     * A person's word that this disk holds all that the replica ever acknowledged. The replica stops waiting for those
+     * who do not answer. If the word is wrong, committed entries may be lost.
+     */
+    public void vouch() {
+        LOG.warn("{}: the disk is vouched for, so the replica does not wait for {}", group.name, rule.waitingFor());
+        vouched = mustAsk();
+    }
+
+    public ReplicaStatus status() {
+        Phase phase = engine == null ? Phase.ASKING : caughtUp() ? Phase.CURRENT : Phase.CATCHING_UP;
+        boolean held =
+                engine == null || (leader() == NOBODY && !engine.elections().reachesFloor());
+        return new ReplicaStatus(
+                phase,
+                held ? rule.waitingFor() : List.of(),
+                store.problem().or(() -> damage),
+                term(),
+                leader(),
+                voters(),
+                standing().getLastIndex(),
+                applier.applied().index());
+    }
+
+    public List<Integer> voters() {
+        return roster().getVotersList();
+    }
+
+    @Override
+    public List<Integer> members() {
+        return roster().getMembersList();
+    }
+
+    @Override
+    public long term() {
+        return engine == null ? stored.term() : engine.term();
+    }
+
+    @Override
+    public int leader() {
+        return engine == null || steps.stopped() ? NOBODY : engine.leader();
+    }
+
+    @Override
+    public boolean leads() {
+        return leader() == group.self && applier.applied().term() == term();
+    }
+
+    @Override
+    public boolean caughtUp() {
+        return engine != null && applier.applied().reaches(engine.elections().floor());
+    }
+
+    @Override
+    public boolean propose(ByteString entry) {
+        if (engine == null || steps.stopped() || !engine.propose(entry)) {
+            return false;
+        }
+        store.flush();
+        steps.endSoon();
+        return true;
+    }
+
+    @Override
+    public void whenCurrent(Consumer<Boolean> then) {
+        if (steps.stopped() || !reads.add(then, this::askLeader)) {
+            steps.outside().execute(() -> then.accept(false));
+        }
+        steps.endSoon();
+    }
+
+    @Override
+    public void handOver(int node) {
+        steps.execute(() -> {
+            if (engine != null) {
+                engine.handOver(node);
+            }
+        });
+    }
+
+    /** Drops the writes that have not started, which is safe since nothing was promised of them. */
+    @Override
+    public void close() {
+        steps.stop();
+        reads.refuseAll();
+        disk.close();
+    }
+
+    private void receive(int node, Envelope envelope) {
+        heardMillis.put(node, time.runMillis());
+        switch (envelope.getKindCase()) {
+            case ASK_WITH_NONCE ->
+                send(node, Envelope.newBuilder().setStanding(standing().setNonce(envelope.getAskWithNonce())));
+            case STANDING -> {
+                rule.heard(node, envelope.getStanding());
+                if (rule.complete()) {
+                    finishRound();
+                }
+            }
+            case READ_WITH_NONCE -> confirmRead(node, envelope.getReadWithNonce());
+            case READ_CONFIRMED -> reads.confirmed(envelope.getReadConfirmed(), envelope.getLogIndex());
+            default -> {
+                if (engine != null) {
+                    engine.receive(node, envelope);
+                }
+            }
+        }
+    }
+
+    private void tick() {
+        steps.schedule(this::tick, TICK_MILLIS);
+        long now = time.runMillis();
+        heardMillis.values().removeIf(heard -> now - heard > ALIVE_MILLIS);
+        if (mustAsk()) {
+            ask();
+        }
+        if (engine != null) {
+            engine.tick();
+            reads.askAgain(this::askLeader);
+            if (leads()) {
+                engine.reconcile(wanted, heardMillis::containsKey);
+            }
+        }
+    }
+
+    /**
+     * A replica asks on while it is behind, because the entry that set its floor may have been lost before it was
+     * committed. Asking also shows a leader that a node which it should add is running.
+     */
+    private boolean mustAsk() {
+        return engine == null || !engine.elections().reachesFloor() || leader() == NOBODY;
+    }
+
+    private void ask() {
+        if (vouched || rule.complete()) {
+            finishRound();
+        }
+        var others = new ArrayList<>(wanted);
+        others.addAll(heardMillis.keySet());
+        for (int node : rule.toAsk(others)) {
+            send(node, Envelope.newBuilder().setAskWithNonce(rule.nonce()));
+        }
+    }
+
+    private void finishRound() {
+        RestartRule.Outcome outcome = rule.outcome();
+        if (engine == null) {
+            var parts = new Engine.Parts(group, store, applier, time, steps, this::send);
+            engine = new Engine(parts, stored, outcome, damage.isPresent(), new Random(random.nextLong()));
+            engine.start(stored.committedIndex());
+            stored = Stored.NOTHING;
+        } else {
+            engine.elections().lowerFloor(outcome.floor());
+        }
+        vouched = false;
+        rule.begin(standing().build());
+    }
+
+    private void askLeader(long nonce) {
+        if (leader() == group.self) {
+            confirmRead(group.self, nonce);
+        } else if (leader() != NOBODY) {
+            send(leader(), Envelope.newBuilder().setReadWithNonce(nonce));
+        }
+    }
+
+    private void confirmRead(int reader, long nonce) {
+        if (engine != null) {
+            engine.confirmCommitIndex(index -> {
+                if (reader == group.self) {
+                    reads.confirmed(nonce, index);
+                } else {
+                    send(reader, Envelopes.at(0, index).setReadConfirmed(nonce));
+                }
+            });
+        }
+    }
+
+    private void endStep() {
+        store.flush();
+        if (engine != null) {
+            engine.announceCommit();
+        }
+        applier.drain();
+        reads.answer(applier.applied().index());
+        if (damage.isPresent() && caughtUp()) {
+            LOG.warn("{}: the damage in {} is repaired", group.name, disk);
+            damage = Optional.empty();
+        }
+    }
+
+    private Standing.Builder standing() {
+        return (engine == null ? stored.standing(group.founders) : engine.standing()).setJoined(group.joined);
+    }
+
+    private Roster roster() {
+        return engine == null ? standing().getLatest() : engine.roster();
+    }
+
+    private void send(int node, Envelope.Builder envelope) {
+        send(node, envelope.build());
+    }
+
+    private void send(int node, Envelope envelope) {
+        wire.send(node, Envelopes.encode(envelope));
+    }
+}

@@ -1,0 +1,41 @@
+package tidewell.replication;
+
+import java.time.Instant;
+import java.time.InstantSource;
+import tidewell.protocol.Clock;
+
+/**
+ * The time that Raft's timeouts count. MicroRaft takes them in whole seconds, so its second is a tenth of a real one.
+ * Time in which this replica did not run is left out: it heard nobody then, but that says nothing of its peers. No
+ * lease rests on this clock, so it affects only when elections happen.
+ */
+final class RaftTime implements InstantSource {
+    static final long TICK_MILLIS = 100;
+
+    /** The clock is read at every tick, so a longer gap than this was a pause. */
+    private static final long MAX_STEP_MILLIS = 3 * TICK_MILLIS;
+
+    /** MicroRaft takes time 0 for its last heartbeat, which must seem long ago. */
+    private static final long ORIGIN_MILLIS = 3_600_000;
+
+    private final Clock clock;
+    private long readMillis;
+    private long runMillis = ORIGIN_MILLIS;
+
+    RaftTime(Clock clock) {
+        this.clock = clock;
+        readMillis = clock.nowMillis();
+    }
+
+    long runMillis() {
+        long now = clock.nowMillis();
+        runMillis += Math.min(now - readMillis, MAX_STEP_MILLIS);
+        readMillis = now;
+        return runMillis;
+    }
+
+    @Override
+    public Instant instant() {
+        return Instant.ofEpochMilli(runMillis() * 1_000 / TICK_MILLIS);
+    }
+}

@@ -1,0 +1,159 @@
+package tidewell.replication;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidewell.replication.Frames.Ending;
+import tidewell.replication.StoredFile.Kind;
+import tidewell.replication.format.DiskRecord;
+import tidewell.replication.format.FileHeader;
+import tidewell.replication.format.LogItem;
+
+/**
+ * Reads a folder up to its first fault. What is left is a state that the replica once had, so a damaged disk becomes
+ * an old disk, which the restart rule makes safe.
+ */
+final class Recovery {
+    /** Unreadable files stay under this suffix, for a person to look at. */
+    private static final String SET_ASIDE = ".damaged";
+
+    private final Disk disk;
+    private final FileHeader header;
+    private final List<LogItem> entries = new ArrayList<>();
+    private final List<DiskJob> repairs = new ArrayList<>();
+    private Optional<Snapshot> snapshot = Optional.empty();
+    private Optional<String> damage = Optional.empty();
+    private int term;
+    private long committedIndex;
+
+    /**
+     * @param repairs must be done, in order, before anything else is written
+     * @param generation the highest in use
+     */
+    record Found(Stored stored, Optional<String> damage, List<DiskJob> repairs, long generation) {}
+
+    private Recovery(Disk disk, FileHeader header) {
+        this.disk = disk;
+        this.header = header;
+    }
+
+    static Found read(Disk disk, FileHeader header) throws IOException {
+        return new Recovery(disk, header).read(StoredFile.among(disk.list()));
+    }
+
+    private Found read(List<StoredFile> files) throws IOException {
+        List<StoredFile> snapshots = ofKind(files, Kind.SNAPSHOT, 0);
+        long from = snapshots.isEmpty() ? 0 : snapshots.getLast().generation();
+        if (snapshots.isEmpty() || readSnapshot(snapshots.getLast())) {
+            readLogs(ofKind(files, Kind.LOG, from));
+        } else {
+            setAside(files);
+        }
+        var stored = new Stored(term, snapshot, List.copyOf(entries), committedIndex);
+        return new Found(
+                stored, damage, repairs, files.isEmpty() ? 0 : files.getLast().generation());
+    }
+
+    private boolean readSnapshot(StoredFile file) throws IOException {
+        Frames.Scan scan = scan(file, disk.read(file.name()));
+        List<DiskRecord> records = scan.records();
+        if (records.size() < 2
+                || records.size() - 2 != records.get(1).getSnapshot().getPieces()) {
+            report(file, "is damaged at byte " + scan.soundBytes());
+            return false;
+        }
+        var head = records.get(1).getSnapshot();
+        var pieces = records.stream().skip(2).map(DiskRecord::getSnapshotPiece).toList();
+        snapshot = Optional.of(new Snapshot(new Position(head.getTerm(), head.getIndex()), head.getRoster(), pieces));
+        repairs.add(disk -> disk.sync(file.name()));
+        return true;
+    }
+
+    private void readLogs(List<StoredFile> logs) throws IOException {
+        for (int i = 0; i < logs.size(); i++) {
+            StoredFile file = logs.get(i);
+            ByteString bytes = disk.read(file.name());
+            Frames.Scan scan = scan(file, bytes);
+            if (!scan.records().stream().allMatch(this::replay)) {
+                report(file, "does not follow on from the files before it");
+                setAside(logs.subList(i, logs.size()));
+                return;
+            }
+            boolean last = i == logs.size() - 1;
+            if (scan.ending() == Ending.DAMAGED || (scan.ending() == Ending.TORN && !last)) {
+                report(file, "is damaged at byte " + scan.soundBytes());
+                setAside(logs.subList(i + 1, logs.size()));
+                repairs.add(disk -> disk.write(file.name() + SET_ASIDE, 0, bytes));
+                keep(file, scan.soundBytes());
+                return;
+            }
+            keep(file, scan.soundBytes());
+        }
+    }
+
+    /** The sync is for a process that died between a write and its sync: what was read may be in the cache only. */
+    private void keep(StoredFile file, int bytes) {
+        repairs.add(disk -> {
+            disk.write(file.name(), bytes, ByteString.EMPTY);
+            disk.sync(file.name());
+        });
+    }
+
+    private boolean replay(DiskRecord record) {
+        term = Math.max(term, record.getBallot().getTerm());
+        committedIndex = Math.max(committedIndex, record.getCommittedIndex());
+        return !record.hasEntry() || replay(record.getEntry());
+    }
+
+    private boolean replay(LogItem entry) {
+        long offset = entry.getIndex() - snapshot.map(s -> s.position().index()).orElse(0L) - 1;
+        if (offset < 0 || offset > entries.size()) {
+            return false;
+        }
+        int at = (int) offset;
+        if (at == entries.size() || entries.get(at).getTerm() != entry.getTerm()) {
+            entries.subList(at, entries.size()).clear();
+            entries.add(entry);
+        }
+        return true;
+    }
+
+    private Frames.Scan scan(StoredFile file, ByteString bytes) throws IOException {
+        Frames.Scan scan = Frames.scan(bytes);
+        FileHeader found =
+                scan.records().isEmpty() ? header : scan.records().getFirst().getHeader();
+        if (!found.equals(header)) {
+            throw new IOException("%s in %s holds %s, but this is %s. Use that node's own folder and release"
+                    .formatted(file.name(), disk, describe(found), describe(header)));
+        }
+        return scan;
+    }
+
+    /** Newest first, so that a crash half way leaves the fault to be found again. */
+    private void setAside(List<StoredFile> files) {
+        for (StoredFile file : files.reversed()) {
+            repairs.add(disk -> {
+                if (disk.list().contains(file.name())) {
+                    disk.rename(file.name(), file.name() + SET_ASIDE);
+                }
+            });
+        }
+    }
+
+    private void report(StoredFile file, String fault) {
+        damage = Optional.of("%s in %s %s. The replica repairs itself from its peers; have the disk checked"
+                .formatted(file.name(), disk, fault));
+    }
+
+    private static String describe(FileHeader header) {
+        return "group %s of node %d in format %d".formatted(header.getGroup(), header.getNode(), header.getVersion());
+    }
+
+    private static List<StoredFile> ofKind(List<StoredFile> files, Kind kind, long fromGeneration) {
+        return files.stream()
+                .filter(file -> file.kind() == kind && file.generation() >= fromGeneration)
+                .toList();
+    }
+}

@@ -1,0 +1,38 @@
+package tidewell.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import tidewell.replication.format.Roster;
+import tidewell.replication.format.SnapshotBody;
+
+/** The state at a place in the log, in pieces small enough to send between heartbeats. */
+record Snapshot(Position position, Roster roster, List<ByteString> pieces) {
+    static final int MAX_PIECE_BYTES = 1 << 20;
+
+    private static final int VERSION = 1;
+
+    /** Cuts a state machine's chunks, whatever their sizes, into one or more pieces. */
+    static List<ByteString> cut(List<ByteString> chunks) {
+        ByteString body = SnapshotBody.newBuilder().setVersion(VERSION).build().toByteString();
+        for (ByteString chunk : chunks) {
+            body = body.concat(Ropes.field(SnapshotBody.CHUNKS_FIELD_NUMBER, chunk));
+        }
+        var pieces = new ArrayList<ByteString>();
+        for (int at = 0; at < body.size(); at += MAX_PIECE_BYTES) {
+            pieces.add(body.substring(at, Math.min(body.size(), at + MAX_PIECE_BYTES)));
+        }
+        return pieces;
+    }
+
+    static List<ByteString> join(List<ByteString> pieces) {
+        try {
+            return Ropes.parse(SnapshotBody.parser(), ByteString.copyFrom(pieces))
+                    .getChunksList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

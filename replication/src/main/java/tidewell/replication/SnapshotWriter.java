@@ -1,0 +1,80 @@
+package tidewell.replication;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tidewell.replication.StoredFile.Kind;
+import tidewell.replication.format.DiskRecord;
+import tidewell.replication.format.SnapshotHead;
+
+/** Writes snapshots beside the log's writes, and only then deletes the files that they replace. */
+final class SnapshotWriter {
+    /** Syncing in steps keeps a large snapshot from holding up the log's own syncs on a shared disk. */
+    private static final int SYNC_EVERY_BYTES = 8 << 20;
+
+    private final Lane lane;
+    private final ByteString header;
+    private @Nullable Runnable waiting;
+
+    SnapshotWriter(Lane lane, ByteString header) {
+        this.lane = lane;
+        this.header = header;
+    }
+
+    /** A snapshot that is still waiting for its turn is dropped in favour of this one. */
+    void write(long generation, Snapshot snapshot, Runnable done) {
+        waiting = () -> lane.run(disk -> replace(disk, generation, snapshot), () -> {
+            done.run();
+            next();
+        });
+        next();
+    }
+
+    Optional<String> problem() {
+        return lane.problem();
+    }
+
+    private void next() {
+        Runnable start = waiting;
+        if (start != null && !lane.busy()) {
+            waiting = null;
+            start.run();
+        }
+    }
+
+    private void replace(Disk disk, long generation, Snapshot snapshot) throws IOException {
+        String partial = new StoredFile(Kind.PARTIAL, generation).name();
+        try {
+            ByteString bytes = Frames.frame(records(snapshot));
+            for (int at = 0; at < bytes.size(); at += SYNC_EVERY_BYTES) {
+                disk.write(partial, at, bytes.substring(at, Math.min(bytes.size(), at + SYNC_EVERY_BYTES)));
+                disk.sync(partial);
+            }
+            disk.rename(partial, new StoredFile(Kind.SNAPSHOT, generation).name());
+        } catch (IOException e) {
+            // On a full disk the log needs the space more.
+            disk.delete(partial);
+            throw e;
+        }
+        for (StoredFile file : StoredFile.among(disk.list())) {
+            if (file.generation() < generation) {
+                disk.delete(file.name());
+            }
+        }
+    }
+
+    private List<ByteString> records(Snapshot snapshot) {
+        var head = SnapshotHead.newBuilder()
+                .setIndex(snapshot.position().index())
+                .setTerm(snapshot.position().term())
+                .setRoster(snapshot.roster())
+                .setPieces(snapshot.pieces().size());
+        var records = new ArrayList<>(List.of(
+                header, DiskRecord.newBuilder().setSnapshot(head).build().toByteString()));
+        snapshot.pieces().forEach(piece -> records.add(Ropes.field(DiskRecord.SNAPSHOT_PIECE_FIELD_NUMBER, piece)));
+        return records;
+    }
+}

@@ -1,0 +1,39 @@
+package tidewell.replication;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/**
+ * A file's name. A new generation starts with each snapshot and each start of the replica. The newest snapshot, and
+ * the logs from its generation on, are the replica's whole state.
+ */
+record StoredFile(Kind kind, long generation) {
+    private static final Pattern NAME = Pattern.compile("^(\\d{10,18})\\.(log|snapshot|partial)$");
+
+    enum Kind {
+        LOG,
+        SNAPSHOT,
+        /** A snapshot that is still being written. */
+        PARTIAL
+    }
+
+    /** Oldest first. Other names are left out. */
+    static List<StoredFile> among(List<String> names) {
+        return names.stream()
+                .flatMap(name -> NAME.matcher(name).results())
+                .map(StoredFile::of)
+                .sorted(Comparator.comparingLong(StoredFile::generation).thenComparing(StoredFile::kind))
+                .toList();
+    }
+
+    private static StoredFile of(MatchResult name) {
+        return new StoredFile(Kind.valueOf(name.group(2).toUpperCase(Locale.ROOT)), Long.parseLong(name.group(1)));
+    }
+
+    String name() {
+        return String.format(Locale.ROOT, "%010d.%s", generation, kind.name().toLowerCase(Locale.ROOT));
+    }
+}
