@@ -1,0 +1,140 @@
+package tidewell.drill;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import tidewell.drill.client.Export;
+import tidewell.drill.client.Operator;
+import tidewell.drill.local.Cut;
+import tidewell.drill.local.NodeEvents;
+import tidewell.drill.local.Ports;
+import tidewell.drill.local.Simulators;
+import tidewell.drill.local.Sizing;
+import tidewell.drill.local.Supervisor;
+import tidewell.drill.support.Describe;
+import tidewell.drill.support.EventLog;
+import tidewell.drill.support.Progress;
+import tidewell.drill.support.Tasks;
+import tidewell.drill.support.Timetable;
+import tidewell.drill.support.WallClock;
+import tidewell.scenario.Event;
+import tidewell.scenario.Scenario;
+
+/** Takes real processes on this machine through a scenario, and leaves its history. */
+final class Drill {
+    /** The simulators need a moment to learn of time 0, and the operator to open its connections. */
+    private static final Duration LEAD_IN = Duration.ofSeconds(2);
+
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
+
+    /** {@code livePools} shows a table of the pools as the drill runs. {@code keepData} keeps the nodes' disks. */
+    record Options(boolean livePools, boolean keepData) {}
+
+    private final Rig rig;
+    private final Timetable times;
+    private final Progress progress;
+    private final EventLog events = new EventLog();
+    private final NodeCosts costs;
+
+    private Drill(Rig rig, Scenario scenario, Progress progress) {
+        this.rig = rig;
+        this.progress = progress;
+        costs = new NodeCosts(rig);
+        times = new Timetable(scenario, WallClock.after(LEAD_IN));
+    }
+
+    static void run(Path scenarioFile, Scenario scenario, Path out, Options options, Progress progress)
+            throws IOException, InterruptedException {
+        Sizing sizing = Sizing.of(scenario);
+        try (var folder = HistoryFolder.claim(out)) {
+            List<String> simulatorOptions =
+                    List.of("--out", out.toAbsolutePath().toString());
+            var plan = new Rig.Plan(
+                    scenarioFile, scenario, sizing, folder.cluster(), _ -> Ports.anyFree(), simulatorOptions);
+            try (var rig = Rig.start(plan, progress)) {
+                new Drill(rig, scenario, progress).record(folder.path(), options);
+                if (!options.keepData) {
+                    rig.local().discardData();
+                }
+            }
+        }
+    }
+
+    private void record(Path folder, Options options) throws IOException, InterruptedException {
+        try (var _ = new Supervisor(rig.local(), events, progress::warn);
+                var operator = new Operator(rig.remote().nodes(), rig.remote().watch(), this::reachableCutOffSides)) {
+            try {
+                play(operator, options);
+                drain();
+            } finally {
+                operator.writeHistory(folder);
+                events.write(folder);
+                costs.write(folder);
+            }
+            progress.say("Exporting the settlement record");
+            Export.write(rig.remote(), folder, progress::warn);
+        }
+    }
+
+    private List<Set<Integer>> reachableCutOffSides() {
+        return rig.local().cuts().stream()
+                .filter(cut -> !cut.clients())
+                .map(Cut::side)
+                .toList();
+    }
+
+    private void play(Operator operator, Options options) throws IOException, InterruptedException {
+        Scenario scenario = times.scenario();
+        progress.say("Running %s: %,d targets and %d events in %d s"
+                .formatted(
+                        scenario.name(),
+                        scenario.targets().size(),
+                        scenario.events().size(),
+                        (int) times.endSeconds()));
+        rig.local().simulators().start(times.zeroMicros());
+        try (var tasks = Tasks.dedicated("drill");
+                var display = Tasks.light("display")) {
+            if (options.livePools) {
+                display.start(() -> PoolBoard.keepShowing(rig.remote(), times, progress));
+            }
+            tasks.start(() -> operator.send(scenario.targets(), times.zeroMicros()));
+            tasks.start(() -> costs.measure(times));
+            new NodeEvents(rig.local(), rig.remote().watch(), times, events, this::announce).schedule(tasks);
+            scenario.unitEvents().forEach(event -> tasks.start(() -> note(event)));
+            WallClock.sleepUntil(times.at(times.endSeconds()));
+            rig.local().simulators().finish();
+            tasks.finish();
+        }
+    }
+
+    private void note(Event.OnUnits event) throws InterruptedException {
+        WallClock.sleepUntil(times.startMicros(event));
+        events.onUnits(event, times);
+        announce(event.action() + " " + Describe.units(event) + Describe.length(event));
+    }
+
+    private void announce(String event) {
+        progress.say(String.format(Locale.ROOT, "%7.1f s  %s", times.secondsNow(), event));
+    }
+
+    /**
+     * The simulators are asked again once the cluster is at rest. They may have been drained while it was still down,
+     * and it may have sent commands since.
+     */
+    private void drain() throws InterruptedException {
+        progress.say("Waiting for the last setpoints to run out, and for their records");
+        long deadlineMicros = times.at(times.endSeconds() + DRAIN_TIMEOUT.toSeconds());
+        Simulators simulators = rig.local().simulators();
+        rig.remote().enrolment().standDown().ifPresent(progress::warn);
+        Optional<String> unrest = WallClock.awaitNone(deadlineMicros, rig.remote()::lackOfRest);
+        simulators.finish();
+        WallClock.awaitNone(deadlineMicros, simulators::lackOfReceipts)
+                .map(lack -> lack + unrest.map(what -> ", and only " + what).orElse(""))
+                .ifPresent(lack -> progress.warn("after " + DRAIN_TIMEOUT.toSeconds() + " s, " + lack));
+        simulators.stop().ifPresent(progress::warn);
+    }
+}

@@ -1,0 +1,38 @@
+package tidewell.drill;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tidewell.drill.support.Progress;
+import tidewell.scenario.Recipe;
+import tidewell.scenario.Scenario;
+
+@Command(
+        name = "drill",
+        description = "Runs real nodes, simulators and an operator through a scenario, and scores the history.")
+public final class DrillCommand extends LongCommand {
+    @Parameters(paramLabel = "SCENARIO", description = "A scenario file, a recipe file or a shipped scenario's name.")
+    private String scenario;
+
+    @Option(
+            names = "--out",
+            required = true,
+            paramLabel = "DIR",
+            description = "The folder for the history. An earlier drill's files there are replaced.")
+    private Path out;
+
+    @Option(names = "--live", description = "Show each pool's target and metered power as the drill runs.")
+    private boolean live;
+
+    @Option(names = "--keep-data", description = "Keep the nodes' data folders, under DIR/cluster/data.")
+    private boolean keepData;
+
+    @Override
+    boolean run(Progress progress) throws IOException, InterruptedException {
+        Path file = Recipe.resolve(scenario, out.resolve("scenario"));
+        Drill.run(file, Scenario.load(file), out, new Drill.Options(live, keepData), progress);
+        return true;
+    }
+}

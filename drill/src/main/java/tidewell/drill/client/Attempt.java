@@ -1,0 +1,95 @@
+package tidewell.drill.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import tidewell.drill.support.WallClock;
+import tidewell.input.TableWriter;
+import tidewell.web.Json;
+import tidewell.web.NodeClient;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** One offer of a target to one node: a row of {@code operator.csv}. */
+record Attempt(DueTarget target, int node, long sentMicros, long answeredMicros, Outcome outcome) {
+    static final List<String> COLUMNS = List.of(
+            "pool", "seq", "target_kw", "due_us", "sent_us", "answered_us", "node", "answer", "epoch", "reason");
+
+    /** A node answers within about 2 s, and an acceptance after the target's 4 s changes nothing. */
+    static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+    private static final int UNAVAILABLE = 503;
+
+    sealed interface Outcome {}
+
+    record Accepted(long epoch) implements Outcome {}
+
+    /** The node said so, or nothing was sent. {@code forGood}: no other node would answer otherwise. */
+    record Refused(String reason, boolean forGood) implements Outcome {}
+
+    record Unknown(String reason) implements Outcome {}
+
+    private record Offer(long seq, double targetKw, long ageMs) {}
+
+    static Attempt make(DueTarget target, int node, NodeClient client) {
+        long sentMicros = WallClock.nowMicros();
+        var offer = new Offer(target.seq(), target.kw(), Math.max(0, sentMicros - target.dueMicros()) / 1_000);
+        Outcome outcome = exchange(
+                client,
+                client.request("/v1/pools/" + target.pool() + "/targets")
+                        .timeout(TIMEOUT)
+                        .header("Content-Type", "application/json")
+                        .POST(BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(offer)))
+                        .build());
+        return new Attempt(target, node, sentMicros, WallClock.nowMicros(), outcome);
+    }
+
+    private static Outcome exchange(NodeClient client, HttpRequest request) {
+        try {
+            HttpResponse<InputStream> response = client.send(request);
+            try (InputStream body = response.body()) {
+                return read(response.statusCode(), Json.MAPPER.readTree(body.readAllBytes()));
+            }
+        } catch (ConnectException | HttpConnectTimeoutException nothingSent) {
+            return new Refused("no connection", false);
+        } catch (IOException | JacksonException problem) {
+            return new Unknown(problem.toString());
+        }
+    }
+
+    private static Outcome read(int status, JsonNode json) {
+        String reason = json.path("reason").asString(json.path("error").asString("status " + status));
+        return switch (json.path("answer").asString("")) {
+            case "accepted" -> new Accepted(json.required("epoch").asLong());
+            case "refused" -> new Refused(reason, status != UNAVAILABLE);
+            default -> new Unknown(reason);
+        };
+    }
+
+    boolean endsRetries() {
+        return outcome instanceof Accepted || (outcome instanceof Refused refused && refused.forGood);
+    }
+
+    void writeTo(TableWriter table) {
+        table.text(target.pool())
+                .whole(target.seq())
+                .number(target.kw())
+                .whole(target.dueMicros())
+                .whole(sentMicros)
+                .whole(answeredMicros)
+                .whole(node);
+        switch (outcome) {
+            case Accepted accepted ->
+                table.text("accepted").whole(accepted.epoch).empty();
+            case Refused refused -> table.text("refused").empty().text(refused.reason);
+            case Unknown unknown -> table.text("unknown").empty().text(unknown.reason);
+        }
+        table.endRow();
+    }
+}

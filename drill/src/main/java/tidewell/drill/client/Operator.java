@@ -1,0 +1,133 @@
+package tidewell.drill.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
+import tidewell.drill.support.Tasks;
+import tidewell.drill.support.WallClock;
+import tidewell.input.TableWriter;
+import tidewell.scenario.Target;
+import tidewell.web.NodeClient;
+
+/** Plays the grid operator: sends each target at its time, whatever became of earlier ones, and hears notices. */
+public final class Operator implements AutoCloseable {
+    /** A node that has not answered by now may be paused or cut off, so the next is tried beside it. */
+    private static final long HEDGE_AFTER_MILLIS = 150;
+    /** Paces the retries once every replica has been tried. */
+    private static final long RETRY_GAP_MILLIS = 50;
+
+    private static final Duration WARM_UP_AHEAD = Duration.ofSeconds(1);
+    private static final int MAX_WARM_CONNECTIONS = 64;
+
+    private final List<NodeClient> nodes;
+    private final ClusterWatch watch;
+    private final Supplier<? extends Collection<Set<Integer>>> cutOffSides;
+    private final Notices notices;
+    private final Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
+    private final Tasks tasks = Tasks.light("operator");
+
+    /** {@code cutOffSides} gives the side of each partition in force that the operator can still reach. */
+    public Operator(
+            List<NodeClient> nodes, ClusterWatch watch, Supplier<? extends Collection<Set<Integer>>> cutOffSides) {
+        this.nodes = nodes;
+        this.watch = watch;
+        this.cutOffSides = cutOffSides;
+        notices = new Notices(nodes);
+    }
+
+    /** Returns when every attempt has ended. */
+    public void send(List<Target> targets, long zeroMicros) throws IOException, InterruptedException {
+        List<DueTarget> schedule = DueTarget.schedule(targets, zeroMicros);
+        WallClock.sleepUntil(schedule.getFirst().dueMicros() - WARM_UP_AHEAD.toNanos() / 1_000);
+        openConnections(targets.stream().map(Target::pool).distinct().count());
+        for (DueTarget target : schedule) {
+            WallClock.sleepUntil(target.dueMicros());
+            tasks.start(() -> pursue(target));
+        }
+        tasks.finish();
+    }
+
+    /** All pools' targets may be due at once, and each needs a connection of its own. */
+    private void openConnections(long pools) {
+        for (NodeClient node : nodes) {
+            var request = node.request("/v1/health").timeout(Attempt.TIMEOUT).build();
+            for (int i = 0; i < Math.min(pools, MAX_WARM_CONNECTIONS); i++) {
+                tasks.start(() -> {
+                    try (InputStream body = node.send(request).body()) {
+                        body.readAllBytes();
+                    } catch (IOException _) {
+                        // The attempts will record a node that is down.
+                    }
+                });
+            }
+        }
+    }
+
+    private void pursue(DueTarget target) throws InterruptedException {
+        var settled = new CountDownLatch(1);
+        for (int tries = 0; tries == 0 || WallClock.nowMicros() < target.giveUpMicros(); tries++) {
+            List<Integer> preferred = watch.preferredNodes(target.pool());
+            int node = preferred.get(tries % preferred.size());
+            CountDownLatch answered = offer(target, node, settled);
+            if (tries == 0) {
+                offerToCutOffSides(target, node, settled);
+            }
+            boolean pace = answered.await(HEDGE_AFTER_MILLIS, MILLISECONDS) && tries + 1 >= preferred.size();
+            if (settled.await(pace ? RETRY_GAP_MILLIS : 0, MILLISECONDS)) {
+                return;
+            }
+        }
+    }
+
+    /** Tests the fifth promise, on a replica of the pool if the side has one. */
+    private void offerToCutOffSides(DueTarget target, int alreadyTried, CountDownLatch settled) {
+        List<Integer> replicas = watch.replicas(target.pool());
+        for (Set<Integer> side : cutOffSides.get()) {
+            if (!side.contains(alreadyTried)) {
+                List<Integer> holders = side.stream().filter(replicas::contains).toList();
+                List<Integer> choice = holders.isEmpty() ? List.copyOf(side) : holders;
+                offer(target, choice.get(Math.floorMod(target.seq(), choice.size())), settled);
+            }
+        }
+    }
+
+    private CountDownLatch offer(DueTarget target, int node, CountDownLatch settled) {
+        var answered = new CountDownLatch(1);
+        tasks.start(() -> {
+            Attempt attempt = Attempt.make(target, node, nodes.get(node));
+            attempts.add(attempt);
+            if (attempt.endsRetries()) {
+                settled.countDown();
+            }
+            answered.countDown();
+        });
+        return answered;
+    }
+
+    /** Writes {@code operator.csv} and {@code notices.csv}. */
+    public void writeHistory(Path folder) {
+        try (var table = TableWriter.create(folder.resolve("operator.csv"), Attempt.COLUMNS)) {
+            attempts.stream()
+                    .sorted(Comparator.comparingLong(Attempt::sentMicros))
+                    .forEach(attempt -> attempt.writeTo(table));
+        }
+        notices.write(folder.resolve("notices.csv"));
+    }
+
+    @Override
+    public void close() {
+        tasks.close();
+        notices.close();
+    }
+}

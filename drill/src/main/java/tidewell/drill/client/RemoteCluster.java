@@ -1,0 +1,85 @@
+package tidewell.drill.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tidewell.input.PoolRow;
+import tidewell.scenario.Scenario;
+import tidewell.web.NodeClient;
+
+/** A scenario's pools on a cluster, wherever its nodes run. */
+public final class RemoteCluster implements AutoCloseable {
+    /** A few units are always in a random silence, and a scenario may have many more. */
+    private static final double ENOUGH_ANSWERING = 0.95;
+
+    private final Scenario scenario;
+    private final List<NodeClient> nodes;
+    private final ClusterWatch watch;
+    private final Map<String, Long> unitsByPool;
+
+    /** The nodes are in the order of their numbers, and are closed with this. */
+    public RemoteCluster(Scenario scenario, List<NodeClient> nodes) {
+        this.scenario = scenario;
+        this.nodes = nodes;
+        watch = new ClusterWatch(nodes);
+        unitsByPool = scenario.fleet().stream()
+                .collect(Collectors.groupingBy(unit -> unit.nameplate().pool(), Collectors.counting()));
+    }
+
+    public Enrolment enrolment() {
+        return new Enrolment(scenario, nodes.getFirst());
+    }
+
+    public List<NodeClient> nodes() {
+        return nodes;
+    }
+
+    public ClusterWatch watch() {
+        return watch;
+    }
+
+    public List<String> pools() {
+        return scenario.pools().stream().map(PoolRow::name).toList();
+    }
+
+    // Each of these says what is still lacking, if anything is.
+
+    public Optional<String> lackOfNodes() {
+        return watch.allNodes().stream()
+                .filter(node -> !watch.answers(node))
+                .findFirst()
+                .map(node -> "node " + node + " does not answer");
+    }
+
+    public Optional<String> lackOfEnrolment() {
+        return lack("are ready with all its units", view -> view.units() == unitsByPool.getOrDefault(view.pool(), 0L));
+    }
+
+    public Optional<String> lackOfAnsweringUnits() {
+        return lack("hear enough units", view -> view.answering() >= (int) (ENOUGH_ANSWERING * view.units()));
+    }
+
+    public Optional<String> lackOfRest() {
+        return lack("are at rest", view -> view.allocatedKw() == 0 && view.unstoredUnits() == 0);
+    }
+
+    private Optional<String> lack(String state, Predicate<PoolView> test) {
+        for (String pool : pools()) {
+            List<PoolView> views = watch.views(pool, watch.allNodes());
+            long passed = views.stream().filter(PoolView::ready).filter(test).count();
+            if (passed < scenario.replicas()) {
+                return Optional.of(
+                        "%d of %s's %d replicas %s: %s".formatted(passed, pool, scenario.replicas(), state, views));
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public void close() {
+        watch.close();
+        nodes.forEach(NodeClient::close);
+    }
+}

@@ -1,0 +1,167 @@
+package tidewell.drill.local;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tidewell.drill.support.Folders;
+import tidewell.scenario.NodeFault;
+import tidewell.scenario.Scenario;
+
+/**
+ * A scenario's nodes and simulators on this machine. Traffic takes a relay only where one of the scenario's partitions
+ * may have to cut it, so that other drills time the product alone.
+ */
+public final class LocalCluster implements AutoCloseable {
+    /** Gives each node its ports. */
+    public interface PortSource {
+        Ports portsOf(int node) throws IOException;
+    }
+
+    private final Scenario scenario;
+    private final Sizing sizing;
+    private final Path folder;
+    private final Children children = new Children();
+    private final Network network = new Network();
+    private final List<Ports> ports = new ArrayList<>();
+    private final List<LocalNode> nodes = new ArrayList<>();
+    private final List<URI> httpAddresses = new ArrayList<>();
+    private final Simulators simulators = new Simulators();
+
+    /** Configs, logs and data folders go into {@code folder}. */
+    public LocalCluster(Scenario scenario, Sizing sizing, Path folder) {
+        this.scenario = scenario;
+        this.sizing = sizing;
+        this.folder = folder.toAbsolutePath();
+    }
+
+    public void startNodes(PortSource source) throws IOException {
+        Files.createDirectories(folder);
+        for (int id = 0; id < scenario.nodes(); id++) {
+            ports.add(source.portsOf(id));
+        }
+        boolean relayClients = partitions().anyMatch(partition -> partition.clients() == NodeFault.Clients.CUT);
+        for (int id = 0; id < scenario.nodes(); id++) {
+            Path config = Files.writeString(folder.resolve("node" + id + ".yaml"), config(id));
+            ProcessBuilder command = sizing.node(List.of("node", config.toString()));
+            Path data = disks().resolve("node" + id);
+            nodes.add(new LocalNode(id, children, command, data, folder.resolve("node" + id + ".log")));
+            int port = ports.get(id).http();
+            httpAddresses.add(
+                    URI.create("http://" + Ports.address(relayClients ? network.relay(Cut.CLIENT, id, port) : port)));
+        }
+    }
+
+    private Stream<NodeFault.Partition> partitions() {
+        return scenario.nodeEvents().stream()
+                .flatMap(event ->
+                        event.fault() instanceof NodeFault.Partition partition ? Stream.of(partition) : Stream.empty());
+    }
+
+    private String config(int id) throws IOException {
+        var yaml = new StringBuilder(
+                "node: " + id + "\ndata: data/node" + id + "\nreplicas: " + scenario.replicas() + "\nnodes:\n");
+        for (int peer = 0; peer < ports.size(); peer++) {
+            Ports its = ports.get(peer);
+            yaml.append("  - {id: %s, host: %s, peer_port: %s, http_port: %s, mqtt_port: %s}\n"
+                    .formatted(peer, Ports.HOST, its.peer(), its.http(), its.mqtt()));
+        }
+        if (ports.size() > 1 && partitions().findAny().isPresent()) {
+            yaml.append("routes:\n");
+            for (int peer = 0; peer < ports.size(); peer++) {
+                if (peer != id) {
+                    int relay = network.relay(id, peer, ports.get(peer).peer());
+                    yaml.append("  %s: \"%s\"\n".formatted(peer, Ports.address(relay)));
+                }
+            }
+        }
+        return yaml.toString();
+    }
+
+    /** {@code options} are further arguments of {@code tidewell simulate}. */
+    public void startSimulators(Path scenarioFile, List<String> options) throws IOException {
+        String addresses = String.join(
+                ",", nodes.stream().map(node -> mqttAddress(node.id())).toList());
+        int count = sizing.simulators();
+        for (int part = 0; part < count; part++) {
+            var arguments = new ArrayList<>(
+                    List.of("simulate", scenarioFile.toAbsolutePath().toString()));
+            arguments.addAll(List.of("--nodes", addresses, "--part", part + "/" + count));
+            arguments.addAll(options);
+            Path log = folder.resolve("simulator" + part + ".log");
+            simulators.add(children.start("simulator " + part, sizing.simulator(arguments), log));
+        }
+    }
+
+    public List<LocalNode> nodes() {
+        return nodes;
+    }
+
+    public Simulators simulators() {
+        return simulators;
+    }
+
+    /** Where the operator reaches each node. */
+    public List<URI> httpAddresses() {
+        return httpAddresses;
+    }
+
+    public String mqttAddress(int node) {
+        return Ports.address(ports.get(node).mqtt());
+    }
+
+    public List<Cut> cuts() {
+        return network.cuts();
+    }
+
+    synchronized void cut(Cut cut) {
+        List<Integer> reachable = reachableByClients(cut);
+        network.cut(cut);
+        reachable.stream()
+                .filter(node -> network.blocks(Cut.CLIENT, node))
+                .forEach(node -> simulators.tell("cut " + mqttAddress(node)));
+    }
+
+    synchronized void mend(Cut cut) {
+        List<Integer> reachable = reachableByClients(cut);
+        network.mend(cut);
+        reachableByClients(cut).stream()
+                .filter(node -> !reachable.contains(node))
+                .forEach(node -> simulators.tell("mend " + mqttAddress(node)));
+    }
+
+    private List<Integer> reachableByClients(Cut cut) {
+        return cut.side().stream()
+                .filter(node -> !network.blocks(Cut.CLIENT, node))
+                .toList();
+    }
+
+    /** How a node or simulator ended by itself, if one has. */
+    public Optional<String> crash() {
+        return nodes.stream().flatMap(node -> node.crash().stream()).findFirst().or(simulators::crash);
+    }
+
+    /** Holds the nodes' data folders, and copies of them. */
+    Path disks() {
+        return folder.resolve("data");
+    }
+
+    /** Ends every process, and deletes the nodes' data, which can be large. Configs and logs stay. */
+    public void discardData() throws IOException {
+        children.close();
+        Folders.delete(disks());
+    }
+
+    @Override
+    public void close() throws IOException {
+        children.close();
+        network.close();
+        for (Ports block : ports) {
+            block.close();
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package tidewell.drill.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tidewell.input.InputException;
+import tidewell.scenario.Scenario;
+
+/** How many simulators a scenario gets on a machine, and how each process's JVM is set up. */
+public record Sizing(Machine machine, int units, int directUnits, int nodes, int replicas) {
+    private static final int UNITS_PER_SIMULATOR = 15_000;
+    private static final int MAX_UNITS_PER_SIMULATOR = 100_000;
+    /** Jars, logs, and links to peers and clouds. */
+    private static final int OTHER_OPEN_FILES = 1_000;
+
+    private static final int BASE_HEAP_MIB = 512;
+    private static final int NODE_HEAP_KIB_PER_UNIT = 12;
+    private static final int SIMULATOR_HEAP_KIB_PER_UNIT = 24;
+    private static final int MAX_GC_THREADS = 4;
+
+    /** What a machine offers. {@code openFiles} is the limit for each process. */
+    public record Machine(int cores, long memoryMib, long openFiles) {
+        public static Machine here() {
+            var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+            return new Machine(
+                    Runtime.getRuntime().availableProcessors(),
+                    system.getTotalMemorySize() >> 20,
+                    system instanceof UnixOperatingSystemMXBean unix
+                            ? unix.getMaxFileDescriptorCount()
+                            : Integer.MAX_VALUE);
+        }
+    }
+
+    /** Refuses a scenario whose nodes would run out of open files. */
+    public Sizing {
+        long nodeLinks = directLinks(directUnits, replicas) / nodes;
+        if (nodeLinks > linkRoom(machine)) {
+            throw new InputException(
+                    "%,d direct units need about %,d sockets on each node, but a process here may open only %,d files."
+                                    .formatted(directUnits, nodeLinks, machine.openFiles)
+                            + " Raise `ulimit -n`, use more nodes, or put more units behind clouds.");
+        }
+    }
+
+    public static Sizing of(Scenario scenario) {
+        long direct = scenario.fleet().stream()
+                .filter(unit -> unit.nameplate().direct())
+                .count();
+        return new Sizing(Machine.here(), scenario.fleet().size(), (int) direct, scenario.nodes(), scenario.replicas());
+    }
+
+    /** A unit links to each holder of its shard, and a majority of the replicas hold it. */
+    private static long directLinks(int directUnits, int replicas) {
+        return directUnits * (replicas / 2 + 1L);
+    }
+
+    private static long linkRoom(Machine machine) {
+        return Math.max(machine.openFiles - OTHER_OPEN_FILES, machine.openFiles / 2);
+    }
+
+    /** More processes than cores only add compilers and collectors, so cores bound the count where files allow. */
+    public int simulators() {
+        int bySpeed = Math.min(Math.ceilDiv(units, UNITS_PER_SIMULATOR), machine.cores / 2);
+        int bySize = Math.ceilDiv(units, MAX_UNITS_PER_SIMULATOR);
+        // The parts are not exactly even.
+        int byFiles = (int) Math.ceilDiv(directLinks(directUnits, replicas), linkRoom(machine) * 3 / 4);
+        return Math.max(Math.max(bySpeed, bySize), byFiles);
+    }
+
+    /** A node may hold up to twice its even share, since pools differ in size. */
+    ProcessBuilder node(List<String> arguments) {
+        long held = Math.min(units, 2L * units * replicas / nodes);
+        return java(held * NODE_HEAP_KIB_PER_UNIT, "TIDEWELL_NODE_JAVA_OPTS", arguments);
+    }
+
+    ProcessBuilder simulator(List<String> arguments) {
+        long held = units / simulators();
+        return java(held * SIMULATOR_HEAP_KIB_PER_UNIT, "TIDEWELL_SIMULATOR_JAVA_OPTS", arguments);
+    }
+
+    private ProcessBuilder java(long heapKibForUnits, String optionsVariable, List<String> arguments) {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Xms" + BASE_HEAP_MIB / 2 + "m",
+                "-Xmx" + (BASE_HEAP_MIB + heapKibForUnits / 1_024) + "m",
+                "-XX:ParallelGCThreads=" + Math.min(machine.cores, MAX_GC_THREADS),
+                "-XX:+ExitOnOutOfMemoryError",
+                // Its file outlives a SIGKILL, and writing it on a busy disk prolongs collections.
+                "-XX:+PerfDisableSharedMem"));
+        Stream.of(System.getenv().getOrDefault(optionsVariable, "").split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .forEach(command::add);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), "tidewell.cli.Main"));
+        command.addAll(arguments);
+        return new ProcessBuilder(command);
+    }
+}

@@ -1,0 +1,57 @@
+package tidewell.drill.support;
+
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Whole folders at a time. */
+public final class Folders {
+    private Folders() {}
+
+    /** Deletes a file, or a folder with all that it holds. Links are not followed. */
+    public static void delete(Path root) throws IOException {
+        if (Files.notExists(root)) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+
+    /** Every file under a folder, which a running node may be changing. */
+    public static SortedMap<Path, BasicFileAttributes> files(Path root) throws IOException {
+        var files = new TreeMap<Path, BasicFileAttributes>();
+        Files.walkFileTree(root, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                files.put(file, attributes);
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException problem) throws IOException {
+                if (problem instanceof NoSuchFileException) {
+                    return FileVisitResult.CONTINUE;
+                }
+                throw problem;
+            }
+        });
+        return files;
+    }
+
+    public static long bytes(Path root) throws IOException {
+        return files(root).values().stream()
+                .mapToLong(BasicFileAttributes::size)
+                .sum();
+    }
+}
