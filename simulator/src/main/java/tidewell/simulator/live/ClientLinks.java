@@ -1,0 +1,190 @@
+package tidewell.simulator.live;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import tidewell.protocol.unit.Hello;
+import tidewell.protocol.unit.Reports;
+import tidewell.simulator.Client;
+
+/** One client's links: to each holder of its shards, and to some other node while it has yet to find them. */
+final class ClientLinks {
+    /** A pool always takes the same one, which keeps each unit's reports in order. */
+    private static final int CLOUD_LINKS_PER_NODE = 2;
+
+    private static final int MAX_UNITS_PER_HELLO = 10_000;
+    private static final long HELLO_AGAIN_MICROS = 1_000_000;
+    /** With no holder in reach for this long, the shards may have moved unannounced. */
+    private static final long LOST_AFTER_MICROS = 5_000_000;
+
+    private record LinkKey(Address address, int lane) {}
+
+    /** The client's standing in one pool. */
+    private static final class Standing {
+        final String pool;
+        final List<Link> holders = new ArrayList<>(2);
+
+        @Nullable
+        Link guide;
+
+        int turn = ThreadLocalRandom.current().nextInt(1 << 20);
+        boolean admitted;
+        long helloAtMicros;
+
+        Standing(String pool) {
+            this.pool = pool;
+        }
+    }
+
+    private final Links all;
+    private final Client client;
+    private final Map<String, Standing> standings = new LinkedHashMap<>(2);
+    private final Map<LinkKey, Link> links = new HashMap<>(4);
+    private boolean online = true;
+    private boolean rerouteDue = true;
+
+    ClientLinks(Links all, Client client) {
+        this.all = all;
+        this.client = client;
+        client.pools().forEach(pool -> standings.put(pool, new Standing(pool)));
+    }
+
+    boolean ready() {
+        return !rerouteDue
+                && standings.values().stream()
+                        .allMatch(standing ->
+                                standing.admitted && standing.holders.stream().allMatch(Link::isUp));
+    }
+
+    /** A Welcome may have admitted units, or moved the shards. */
+    void rerouteSoon() {
+        rerouteDue = true;
+    }
+
+    void disconnect() {
+        online = false;
+        links.values().forEach(Link::close);
+        links.clear();
+        standings.replaceAll((pool, _) -> new Standing(pool));
+    }
+
+    /** With no backoff: all who were disconnected together come back together. */
+    void connect(long nowMicros) {
+        online = true;
+        rerouteDue = true;
+        tick(nowMicros);
+    }
+
+    void send(String pool, Reports reports) {
+        Standing standing = standings.get(pool);
+        Route route = all.route(pool);
+        if (standing != null) {
+            byte[] payload = reports.toByteArray();
+            List<Address> holders = route.holders().get(reports.getShard());
+            for (Link link : standing.holders) {
+                if (holders.contains(link.address)) {
+                    link.publish(route.reportsTopic(), payload);
+                }
+            }
+        }
+    }
+
+    void tick(long nowMicros) {
+        if (!online) {
+            return;
+        }
+        if (rerouteDue) {
+            rerouteDue = false;
+            standings.values().forEach(standing -> reroute(standing, nowMicros));
+            closeUnused();
+        }
+        for (Standing standing : standings.values()) {
+            seek(standing, nowMicros);
+        }
+        for (Link link : links.values()) {
+            link.tick(nowMicros);
+        }
+    }
+
+    private void reroute(Standing standing, long nowMicros) {
+        Route route = all.route(standing.pool);
+        int[] slots = client.slots(standing.pool).toArray();
+        standing.admitted = slots.length == client.units(standing.pool).size();
+        standing.holders.clear();
+        if (slots.length > 0 && !route.holders().isEmpty()) {
+            List<Address> addresses = client.isCloud()
+                    ? route.allHolders()
+                    : route.holders().get(slots[0] % route.holders().size());
+            addresses.forEach(address -> standing.holders.add(link(standing, address)));
+        }
+        if (standing.admitted) {
+            standing.guide = null;
+            standing.helloAtMicros = nowMicros + LOST_AFTER_MICROS;
+        }
+    }
+
+    /** Says Hello to one node after another, until every unit is admitted and a holder is in reach. */
+    private void seek(Standing standing, long nowMicros) {
+        if (standing.admitted && anyUp(standing.holders)) {
+            standing.helloAtMicros = nowMicros + LOST_AFTER_MICROS;
+        } else if (nowMicros >= standing.helloAtMicros && (standing.guide == null || !standing.guide.isDialling())) {
+            standing.helloAtMicros = nowMicros + HELLO_AGAIN_MICROS;
+            List<Address> holders = all.route(standing.pool).allHolders();
+            List<Address> nodes = standing.admitted || holders.isEmpty() ? all.nodes : holders;
+            Link guide = link(standing, nodes.get(standing.turn++ % nodes.size()));
+            standing.guide = guide;
+            hello(standing.pool, guide);
+            closeUnused();
+        }
+    }
+
+    private static boolean anyUp(List<Link> links) {
+        for (Link link : links) {
+            if (link.isUp()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Link link(Standing standing, Address address) {
+        int lane = client.isCloud() ? Math.floorMod(standing.pool.hashCode(), CLOUD_LINKS_PER_NODE) : 0;
+        String clientId = client.isCloud() ? client.name() + "/" + all.part + "/" + lane : client.name();
+        return links.computeIfAbsent(
+                new LinkKey(address, lane), _ -> new Link(all, client, clientId, address, this::greet));
+    }
+
+    /** Every new connection starts with a Hello, since the shards may have moved while it was down. */
+    private void greet(Link link) {
+        for (Standing standing : standings.values()) {
+            if (link.equals(standing.guide) || standing.holders.contains(link)) {
+                hello(standing.pool, link);
+            }
+        }
+    }
+
+    private void hello(String pool, Link link) {
+        List<String> units = client.units(pool);
+        for (int from = 0; from < units.size() && link.isUp(); from += MAX_UNITS_PER_HELLO) {
+            var hello = Hello.newBuilder()
+                    .addAllUnits(units.subList(from, Math.min(units.size(), from + MAX_UNITS_PER_HELLO)));
+            link.publish(all.route(pool).helloTopic(), hello.build().toByteArray());
+        }
+    }
+
+    private void closeUnused() {
+        Set<@Nullable Link> used = new HashSet<>();
+        for (Standing standing : standings.values()) {
+            used.addAll(standing.holders);
+            used.add(standing.guide);
+        }
+        links.values().stream().filter(link -> !used.contains(link)).forEach(Link::close);
+        links.values().retainAll(used);
+    }
+}

@@ -1,0 +1,78 @@
+package tidewell.simulator.live;
+
+import io.netty.channel.ChannelException;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import javax.net.ssl.SSLEngine;
+import tidewell.input.InputException;
+import tidewell.simulator.Client;
+
+/** Opens connections. Clouds and direct units have a thread each, so that thousands of dials delay no cloud's read. */
+final class Dialer implements AutoCloseable {
+    private static final int MAX_PACKET_BYTES = 16 << 20;
+    private static final WriteBufferWaterMark CLOUD_BACKLOG = new WriteBufferWaterMark(2 << 20, 4 << 20);
+    private static final WriteBufferWaterMark UNIT_BACKLOG = new WriteBufferWaterMark(8 << 10, 16 << 10);
+
+    private final Inbox inbox;
+    private final BiFunction<Client, Address, Optional<SSLEngine>> tls;
+    private final EventLoopGroup clouds = thread("cloud-sockets");
+    private final EventLoopGroup units = thread("unit-sockets");
+
+    Dialer(Inbox inbox, BiFunction<Client, Address, Optional<SSLEngine>> tls) {
+        this.inbox = inbox;
+        this.tls = tls;
+    }
+
+    Connection dial(Client client, String clientId, Address address, Connection.Listener listener) {
+        NioSocketChannel channel = open();
+        var connection = new Connection(inbox, clientId, listener, channel);
+        // Closing with a reset leaves no port in TIME_WAIT, of which a reconnect storm would run out.
+        channel.config().setSoLinger(0).setWriteBufferWaterMark(client.isCloud() ? CLOUD_BACKLOG : UNIT_BACKLOG);
+        tls.apply(client, address)
+                .ifPresent(engine -> channel.pipeline().addLast(new SslHandler(engine, ForkJoinPool.commonPool())));
+        channel.pipeline().addLast(MqttEncoder.INSTANCE, new MqttDecoder(MAX_PACKET_BYTES), connection);
+        (client.isCloud() ? clouds : units)
+                .register(channel)
+                .addListener(_ -> channel.connect(new InetSocketAddress(address.host(), address.port()))
+                        .addListener(dialled -> {
+                            if (!dialled.isSuccess()) {
+                                connection.fail(dialled.cause().toString());
+                            }
+                        }));
+        return connection;
+    }
+
+    @Override
+    public void close() {
+        var cloudsClosed = clouds.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        units.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        cloudsClosed.awaitUninterruptibly();
+    }
+
+    private static NioSocketChannel open() {
+        try {
+            return new NioSocketChannel();
+        } catch (ChannelException problem) {
+            throw new InputException(
+                    "no more sockets can be opened (" + problem.getCause()
+                            + "). Split the fleet into more parts, or raise `ulimit -n`.",
+                    problem);
+        }
+    }
+
+    private static EventLoopGroup thread(String name) {
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+}

@@ -1,0 +1,126 @@
+package tidewell.simulator.live;
+
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidewell.agent.Outcome;
+import tidewell.input.TableWriter;
+import tidewell.input.Words;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.simulator.History;
+
+/** Writes one simulator's four history files on a thread of its own. A slow disk slows the caller, and loses no row. */
+final class HistoryFiles implements History, AutoCloseable {
+    private static final int ROWS_PER_BATCH = 4_096;
+    private static final int MAX_BATCHES_WAITING = 256;
+    private static final Map<Outcome, String> WORDS =
+            Arrays.stream(Outcome.values()).collect(Collectors.toMap(outcome -> outcome, Words::of));
+
+    private final TableWriter power;
+    private final TableWriter commands;
+    private final TableWriter traces;
+    private final TableWriter reports;
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("history").daemon().factory());
+    private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
+    private List<Runnable> batch = new ArrayList<>(ROWS_PER_BATCH);
+
+    HistoryFiles(Path folder, int part) {
+        String name = "part-" + part + ".csv.gz";
+        power = create(folder.resolve("power", name), "t_us,pool,delivered_kw,up_kw,down_kw");
+        commands = create(
+                folder.resolve("commands", name),
+                "unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome");
+        traces = create(folder.resolve("traces", name), "t_us,unit,delivered_w,soc_pct");
+        reports = create(folder.resolve("reports", name), "unit,pool,epoch,revision,delivered_w,in_force_ms");
+    }
+
+    @Override
+    public void power(long atMicros, String pool, double deliveredWatts, double upWatts, double downWatts) {
+        add(() -> power.whole(atMicros)
+                .text(pool)
+                .number(Math.rint(deliveredWatts) / 1000)
+                .number(Math.rint(upWatts) / 1000)
+                .number(Math.rint(downWatts) / 1000)
+                .endRow());
+    }
+
+    @Override
+    public void command(String pool, String unit, Arrival command, long handledMicros, Optional<Outcome> outcome) {
+        String word = outcome.map(WORDS::get).orElse("lost");
+        add(() -> commands.text(unit)
+                .text(pool)
+                .whole(command.token())
+                .whole(Stamp.epoch(command.stamp()))
+                .whole(Stamp.revision(command.stamp()))
+                .whole(command.setpointWatts())
+                .whole(command.arrivedMicros())
+                .whole(handledMicros)
+                .text(word)
+                .endRow());
+    }
+
+    @Override
+    public void record(String pool, String unit, DeliveryRecord record) {
+        add(() -> reports.text(unit)
+                .text(pool)
+                .whole(record.getEpoch())
+                .whole(record.getRevision())
+                .whole(record.getDeliveredW())
+                .whole(record.getInForceMs())
+                .endRow());
+    }
+
+    @Override
+    public void trace(long atMicros, String unit, double deliveredWatts, double chargePercent) {
+        add(() -> traces.whole(atMicros)
+                .text(unit)
+                .whole(Math.round(deliveredWatts))
+                .number(Math.rint(chargePercent * 1e5) / 1e5)
+                .endRow());
+    }
+
+    @Override
+    public void close() {
+        try (writer) {
+            batch.add(() -> Stream.of(power, commands, traces, reports).forEach(TableWriter::close));
+            handOver(0);
+        }
+    }
+
+    private static TableWriter create(Path file, String header) {
+        return TableWriter.create(file, List.of(header.split(",")));
+    }
+
+    private void add(Runnable row) {
+        batch.add(row);
+        if (batch.size() == ROWS_PER_BATCH) {
+            handOver(MAX_BATCHES_WAITING);
+        }
+    }
+
+    private void handOver(int mayWait) {
+        List<Runnable> rows = batch;
+        batch = new ArrayList<>(ROWS_PER_BATCH);
+        waiting.addLast(CompletableFuture.runAsync(() -> rows.forEach(Runnable::run), writer));
+        try {
+            while (waiting.size() > mayWait
+                    || (!waiting.isEmpty() && waiting.getFirst().isDone())) {
+                waiting.removeFirst().join();
+            }
+        } catch (CompletionException failed) {
+            throw failed.getCause() instanceof RuntimeException cause ? cause : failed;
+        }
+    }
+}

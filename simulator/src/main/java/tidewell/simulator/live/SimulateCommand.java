@@ -1,0 +1,133 @@
+package tidewell.simulator.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tidewell.input.InputException;
+import tidewell.input.Subcommand;
+import tidewell.scenario.Scenario;
+import tidewell.simulator.Fleet;
+import tidewell.simulator.History;
+
+@Command(
+        name = "simulate",
+        description = {
+            "Runs a scenario's batteries against a cluster, over MQTT.",
+            "Prints 'ready' once every unit is admitted and linked. Unless it runs alone, it then obeys these lines of"
+                    + " input: start WALL_US, cut HOST:PORT, mend HOST:PORT, finish, stop."
+        })
+public final class SimulateCommand implements Subcommand, Runnable {
+    private static final int FLUSH_ON_SIGNAL_SECONDS = 30;
+    private static final long MAX_START_DISTANCE_MICROS = TimeUnit.DAYS.toMicros(1);
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "SCENARIO.yaml", description = "The scenario, whose pools and units are already enrolled.")
+    private Path scenarioFile;
+
+    @Option(names = "--nodes", required = true, split = ",", paramLabel = "HOST:PORT", description = "MQTT addresses.")
+    private List<String> nodes;
+
+    @Option(names = "--part", defaultValue = "0/1", paramLabel = "I/N", description = "Run share I of N, from 0.")
+    private String share;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "Write power/, commands/, traces/ and reports/ here.")
+    private @Nullable Path outFolder;
+
+    @Option(
+            names = "--start-at-us",
+            paramLabel = "WALL_US",
+            description = "Run alone: scenario time 0 is then, and it stops once drained after the last target.")
+    private @Nullable Long startAtMicros;
+
+    @Option(names = "--free-running", description = "Run alone: start when ready, and go on until interrupted.")
+    private boolean freeRunning;
+
+    private final InputStream input;
+
+    public SimulateCommand() {
+        this(System.in);
+    }
+
+    SimulateCommand(InputStream input) {
+        this.input = input;
+    }
+
+    @Override
+    public void run() {
+        List<Address> addresses = nodes.stream().map(Address::parse).toList();
+        Part part = Part.parse(share);
+        checkStart();
+        Scenario scenario = part.load(scenarioFile);
+        var inbox = new Inbox();
+        var flushed = new CompletableFuture<Boolean>();
+        try (var dialer = new Dialer(inbox, (_, _) -> Optional.empty());
+                HistoryFiles files = outFolder == null ? null : new HistoryFiles(outFolder, part.index());
+                inbox) {
+            History history = files == null ? new History() {} : files;
+            var links = new Links(
+                    inbox,
+                    dialer,
+                    addresses,
+                    part.index(),
+                    network -> new Fleet(scenario.seed(), scenario.fleet(), inbox.nowMicros(), network, history));
+            var simulation = new Simulation(
+                    scenario,
+                    links,
+                    spec.commandLine().getOut(),
+                    spec.commandLine().getErr());
+            steer(simulation, inbox);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                inbox.post(simulation::stop);
+                flushed.completeOnTimeout(false, FLUSH_ON_SIGNAL_SECONDS, TimeUnit.SECONDS)
+                        .join();
+            }));
+            simulation.run();
+        } finally {
+            flushed.complete(true);
+        }
+    }
+
+    private void checkStart() {
+        if (startAtMicros != null && freeRunning) {
+            throw new InputException("--start-at-us and --free-running each set the start. Give one of them.");
+        }
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        if (startAtMicros != null && Math.abs((double) startAtMicros - nowMicros) > MAX_START_DISTANCE_MICROS) {
+            throw new InputException("--start-at-us " + startAtMicros
+                    + " is over a day away. Give microseconds since 1970; it is now " + nowMicros + ".");
+        }
+    }
+
+    private void steer(Simulation simulation, Inbox inbox) {
+        if (startAtMicros != null) {
+            simulation.runAlone(startAtMicros);
+        } else if (freeRunning) {
+            simulation.startWhenReady();
+        } else {
+            Thread.ofPlatform().name("input").daemon().start(() -> {
+                try {
+                    new BufferedReader(new InputStreamReader(input, UTF_8))
+                            .lines()
+                            .forEach(line -> inbox.post(() -> simulation.obey(line)));
+                } finally {
+                    inbox.post(simulation::stop);
+                }
+            });
+        }
+    }
+}
