@@ -1,0 +1,86 @@
+package tidewell.settlement;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import tidewell.input.InputException;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+import tidewell.protocol.Wire;
+import tidewell.settlement.ledger.CutRule;
+import tidewell.settlement.ledger.PoolLedger;
+import tidewell.settlement.segment.SegmentFolder;
+
+/** A node's folder of sealed segments, with a ledger for each pool that it replicates and one thread for them all. */
+public final class Archive implements AutoCloseable {
+    private static final long DISK_CHECK_SECONDS = 60;
+    private static final long CLOSE_SECONDS = 10;
+
+    /** @param retentionDays 0 keeps everything */
+    public record Settings(int retentionDays) {
+        public static final Settings DEFAULT = new Settings(0);
+
+        public Settings {
+            if (retentionDays < 0) {
+                throw new InputException("retention_days is negative: give a number of days, or 0 to keep everything");
+            }
+        }
+    }
+
+    private final Path folder;
+    private final int node;
+    private final Settings settings;
+    private final DiskWatch disk = new DiskWatch();
+    private final Map<String, PoolLedger> ledgers = new ConcurrentHashMap<>();
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("archive").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+
+    public Archive(Path folder, int node, Settings settings) {
+        this.folder = folder;
+        this.node = node;
+        this.settings = settings;
+        var _ = thread.scheduleWithFixedDelay(() -> disk.look(folder), 0, DISK_CHECK_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Messages on the wire are at most 300 KB. */
+    public PoolLedger ledger(String pool, Clock clock, Loop loop, Wire wire) {
+        var segments = new SegmentFolder(folder.resolve(pool));
+        var retention = Duration.ofDays(settings.retentionDays());
+        var ledger = new PoolLedger(new PoolLedger.Surroundings(
+                pool, node, segments, retention, CutRule.DEFAULT, clock, loop, wire, thread));
+        ledgers.put(pool, ledger);
+        return ledger;
+    }
+
+    public Optional<PoolLedger> find(String pool) {
+        return Optional.ofNullable(ledgers.get(pool)).filter(ledger -> !ledger.stopped());
+    }
+
+    /** What a person should look into. */
+    public List<String> warnings() {
+        var warnings = new ArrayList<String>();
+        disk.warning().ifPresent(warnings::add);
+        ledgers.forEach((pool, ledger) -> find(pool)
+                .flatMap(PoolLedger::problem)
+                .ifPresent(
+                        problem -> warnings.add("the archive of pool " + pool + " cannot use its disk: " + problem)));
+        return warnings;
+    }
+
+    @Override
+    public void close() {
+        thread.shutdown();
+        try {
+            thread.awaitTermination(CLOSE_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package tidewell.settlement.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import tidewell.input.TableWriter;
+import tidewell.protocol.log.Allocation;
+import tidewell.settlement.query.Outcome;
+import tidewell.settlement.query.Scan;
+import tidewell.settlement.segment.Block;
+import tidewell.settlement.wire.Revision;
+
+/** The record's three tables. */
+public final class CsvExport {
+    private CsvExport() {}
+
+    public static TableWriter table(OutputStream out, String header) {
+        return new TableWriter(new OutputStreamWriter(out, UTF_8), List.of(header.split(",", -1)));
+    }
+
+    /** A row for each command with one of these outcomes. */
+    public static void commands(Scan scan, Set<Outcome> outcomes, OutputStream out) throws IOException {
+        var table = table(
+                out,
+                "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms,outcome,hold_ms,owner,proposed_us");
+        scan.rows((slice, unit, row, outcome) -> {
+            if (!outcomes.contains(outcome)) {
+                return;
+            }
+            Block block = slice.block();
+            Revision revision = slice.revisions().all().get(block.revision()[row]);
+            Allocation allocation = revision.getAllocation();
+            table.text(scan.pool()).whole(allocation.getEpoch()).whole(allocation.getRevision());
+            table.whole(revision.getToken()).text(slice.name(unit)).whole(block.setpointWatts()[row]);
+            if (outcome == Outcome.APPLIED) {
+                table.whole(block.deliveredWatts()[row]).whole(block.inForceMillis()[row]);
+            } else {
+                table.empty().empty();
+            }
+            table.text(outcome.word()).whole(block.holdMillis()[row]).text(slice.owner(unit));
+            table.whole(allocation.getProposedUs()).endRow();
+        });
+        table.flush();
+    }
+
+    public static void revisions(Scan scan, OutputStream out) throws IOException {
+        var table = table(
+                out,
+                "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,token,due_us,outdated");
+        scan.revisions(revision -> {
+            Allocation allocation = revision.getAllocation();
+            table.text(scan.pool())
+                    .whole(allocation.getEpoch())
+                    .whole(allocation.getRevision())
+                    .whole(allocation.getSeq());
+            table.number(kilo(allocation.getTargetW())).number(kilo(allocation.getAllocatedW()));
+            table.number(kilo(allocation.getHeldW())).number(kilo(allocation.getShortW()));
+            table.whole(allocation.getNode()).whole(allocation.getProposedUs()).whole(revision.getToken());
+            table.whole(allocation.getDueUs())
+                    .text(Boolean.toString(allocation.getOutdated()))
+                    .endRow();
+        });
+        table.flush();
+    }
+
+    public static void notices(Scan scan, OutputStream out) throws IOException {
+        var table = table(out, "pool,epoch,kind,kw,cause,node,raised_us");
+        scan.notices(notice -> {
+            table.text(scan.pool())
+                    .whole(notice.getEpoch())
+                    .text(notice.getKind().name().toLowerCase(Locale.ROOT));
+            table.number(kilo(notice.getWatts())).text(notice.getCause());
+            table.whole(notice.getNode()).whole(notice.getRaisedUs()).endRow();
+        });
+        table.flush();
+    }
+
+    static double kilo(long watts) {
+        return watts / 1_000.0;
+    }
+}

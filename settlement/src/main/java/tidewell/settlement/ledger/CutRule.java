@@ -1,0 +1,38 @@
+package tidewell.settlement.ledger;
+
+import java.util.OptionalLong;
+
+/**
+ * When the coordinator ends a segment. Larger segments compress better; smaller ones need less memory and make
+ * smaller snapshots.
+ *
+ * @param lagMillis how long a command waits for its record before it may be sealed without it
+ * @param logBytes the size of the entries that fill a segment, at about 20 bytes a row
+ */
+public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
+    public static final CutRule DEFAULT = new CutRule(12_000, 300_000, 10 << 20);
+
+    /** Each unit has a name and a hash in each segment, which about 16 rows pay for. */
+    private static final int LOG_BYTES_PER_UNIT = 320;
+    /** Bounds the memory for building a segment after sealing has fallen behind. */
+    private static final int MAX_OVERSIZE = 4;
+
+    /** The last stamp of the next segment, if one is due. {@code urgent} ends the waiting. */
+    OptionalLong throughStamp(Tail tail, long nowMillis, boolean urgent) {
+        long fullBytes = Math.max(logBytes, (long) LOG_BYTES_PER_UNIT * tail.roster.size());
+        long ripeBytes = 0;
+        long throughStamp = tail.head.throughStamp();
+        for (Unsealed entry : tail.entries) {
+            if ((!urgent && nowMillis - entry.seenMillis() < lagMillis) || ripeBytes >= MAX_OVERSIZE * fullBytes) {
+                break;
+            }
+            ripeBytes += entry.bytes().size();
+            throughStamp = entry.place().getHorizonStamp();
+        }
+        boolean due = ripeBytes > 0
+                && (urgent
+                        || ripeBytes >= fullBytes
+                        || nowMillis - tail.entries.getFirst().seenMillis() >= maxAgeMillis);
+        return due ? OptionalLong.of(throughStamp) : OptionalLong.empty();
+    }
+}

@@ -1,0 +1,171 @@
+package tidewell.settlement.ledger;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tidewell.protocol.log.Enrolment;
+import tidewell.protocol.log.Entry;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.Revisions;
+import tidewell.settlement.wire.Bookkeeping;
+import tidewell.settlement.wire.Cut;
+import tidewell.settlement.wire.LedgerState;
+import tidewell.settlement.wire.Seal;
+import tidewell.settlement.wire.SigningKey;
+import tidewell.settlement.wire.UnsealedEntry;
+
+/**
+ * The ledger's replicated state: the newest seal, and the entries that follow it. Only the log changes it, and its
+ * size does not depend on the pool's age.
+ */
+final class LedgerBook {
+    private static final int FORMAT = 1;
+    private static final int HEADER_CHUNKS = 3;
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    /** A cut that is not sealed yet, with the position and the roster that it found. */
+    record Pending(Cut cut, long position, Roster roster) {}
+
+    private final String pool;
+    private final List<Unsealed> entries = new ArrayList<>();
+    private Roster roster = Roster.EMPTY;
+    private @Nullable SigningKey key;
+    private @Nullable Pending pending;
+    private Link head;
+    private Seal headSeal = Seal.getDefaultInstance();
+    private long headPosition;
+    private long position;
+    private long lastStamp;
+
+    LedgerBook(String pool) {
+        this.pool = pool;
+        this.head = Link.origin(pool);
+    }
+
+    void apply(Entry entry, long nowMillis) {
+        switch (entry.getKindCase()) {
+            case ENROLMENT -> roster = roster.with(entry.getEnrolment());
+            case ALLOCATION -> {
+                lastStamp = Revisions.stamp(entry.getAllocation());
+                keep(
+                        entry,
+                        UnsealedEntry.newBuilder()
+                                .setProposedUs(entry.getAllocation().getProposedUs()),
+                        nowMillis);
+            }
+            case DELIVERIES, NOTICE -> keep(entry, UnsealedEntry.newBuilder(), nowMillis);
+            case LEDGER -> apply(parse(entry.getLedger()));
+            default -> {}
+        }
+    }
+
+    private void keep(Entry entry, UnsealedEntry.Builder place, long nowMillis) {
+        ByteString bytes = entry.toByteString();
+        place.setPosition(position++).setHorizonStamp(lastStamp).setLength(bytes.size());
+        entries.add(new Unsealed(place.build(), bytes, nowMillis));
+    }
+
+    /** A step may be proposed twice, or by two coordinators. The first holds. */
+    private void apply(Bookkeeping step) {
+        if (step.hasKey() && key == null) {
+            key = step.getKey();
+        } else if (step.hasCut() && pending == null && step.getCut().getNumber() == head.number() + 1) {
+            pending = new Pending(step.getCut(), position, roster);
+        } else if (step.hasSeal() && pending != null) {
+            Link link = Link.parse(step.getSeal().getLink());
+            if (link.number() == pending.cut().getNumber()) {
+                head = link;
+                headSeal = step.getSeal();
+                headPosition = pending.position();
+                pending = null;
+                entries.removeIf(entry -> entry.place().getPosition() < headPosition
+                        && entry.place().getHorizonStamp() <= head.throughStamp());
+            }
+        }
+    }
+
+    Link head() {
+        return head;
+    }
+
+    Optional<SigningKey> key() {
+        return Optional.ofNullable(key);
+    }
+
+    Optional<Pending> pending() {
+        return Optional.ofNullable(pending);
+    }
+
+    long position() {
+        return position;
+    }
+
+    /** Every entry below this position is wholly sealed. */
+    long sealedBelow() {
+        return entries.isEmpty() ? position : entries.getFirst().place().getPosition();
+    }
+
+    Tail tail() {
+        return new Tail(head, headSeal, headPosition, roster, List.copyOf(entries));
+    }
+
+    Tail tailAt(Pending cut) {
+        var before = entries.stream().takeWhile(entry -> entry.place().getPosition() < cut.position());
+        return new Tail(head, headSeal, headPosition, cut.roster(), before.toList());
+    }
+
+    List<ByteString> snapshot() {
+        var state = LedgerState.newBuilder()
+                .setFormat(FORMAT)
+                .setHead(headSeal)
+                .setHeadPosition(headPosition)
+                .setPosition(position)
+                .setLastStamp(lastStamp);
+        key().ifPresent(state::setKey);
+        pending().ifPresent(cut -> state.setCut(cut.cut()).setCutPosition(cut.position()));
+        entries.forEach(entry -> state.addEntries(entry.place()));
+        var chunks = new ArrayList<ByteString>();
+        chunks.add(state.build().toByteString());
+        chunks.add(roster.encoded());
+        chunks.add(pending == null ? ByteString.EMPTY : pending.roster().encoded());
+        for (Unsealed entry : entries) {
+            boolean fits = chunks.size() > HEADER_CHUNKS && chunks.getLast().size() < CHUNK_BYTES;
+            chunks.add(fits ? chunks.removeLast().concat(entry.bytes()) : entry.bytes());
+        }
+        return chunks;
+    }
+
+    void restore(List<ByteString> chunks, long nowMillis) throws InvalidProtocolBufferException {
+        var state = LedgerState.parseFrom(chunks.getFirst());
+        if (state.getFormat() != FORMAT) {
+            throw new InvalidProtocolBufferException("it is in format " + state.getFormat() + ", not " + FORMAT);
+        }
+        key = state.hasKey() ? state.getKey() : null;
+        headSeal = state.getHead();
+        head = headSeal.getLink().isEmpty() ? Link.origin(pool) : Link.parse(headSeal.getLink());
+        headPosition = state.getHeadPosition();
+        position = state.getPosition();
+        lastStamp = state.getLastStamp();
+        roster = Roster.EMPTY.with(Enrolment.parseFrom(chunks.get(1)));
+        Roster atCut = Roster.EMPTY.with(Enrolment.parseFrom(chunks.get(2)));
+        pending = state.hasCut() ? new Pending(state.getCut(), state.getCutPosition(), atCut) : null;
+        entries.clear();
+        ByteString all = ByteString.copyFrom(chunks.subList(HEADER_CHUNKS, chunks.size()));
+        int offset = 0;
+        for (UnsealedEntry place : state.getEntriesList()) {
+            entries.add(new Unsealed(place, all.substring(offset, offset + place.getLength()), nowMillis));
+            offset += place.getLength();
+        }
+    }
+
+    private static Bookkeeping parse(ByteString bytes) {
+        try {
+            return Bookkeeping.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException problem) {
+            throw new IllegalStateException("the log holds a ledger entry that this version cannot read", problem);
+        }
+    }
+}

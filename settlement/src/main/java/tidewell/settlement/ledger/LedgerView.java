@@ -1,0 +1,70 @@
+package tidewell.settlement.ledger;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.SigningKey;
+
+/** A pool's whole record at one point of its log, for one thread to read at leisure. */
+public final class LedgerView implements Chain {
+    private final Tail tail;
+    private final Optional<SigningKey> key;
+    private final long position;
+    private final long sealedBelow;
+    private final SegmentFolder folder;
+    private final LinkIndex index;
+    private final LongConsumer inspect;
+
+    LedgerView(LedgerBook book, SegmentFolder folder, LongConsumer inspect) {
+        this.tail = book.tail();
+        this.key = book.key();
+        this.position = book.position();
+        this.sealedBelow = book.sealedBelow();
+        this.folder = folder;
+        this.index = new LinkIndex(Shelf.indexFile(folder), tail.head.pool());
+        this.inspect = inspect;
+    }
+
+    public Tail tail() {
+        return tail;
+    }
+
+    public Optional<SigningKey> key() {
+        return key;
+    }
+
+    /** All that the earlier view holds is sealed in this one. */
+    public boolean hasSealed(LedgerView earlier) {
+        return sealedBelow >= earlier.position;
+    }
+
+    /** Has the segment checked, and fetched again if need be. */
+    public void report(DamageException damage) {
+        inspect.accept(damage.number());
+    }
+
+    @Override
+    public Link head() {
+        return tail.head;
+    }
+
+    @Override
+    public Link link(long number) throws IOException {
+        return number == tail.head.number()
+                ? tail.head
+                : index.get(number).orElseThrow(() -> new DamageException(number, "is not on this node yet"));
+    }
+
+    @Override
+    public SegmentFolder folder() {
+        return folder;
+    }
+
+    long position() {
+        return position;
+    }
+}

@@ -1,0 +1,225 @@
+package tidewell.settlement.ledger;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.Setpoints;
+import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.Draft;
+import tidewell.settlement.segment.Revisions;
+import tidewell.settlement.wire.Contents;
+import tidewell.settlement.wire.Evidence;
+import tidewell.settlement.wire.Names;
+import tidewell.settlement.wire.Revision;
+import tidewell.settlement.wire.Seal;
+
+/**
+ * Turns log entries into a segment: sorts the commands by unit, and puts each record beside its command.
+ *
+ * <p>A unit is open while a sealed command of it has neither a record nor a later record to show its fate. An open
+ * unit's next record goes into the evidence even if its command is here. So the fate of any sealed command can be
+ * read from its own segment and the evidence of those that reach back to it.
+ */
+final class SegmentBuilder {
+    enum Purpose {
+        /** Records above the range are left for the next segment. */
+        SEAL,
+        /** Each unit's first record above the range is evidence, since it shows what was refused. */
+        QUERY
+    }
+
+    private record Late(int slot, long stamp, int deliveredWatts, int inForceMillis, boolean firstSinceBoot) {}
+
+    private final Tail tail;
+    private final long fromStamp;
+    private final long throughStamp;
+    private final Purpose purpose;
+    private final int units;
+    private final List<Block> blocks = new ArrayList<>();
+    private final List<Late> late = new ArrayList<>();
+    private final List<Notice> notices = new ArrayList<>();
+    /** By slot: a stamp at or below the oldest sealed command of unknown fate, or none. */
+    private final long[] openSince;
+    /** By slot: the first row that no record has reached. */
+    private final int[] nextRow;
+    /** By slot: a record above the range has been seen. */
+    private final boolean[] passed;
+
+    private long[] stamps = {};
+    private long reachStamp;
+
+    SegmentBuilder(Tail tail, long fromStamp, long throughStamp, Purpose purpose) {
+        this.tail = tail;
+        this.fromStamp = fromStamp;
+        this.throughStamp = throughStamp;
+        this.purpose = purpose;
+        units = tail.roster.size();
+        openSince = new long[units];
+        nextRow = new int[units];
+        passed = new boolean[units];
+        reachStamp = tail.head.throughStamp() + 1;
+        for (int i = 0; i < tail.headSeal.getOpenSlotsCount(); i++) {
+            openSince[tail.headSeal.getOpenSlots(i)] = tail.headSeal.getOpenStamps(i);
+        }
+    }
+
+    Draft build(ByteString salt) {
+        List<Entry> allocations = tail.entries.stream()
+                .filter(entry -> entry.isAllocation() && inRange(entry.place().getHorizonStamp()))
+                .map(Unsealed::parse)
+                .toList();
+        var contents = Contents.newBuilder().setSalt(salt).setSettings(tail.roster.settings());
+        for (Entry entry : allocations) {
+            var allocation = entry.getAllocation().toBuilder().clearSetpoints().clearEchoes();
+            contents.addRevisions(
+                    Revision.newBuilder().setToken(entry.getToken()).setAllocation(allocation));
+        }
+        Contents built = contents.build();
+        var revisions = Revisions.of(built.getRevisionsList());
+        stamps = revisions.stamps();
+        sortCommands(allocations.stream()
+                .map(entry -> entry.getAllocation().getSetpoints())
+                .toList());
+        tail.entries.stream()
+                .filter(entry -> !entry.isAllocation() && entry.place().getHorizonStamp() >= fromStamp)
+                .forEach(this::take);
+        List<Names> names = new ArrayList<>();
+        for (int slot = 0; slot < units; slot += Block.MAX_UNITS) {
+            names.add(tail.roster.names(slot, Math.min(units, slot + Block.MAX_UNITS)));
+        }
+        return new Draft(built, revisions, evidence(), names, blocks);
+    }
+
+    long reachStamp() {
+        return reachStamp;
+    }
+
+    Seal.Builder stillOpen() {
+        var seal = Seal.newBuilder();
+        for (int slot = 0; slot < units; slot++) {
+            if (openSince[slot] != Stamp.NONE) {
+                seal.addOpenSlots(slot).addOpenStamps(openSince[slot]);
+            } else if (nextRow[slot] < endRow(slot)) {
+                seal.addOpenSlots(slot).addOpenStamps(stamps[blockOf(slot).revision()[nextRow[slot]]]);
+            }
+        }
+        return seal;
+    }
+
+    private void sortCommands(List<Setpoints> revisions) {
+        int[] counts = new int[units];
+        for (Setpoints setpoints : revisions) {
+            for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+                counts[setpoints.getSlots(i)]++;
+            }
+        }
+        for (int first = 0; first < units; first += Block.MAX_UNITS) {
+            int[] starts = new int[Math.min(Block.MAX_UNITS, units - first) + 1];
+            for (int unit = 1; unit < starts.length; unit++) {
+                starts[unit] = starts[unit - 1] + counts[first + unit - 1];
+            }
+            blocks.add(Block.allocate(starts));
+            System.arraycopy(starts, 0, nextRow, first, starts.length - 1);
+        }
+        int[] freeRow = nextRow.clone();
+        for (int revision = 0; revision < revisions.size(); revision++) {
+            Setpoints setpoints = revisions.get(revision);
+            for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+                int slot = setpoints.getSlots(i);
+                int row = freeRow[slot]++;
+                Block block = blockOf(slot);
+                block.revision()[row] = revision;
+                block.setpointWatts()[row] = setpoints.getWatts(i);
+                block.holdMillis()[row] = setpoints.getHoldMs(i);
+            }
+        }
+    }
+
+    private void take(Unsealed unsealed) {
+        Entry entry = unsealed.parse();
+        // The head took what such an entry had up to its last stamp.
+        long takenStamp = unsealed.place().getPosition() < tail.headPosition ? tail.head.throughStamp() : -1;
+        // Whatever names a revision that does not exist is filed under the newest, so that it is sealed too.
+        long horizonStamp = unsealed.place().getHorizonStamp();
+        if (entry.hasNotice()) {
+            long filedAt = Math.min(Stamp.of(entry.getNotice().getEpoch(), 0), horizonStamp);
+            if (filedAt > takenStamp && inRange(filedAt)) {
+                notices.add(entry.getNotice());
+                reachStamp = Math.min(reachStamp, filedAt);
+            }
+        }
+        Deliveries records = entry.getDeliveries();
+        for (int i = 0; i < records.getSlotsCount(); i++) {
+            long filedAt = Math.min(records.getStamps(i), horizonStamp);
+            int slot = records.getSlots(i);
+            if (filedAt > takenStamp && inRange(filedAt)) {
+                takeRecord(records, i);
+            } else if (filedAt > Math.max(takenStamp, throughStamp) && purpose == Purpose.QUERY && !passed[slot]) {
+                passed[slot] = true;
+                keepLate(records, i);
+            }
+        }
+    }
+
+    private void takeRecord(Deliveries records, int i) {
+        int slot = records.getSlots(i);
+        long stamp = records.getStamps(i);
+        Block block = blockOf(slot);
+        int row = nextRow[slot];
+        int end = endRow(slot);
+        while (row < end && stamps[block.revision()[row]] < stamp) {
+            row++;
+        }
+        boolean commandIsHere = row < end && stamps[block.revision()[row]] == stamp;
+        nextRow[slot] = commandIsHere ? row + 1 : row;
+        if (commandIsHere && openSince[slot] == Stamp.NONE) {
+            block.setRecord(row, records.getFirstSinceBoot(i), records.getDeliveredW(i), records.getInForceMs(i));
+            return;
+        }
+        keepLate(records, i);
+        reachStamp = Math.min(reachStamp, stamp);
+        if (openSince[slot] != Stamp.NONE) {
+            reachStamp = Math.min(reachStamp, openSince[slot]);
+            openSince[slot] = stamp < tail.head.throughStamp() ? Math.max(openSince[slot], stamp + 1) : Stamp.NONE;
+        }
+    }
+
+    private void keepLate(Deliveries records, int i) {
+        late.add(new Late(
+                records.getSlots(i),
+                records.getStamps(i),
+                records.getDeliveredW(i),
+                records.getInForceMs(i),
+                records.getFirstSinceBoot(i)));
+    }
+
+    private Evidence evidence() {
+        late.sort(Comparator.comparingInt(Late::slot));
+        var records = Deliveries.newBuilder();
+        for (Late record : late) {
+            records.addSlots(record.slot())
+                    .addStamps(record.stamp())
+                    .addDeliveredW(record.deliveredWatts())
+                    .addInForceMs(record.inForceMillis())
+                    .addFirstSinceBoot(record.firstSinceBoot());
+        }
+        return Evidence.newBuilder().setRecords(records).addAllNotices(notices).build();
+    }
+
+    private boolean inRange(long stamp) {
+        return stamp >= fromStamp && stamp <= throughStamp;
+    }
+
+    private Block blockOf(int slot) {
+        return blocks.get(slot / Block.MAX_UNITS);
+    }
+
+    private int endRow(int slot) {
+        return blockOf(slot).starts()[slot % Block.MAX_UNITS + 1];
+    }
+}

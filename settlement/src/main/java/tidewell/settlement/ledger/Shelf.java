@@ -1,0 +1,171 @@
+package tidewell.settlement.ledger;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.protocol.Clock;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.Hash;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.segment.SegmentFolder;
+
+/**
+ * Knows which of a pool's sealed segments this disk holds. It trusts only the newest seal in the log, and follows the
+ * chain back from there. It runs on the archive's thread.
+ */
+final class Shelf {
+    private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
+    private static final int MAX_LINKS_PER_TRACE = 1_000;
+    private static final long SCRUB_GAP_MILLIS = 1_000;
+    private static final long SCRUB_REST_MILLIS = 60_000;
+
+    private final SegmentFolder folder;
+    private final LinkIndex index;
+    private final Clock clock;
+    private final Duration retention;
+    /** The hashes of segments that are missing, damaged or not yet looked at. Each hides those behind it. */
+    private final NavigableMap<Long, Hash> wanted = new TreeMap<>();
+
+    private Link head;
+    private long scrubbed;
+    private long nextScrubMillis;
+
+    /** A retention of zero keeps everything. */
+    Shelf(String pool, SegmentFolder folder, Clock clock, Duration retention) {
+        this.folder = folder;
+        this.index = new LinkIndex(indexFile(folder), pool);
+        this.clock = clock;
+        this.retention = retention;
+        this.head = Link.origin(pool);
+        this.nextScrubMillis = clock.nowMillis();
+    }
+
+    static Path indexFile(SegmentFolder folder) {
+        return folder.path().resolve("links.cache");
+    }
+
+    void sealed(Link newHead) throws IOException {
+        if (newHead.number() <= head.number()) {
+            return;
+        }
+        if (head.number() == 0) {
+            Files.deleteIfExists(indexFile(folder));
+        } else if (index.get(head.number()).isEmpty()) {
+            // The new head leads to it again, and a disk that stays broken must not fill the map.
+            wanted.remove(head.number());
+        }
+        head = newHead;
+        wanted.put(head.number(), head.hash());
+    }
+
+    /** The newest segment if this disk holds it and all before it, and otherwise -1. */
+    long wholeThrough() {
+        return wanted.isEmpty() ? head.number() : -1;
+    }
+
+    /** Looks for wanted segments on the disk, and gives those that a peer must send, newest first. */
+    List<Long> trace() throws IOException {
+        var lacking = new TreeMap<Long, Hash>();
+        try {
+            for (int looked = 0; looked < MAX_LINKS_PER_TRACE && !wanted.isEmpty(); looked++) {
+                var next = wanted.lastEntry();
+                if (!admit(next.getKey(), next.getValue())) {
+                    lacking.put(next.getKey(), next.getValue());
+                }
+                wanted.remove(next.getKey());
+            }
+        } finally {
+            wanted.putAll(lacking);
+        }
+        return List.copyOf(lacking.descendingKeySet());
+    }
+
+    private boolean admit(long number, Hash hash) throws IOException {
+        SegmentFile file;
+        try {
+            file = folder.open(number);
+            check(file, number, hash);
+            if (index.get(number).isPresent()) {
+                // It was found damaged, so only a file that is sound throughout ends the search.
+                file.checkSums();
+            }
+        } catch (DamageException lacking) {
+            return false;
+        }
+        index.put(file.link());
+        if (number > 1 && index.get(number - 1).isEmpty()) {
+            wanted.put(number - 1, file.link().previous());
+        }
+        return true;
+    }
+
+    /** Takes a file that a peer sent, if it is the segment in every row. */
+    void accept(long number, Path scratch) throws IOException {
+        Hash hash = wanted.get(number);
+        if (hash != null) {
+            var file = new SegmentFile(scratch, number);
+            check(file, number, hash);
+            file.checkHashes();
+            folder.install(scratch, folder.file(number));
+            LOG.debug("pool {}: fetched segment {} from a peer", head.pool(), number);
+        }
+    }
+
+    /** Reads one segment through, now and then, so that damage is mended while the other copies are good. */
+    void scrub() throws IOException {
+        if (clock.nowMillis() < nextScrubMillis || head.number() == 0) {
+            return;
+        }
+        long number = scrubbed + 1;
+        scrubbed = number % head.number();
+        nextScrubMillis = clock.nowMillis() + (scrubbed == 0 ? SCRUB_REST_MILLIS : SCRUB_GAP_MILLIS);
+        inspect(number);
+    }
+
+    void inspect(long number) throws IOException {
+        Optional<Link> link = index.get(number);
+        if (link.isEmpty()) {
+            if (wanted.isEmpty() && number <= head.number()) {
+                // The index itself is damaged, so it is made again.
+                Files.deleteIfExists(indexFile(folder));
+                wanted.put(head.number(), head.hash());
+            }
+            return;
+        }
+        try {
+            SegmentFile file = folder.open(number);
+            check(file, number, link.get().hash());
+            file.checkSums();
+            if (expired(link.get()) && !file.isStub()) {
+                folder.write(number, SegmentFile.stub(link.get()));
+            }
+        } catch (DamageException damage) {
+            if (wanted.put(number, link.get().hash()) == null) {
+                LOG.warn("pool {}: {}; fetching it from a peer", head.pool(), damage.getMessage());
+            }
+        }
+    }
+
+    private void check(SegmentFile file, long number, Hash hash) throws DamageException {
+        if (!file.link().hash().equals(hash)) {
+            throw new DamageException(number, "is not the one that was sealed");
+        }
+        if (file.isStub() && !expired(file.link())) {
+            throw new DamageException(number, "has lost its rows");
+        }
+    }
+
+    /** Both this node's clock and the record's own must say so, so that one wrong clock deletes nothing. */
+    private boolean expired(Link link) {
+        long nowMicros = Math.min(clock.wallMicros(), head.lastMicros());
+        return !retention.isZero() && (nowMicros - link.lastMicros()) / 1_000 > retention.toMillis();
+    }
+}

@@ -1,0 +1,78 @@
+package tidewell.settlement.ledger;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.BiPredicate;
+import tidewell.settlement.segment.Draft;
+import tidewell.settlement.segment.Hash;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.MerkleTree;
+import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.segment.SegmentHasher;
+import tidewell.settlement.wire.Cut;
+import tidewell.settlement.wire.Seal;
+
+/** All that follows the newest sealed segment, frozen at one point of the log. Any thread may read it. */
+public final class Tail {
+    /** A segment's file, and the seal that vouches for it. */
+    record Built(Link link, Seal seal, byte[] file) {}
+
+    final Link head;
+    final Seal headSeal;
+    final long headPosition;
+    final Roster roster;
+    final List<Unsealed> entries;
+
+    Tail(Link head, Seal headSeal, long headPosition, Roster roster, List<Unsealed> entries) {
+        this.head = head;
+        this.headSeal = headSeal;
+        this.headPosition = headPosition;
+        this.roster = roster;
+        this.entries = entries;
+    }
+
+    public Link head() {
+        return head;
+    }
+
+    /** The stamps of the unsealed revisions whose stamp and time of proposal pass a test. */
+    public LongSummaryStatistics stamps(BiPredicate<Long, Long> test) {
+        return entries.stream()
+                .filter(Unsealed::isAllocation)
+                .map(Unsealed::place)
+                .filter(place -> test.test(place.getHorizonStamp(), place.getProposedUs()))
+                .mapToLong(place -> place.getHorizonStamp())
+                .summaryStatistics();
+    }
+
+    /** The unsealed commands in a range of stamps, and all unsealed evidence on that range. */
+    public Draft draft(long fromStamp, long throughStamp) {
+        return new SegmentBuilder(this, fromStamp, throughStamp, SegmentBuilder.Purpose.QUERY).build(ByteString.EMPTY);
+    }
+
+    /** Gives the same link on every replica. */
+    Built build(Cut cut) throws IOException {
+        var builder = new SegmentBuilder(this, 0, cut.getThroughStamp(), SegmentBuilder.Purpose.SEAL);
+        Draft draft = builder.build(cut.getSalt());
+        var hasher = new SegmentHasher(draft);
+        var micros = Arrays.stream(draft.revisions().proposedMicros()).summaryStatistics();
+        long lastMicros = Math.max(head.lastMicros(), micros.getMax());
+        Hash units = MerkleTree.root(hasher.leaves());
+        var link = new Link(
+                head.pool(),
+                cut.getNumber(),
+                head.hash(),
+                head.throughStamp(),
+                cut.getThroughStamp(),
+                builder.reachStamp(),
+                Math.min(lastMicros, micros.getMin()),
+                lastMicros,
+                draft.rows().stream().mapToLong(block -> block.rows()).sum(),
+                hasher.contents(),
+                units);
+        return new Built(link, builder.stillOpen().setLink(link.text()).build(), SegmentFile.encode(link, draft));
+    }
+}

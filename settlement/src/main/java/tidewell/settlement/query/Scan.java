@@ -1,0 +1,185 @@
+package tidewell.settlement.query;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import tidewell.input.InputException;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.log.Notice;
+import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.Draft;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.Segment;
+import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.wire.Revision;
+
+/** A selection of a pool's record, read segment by segment. Its memory does not grow with the number of rows. */
+public final class Scan {
+    /** Takes one thing after another. */
+    public interface Visitor<T> {
+        void visit(T value) throws IOException;
+    }
+
+    /** A segment whose evidence may concern the commands from this stamp on. */
+    private record Reach(long stamp, long number) {}
+
+    private final Chain chain;
+    private final Selection selection;
+    private final List<Reach> reaches = new ArrayList<>();
+    private final @Nullable Draft unsealed;
+    private long first = Long.MAX_VALUE;
+    private long last;
+    private DoubleConsumer progress = share -> {};
+
+    /** Without a tail, only what is sealed is read. */
+    public Scan(Chain chain, Optional<Tail> tail, Selection selection) throws IOException {
+        this.chain = chain;
+        this.selection = selection;
+        long throughStamp = Stamp.NONE;
+        for (long number = chain.head().number(); number > 0; number--) {
+            Link link = chain.link(number);
+            if (link.throughStamp() < selection.fromStamp() || link.lastMicros() < selection.fromMicros()) {
+                break;
+            }
+            if (link.afterStamp() <= selection.throughStamp() && link.firstMicros() < selection.toMicros()) {
+                first = number;
+                last = Math.max(last, number);
+                throughStamp = Math.max(throughStamp, link.throughStamp());
+            }
+            if (link.reachStamp() <= link.afterStamp()) {
+                reaches.add(new Reach(link.reachStamp(), number));
+            }
+        }
+        long sealedStamp = throughStamp;
+        reaches.removeIf(reach -> reach.stamp() > sealedStamp);
+        reaches.sort(Comparator.comparingLong(Reach::stamp));
+        unsealed = tail.map(entries -> draft(entries, sealedStamp)).orElse(null);
+    }
+
+    private Draft draft(Tail tail, long sealedStamp) {
+        var stamps = tail.stamps(selection::contains);
+        long throughStamp = Math.max(sealedStamp, stamps.getMax());
+        // Notices are filed under revision 0.
+        return tail.draft(last > 0 ? selection.fromStamp() : Stamp.of(Stamp.epoch(stamps.getMin()), 0), throughStamp);
+    }
+
+    public String pool() {
+        return chain.head().pool();
+    }
+
+    /** Is told the share of the segments that has been read, after each. */
+    public Scan reportingTo(DoubleConsumer listener) {
+        progress = listener;
+        return this;
+    }
+
+    /** The sealed segments whose rows or evidence the scan reads. */
+    public SortedSet<Long> segments() {
+        var numbers = new TreeSet<Long>();
+        for (long number = first; number <= last; number++) {
+            numbers.add(number);
+        }
+        reaches.forEach(reach -> numbers.add(reach.number()));
+        return numbers;
+    }
+
+    public void parts(Visitor<Part> visitor) throws IOException {
+        var waiting = new ArrayDeque<>(reaches);
+        NavigableMap<Long, Deliveries> late = new TreeMap<>();
+        if (unsealed != null) {
+            late.put(Long.MAX_VALUE, unsealed.evidence().getRecords());
+        }
+        for (long number = first; number <= last; number++) {
+            SegmentFile file = open(number);
+            while (!waiting.isEmpty()
+                    && waiting.getFirst().stamp() <= file.link().throughStamp()) {
+                long later = waiting.removeFirst().number();
+                if (later > number) {
+                    late.put(later, open(later).evidence().getRecords());
+                }
+            }
+            if (!late.containsKey(number)) {
+                late.put(number, file.evidence().getRecords());
+            }
+            visitor.visit(new Part(file, List.copyOf(late.values())));
+            late.remove(number);
+            progress.accept((double) (number - first + 1) / (last - first + 1));
+        }
+        if (unsealed != null) {
+            visitor.visit(new Part(unsealed, List.of(unsealed.evidence().getRecords())));
+        }
+    }
+
+    /** By segment, within it by slot, and then by stamp. */
+    public void rows(Slice.RowVisitor<IOException> visitor) throws IOException {
+        Optional<UnitFinder> finder = selection.unit().map(UnitFinder::new);
+        parts(part -> {
+            boolean[] selected = part.selected(selection);
+            if (finder.isPresent()) {
+                for (int slot : finder.get().slotsIn(part.segment())) {
+                    part.slice(slot / Block.MAX_UNITS).visit(slot % Block.MAX_UNITS, selected, visitor);
+                }
+                return;
+            }
+            for (int block = 0; block < part.segment().blocks(); block++) {
+                Slice slice = part.slice(block);
+                for (int unit = 0; unit < slice.block().units(); unit++) {
+                    slice.visit(unit, selected, visitor);
+                }
+            }
+        });
+    }
+
+    public void revisions(Visitor<Revision> visitor) throws IOException {
+        parts(part -> {
+            boolean[] selected = part.selected(selection);
+            for (int i = 0; i < selected.length; i++) {
+                if (selected[i]) {
+                    visitor.visit(part.segment().revisions().all().get(i));
+                }
+            }
+        });
+    }
+
+    /** Selected by epoch and by when they were raised. Each node that raised one has its own. */
+    public void notices(Visitor<Notice> visitor) throws IOException {
+        for (long number : segments()) {
+            notices(open(number), visitor);
+        }
+        if (unsealed != null) {
+            notices(unsealed, visitor);
+        }
+    }
+
+    private void notices(Segment segment, Visitor<Notice> visitor) throws IOException {
+        // A node offers its notice until it sees it in the log, so the log may have it twice.
+        for (Notice notice : new LinkedHashSet<>(segment.evidence().getNoticesList())) {
+            if (selection.contains(Stamp.of(notice.getEpoch(), 0), notice.getRaisedUs())) {
+                visitor.visit(notice);
+            }
+        }
+    }
+
+    private SegmentFile open(long number) throws IOException {
+        SegmentFile file = chain.open(number);
+        if (file.isStub()) {
+            throw new InputException("the rows of segment " + number + " of pool " + pool() + ", from before "
+                    + Times.text(file.link().lastMicros())
+                    + ", are past retention or were not exported: ask for a later period, or read a backup");
+        }
+        return file;
+    }
+}

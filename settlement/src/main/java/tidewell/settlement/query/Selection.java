@@ -1,0 +1,34 @@
+package tidewell.settlement.query;
+
+import java.util.Optional;
+import tidewell.protocol.Stamp;
+
+/** The commands that a query is about. Time is that of a revision's proposal; {@code toMicros} is left out. */
+public record Selection(long fromEpoch, long throughEpoch, long fromMicros, long toMicros, Optional<String> unit) {
+    public static final long MAX_EPOCH = Stamp.epoch(Long.MAX_VALUE);
+    public static final Selection ALL = period(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    public static Selection period(long fromMicros, long toMicros) {
+        return new Selection(0, MAX_EPOCH, fromMicros, toMicros, Optional.empty());
+    }
+
+    public Selection inEpoch(long epoch) {
+        return new Selection(epoch, epoch, fromMicros, toMicros, unit);
+    }
+
+    public Selection ofUnit(String name) {
+        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, Optional.of(name));
+    }
+
+    public boolean contains(long stamp, long micros) {
+        return stamp >= fromStamp() && stamp <= throughStamp() && micros >= fromMicros && micros < toMicros;
+    }
+
+    long fromStamp() {
+        return Stamp.of(fromEpoch, 0);
+    }
+
+    long throughStamp() {
+        return Stamp.of(throughEpoch, Stamp.MAX_REVISION);
+    }
+}

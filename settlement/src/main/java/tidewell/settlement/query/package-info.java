@@ -1,0 +1,2 @@
+/** Reads a pool's record, with late evidence joined to its commands. */
+package tidewell.settlement.query;

@@ -1,0 +1,46 @@
+package tidewell.settlement.segment;
+
+/**
+ * The commands of a run of slots, unit after unit and each unit's in order, with their records beside them.
+ *
+ * @param starts the first row of each unit, and then the number of rows
+ * @param revision an index into the segment's revisions
+ * @param report {@link #NO_RECORD}, {@link #RECORD} or {@link #FIRST_SINCE_BOOT}. Without one the next two are zero
+ */
+public record Block(
+        int[] starts,
+        int[] revision,
+        int[] setpointWatts,
+        int[] holdMillis,
+        byte[] report,
+        int[] deliveredWatts,
+        int[] inForceMillis) {
+    public static final int MAX_UNITS = 1024;
+    public static final byte NO_RECORD = 0;
+    public static final byte RECORD = 1;
+    public static final byte FIRST_SINCE_BOOT = 2;
+
+    public static Block allocate(int[] starts) {
+        int rows = starts[starts.length - 1];
+        return new Block(
+                starts, new int[rows], new int[rows], new int[rows], new byte[rows], new int[rows], new int[rows]);
+    }
+
+    public static byte report(boolean firstSinceBoot) {
+        return firstSinceBoot ? FIRST_SINCE_BOOT : RECORD;
+    }
+
+    public int units() {
+        return starts.length - 1;
+    }
+
+    public int rows() {
+        return revision.length;
+    }
+
+    public void setRecord(int row, boolean firstSinceBoot, int watts, int millis) {
+        report[row] = report(firstSinceBoot);
+        deliveredWatts[row] = watts;
+        inForceMillis[row] = millis;
+    }
+}

@@ -1,0 +1,21 @@
+package tidewell.settlement.segment;
+
+import java.io.IOException;
+import tidewell.settlement.wire.Contents;
+import tidewell.settlement.wire.Evidence;
+import tidewell.settlement.wire.Names;
+
+/** A stretch of one pool's record. Block {@code i} holds the slots from {@code i * Block.MAX_UNITS} on. */
+public interface Segment {
+    Contents contents() throws IOException;
+
+    Revisions revisions() throws IOException;
+
+    Evidence evidence() throws IOException;
+
+    int blocks();
+
+    Names names(int block) throws IOException;
+
+    Block block(int block) throws IOException;
+}

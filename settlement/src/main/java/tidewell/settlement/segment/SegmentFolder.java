@@ -1,0 +1,67 @@
+package tidewell.settlement.segment;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.regex.Pattern;
+
+/** One pool's segment files. A file appears whole and synced, or not at all. */
+public record SegmentFolder(Path path) {
+    private static final Pattern NAME = Pattern.compile("[0-9]{10}\\.segment");
+
+    public static String fileName(long number) {
+        return String.format(Locale.ROOT, "%010d.segment", number);
+    }
+
+    public Path file(long number) {
+        return path.resolve(fileName(number));
+    }
+
+    public SegmentFile open(long number) throws IOException {
+        return new SegmentFile(file(number), number);
+    }
+
+    /** The lowest and highest number here. */
+    public LongSummaryStatistics numbers() throws IOException {
+        try (var files = Files.list(path)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(NAME.asMatchPredicate())
+                    .mapToLong(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
+                    .summaryStatistics();
+        }
+    }
+
+    public void write(long number, byte[] bytes) throws IOException {
+        write(fileName(number), bytes);
+    }
+
+    public void write(String name, byte[] bytes) throws IOException {
+        install(Files.write(scratch("writing"), bytes), path.resolve(name));
+    }
+
+    /** A place for a file that is not whole yet. */
+    public Path scratch(String purpose) throws IOException {
+        if (!Files.isDirectory(path)) {
+            Files.createDirectories(path);
+            sync(path.resolve(".."));
+        }
+        return path.resolve(purpose + ".part");
+    }
+
+    public void install(Path scratch, Path file) throws IOException {
+        sync(scratch);
+        Files.move(scratch, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(path);
+    }
+
+    private static void sync(Path file) throws IOException {
+        try (var channel = FileChannel.open(file, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

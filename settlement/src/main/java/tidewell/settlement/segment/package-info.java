@@ -1,0 +1,2 @@
+/** The stored form of the record: segments, their columns and their hashes. */
+package tidewell.settlement.segment;

@@ -1,0 +1,214 @@
+package tidewell.settlement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.log.Entry;
+import tidewell.settlement.export.CsvExport;
+import tidewell.settlement.ledger.CutRule;
+import tidewell.settlement.ledger.LedgerView;
+import tidewell.settlement.ledger.PoolLedger;
+import tidewell.settlement.query.Outcome;
+import tidewell.settlement.query.Scan;
+import tidewell.settlement.query.Selection;
+import tidewell.settlement.segment.SegmentFolder;
+
+/** Three real ledgers on real files, around a perfect log, a lossy wire and virtual time. Node 0 coordinates. */
+final class Replicas implements Clock, Loop {
+    static final String POOL = "p01";
+    /** 2027-01-15T08:00Z. */
+    static final long START_MICROS = 1_800_000_000_000_000L;
+
+    private record Task(long dueMillis, long order, Runnable work) {}
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::order));
+    private final List<PoolLedger> ledgers = new ArrayList<>();
+    private final List<SegmentFolder> folders = new ArrayList<>();
+    private final Random random = new Random(1);
+    private final Path root;
+    private final CutRule rule;
+    private final Duration retention;
+    private long nowMillis;
+    private long order;
+    private int disks;
+
+    final Set<Integer> cutOff = new HashSet<>();
+    double lossShare;
+    long startMicros = START_MICROS;
+
+    Replicas(Path root, CutRule rule) {
+        this(root, rule, Duration.ZERO);
+    }
+
+    Replicas(Path root, CutRule rule, Duration retention) {
+        this.root = root;
+        this.rule = rule;
+        this.retention = retention;
+        for (int node = 0; node < 3; node++) {
+            folders.add(newDisk());
+            ledgers.add(start(node));
+        }
+        schedule(this::propose, 1_000);
+    }
+
+    PoolLedger ledger(int node) {
+        return ledgers.get(node);
+    }
+
+    SegmentFolder folder(int node) {
+        return folders.get(node);
+    }
+
+    LedgerView view(int node) {
+        var view = ledger(node).view();
+        pass(0);
+        return view.join().orElseThrow();
+    }
+
+    Scan scan(int node, Selection selection) throws IOException {
+        LedgerView view = view(node);
+        return new Scan(view, Optional.of(view.tail()), selection);
+    }
+
+    /** Without the header. */
+    List<String> rows(int node, Selection selection) throws IOException {
+        var out = new ByteArrayOutputStream();
+        CsvExport.commands(scan(node, selection), EnumSet.allOf(Outcome.class), out);
+        return out.toString(UTF_8).lines().skip(1).toList();
+    }
+
+    void commit(Entry entry) {
+        ledgers.forEach(ledger -> ledger.record(entry));
+    }
+
+    void sealAll() {
+        ledger(1).hurry(view(1));
+        pass(6_000);
+    }
+
+    void restart(int node) {
+        List<ByteString> snapshot = ledger(node).snapshot();
+        ledger(node).stop();
+        ledgers.set(node, start(node));
+        ledger(node).restore(snapshot);
+    }
+
+    void replaceDisk(int node) {
+        folders.set(node, newDisk());
+        restart(node);
+    }
+
+    void pass(long millis) {
+        long endMillis = nowMillis + millis;
+        while (!tasks.isEmpty() && tasks.element().dueMillis() <= endMillis) {
+            Task task = tasks.remove();
+            nowMillis = task.dueMillis();
+            task.work().run();
+        }
+        nowMillis = endMillis;
+    }
+
+    @Override
+    public long nowMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public long wallMicros() {
+        return startMicros + nowMillis * 1_000;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(task, 0);
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayMillis) {
+        tasks.add(new Task(nowMillis + delayMillis, order++, task));
+    }
+
+    private SegmentFolder newDisk() {
+        return new SegmentFolder(root.resolve("disk" + disks++).resolve(POOL));
+    }
+
+    private void propose() {
+        ledger(0)
+                .proposal()
+                .ifPresent(step -> commit(Entry.newBuilder().setLedger(step).build()));
+        schedule(this::propose, 1_000);
+    }
+
+    private PoolLedger start(int node) {
+        var ledger = new PoolLedger(new PoolLedger.Surroundings(
+                POOL, node, folder(node), retention, rule, this, this, (to, message) -> send(node, to, message), this));
+        execute(() -> ledger.start(new PerfectLog()));
+        return ledger;
+    }
+
+    private void send(int from, int to, ByteString message) {
+        if (!cutOff.contains(from) && !cutOff.contains(to) && random.nextDouble() >= lossShare) {
+            schedule(() -> ledger(to).receive(from, message), 1 + random.nextInt(20));
+        }
+    }
+
+    static final class PerfectLog implements ReplicatedLog {
+        @Override
+        public long term() {
+            return 1;
+        }
+
+        @Override
+        public int leader() {
+            return 0;
+        }
+
+        @Override
+        public boolean leads() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean caughtUp() {
+            return true;
+        }
+
+        @Override
+        public List<Integer> members() {
+            return List.of(0, 1, 2);
+        }
+
+        @Override
+        public boolean propose(ByteString entry) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void whenCurrent(Consumer<Boolean> then) {
+            then.accept(true);
+        }
+
+        @Override
+        public void handOver(int node) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
