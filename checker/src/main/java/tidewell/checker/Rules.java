@@ -6,6 +6,7 @@ public final class Rules {
     /** Simulators sample true power at every multiple of this. */
     public static final long TICK_MICROS = 100_000;
 
+    public static final double BAND_PCT = 3;
     public static final int DEADLINE_SECONDS = 4;
     public static final int WARM_UP_SECONDS = 10;
     /** A target counts as under a fault until this long after the fault's end. */
@@ -17,7 +18,7 @@ public final class Rules {
 
     /** 3% of the target, or of a tenth of the sold power if that is more. The edge itself is inside. */
     public static double bandKw(double soldKw, double targetKw) {
-        return 0.03 * Math.max(Math.abs(targetKw), soldKw / 10) + 1e-9;
+        return BAND_PCT / 100 * Math.max(Math.abs(targetKw), soldKw / 10) + 1e-9;
     }
 
     public static long micros(double seconds) {

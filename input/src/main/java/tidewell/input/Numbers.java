@@ -1,6 +1,7 @@
 package tidewell.input;
 
 import java.math.BigDecimal;
+import tools.jackson.core.io.NumberInput;
 
 /** Decimal numbers as people write them. */
 public final class Numbers {
@@ -15,7 +16,7 @@ public final class Numbers {
             }
         }
         try {
-            double value = Double.parseDouble(text);
+            double value = NumberInput.parseDouble(text, /* useFastParser= */ true);
             return Double.isFinite(value) ? value : Double.NaN;
         } catch (NumberFormatException e) {
             return Double.NaN;

@@ -172,14 +172,22 @@ public final class Table {
         return has(column) ? number(column, min, max) : fallback;
     }
 
+    /** Exact over all 64 bits. A spreadsheet's "12.0" is whole too. */
     public long whole(String column, long min, long max) {
-        double lowest = Math.max((double) min, -MAX_EXACT_WHOLE);
-        double highest = Math.min((double) max, MAX_EXACT_WHOLE);
-        double value = number(column, lowest, highest);
-        if (value != Math.rint(value)) {
-            throw error(column, Numbers.plain(value) + " has a fraction. Give a whole number.");
+        long value;
+        try {
+            value = Long.parseLong(text(column));
+        } catch (NumberFormatException e) {
+            double rounded = number(column, -MAX_EXACT_WHOLE, MAX_EXACT_WHOLE);
+            if (rounded != Math.rint(rounded)) {
+                throw error(column, Numbers.plain(rounded) + " has a fraction. Give a whole number.");
+            }
+            value = (long) rounded;
         }
-        return (long) value;
+        if (value < min || value > max) {
+            throw error(column, Numbers.outOfRange((double) value, (double) min, (double) max));
+        }
+        return value;
     }
 
     /** The constant that the cell names, in any letter case. */

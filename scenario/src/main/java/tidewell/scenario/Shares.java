@@ -1,6 +1,7 @@
 package tidewell.scenario;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Divides a whole number among several. */
 final class Shares {
@@ -27,18 +28,24 @@ final class Shares {
         return weights;
     }
 
-    /** Falling weights of which the first is this share of their sum. */
+    /** Weights that fall as a power of their rank, the first being this share of their sum. */
     static double[] ledBy(int count, double firstShare) {
         double low = 0;
-        double high = 1;
+        double high = 64;
         for (int halving = 0; halving < 60; halving++) {
-            double step = (low + high) / 2;
-            if (1 / Arrays.stream(falling(count, step)).sum() > firstShare) {
-                low = step;
+            double exponent = (low + high) / 2;
+            if (1 / Arrays.stream(byRank(count, exponent)).sum() < firstShare) {
+                low = exponent;
             } else {
-                high = step;
+                high = exponent;
             }
         }
-        return falling(count, high);
+        return byRank(count, high);
+    }
+
+    private static double[] byRank(int count, double exponent) {
+        return IntStream.rangeClosed(1, count)
+                .mapToDouble(rank -> StrictMath.pow(rank, -exponent))
+                .toArray();
     }
 }

@@ -1,0 +1,133 @@
+package tidewell.checker;
+
+import static tidewell.checker.Rules.SECOND_MICROS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import tidewell.checker.Journals.Fault;
+import tidewell.input.Numbers;
+import tidewell.scenario.Event;
+import tidewell.scenario.NodeFault;
+import tidewell.scenario.NodeSelector;
+import tidewell.scenario.UnitFault;
+
+/** Whether the scenario's events really happened: a drill that spared the cluster proves nothing. */
+record EventCheck(Drill drill, Journals journals, Summary summary) {
+    /** How far from its scheduled time an event may start. */
+    static final double SLACK_SECONDS = 1;
+
+    /** Returns, for each row of events.csv that was matched, its event's place in the scenario. */
+    IdentityHashMap<Fault, Integer> run() {
+        IdentityHashMap<Fault, Integer> matched = new IdentityHashMap<>();
+        List<Event> events = drill.scenario.events();
+        for (int i = 0; i < events.size(); i++) {
+            List<Fault> rows = match(i, matched);
+            switch (events.get(i)) {
+                case Event.OnNodes event -> {
+                    if (!rows.isEmpty()
+                            && event.fault() instanceof NodeFault.Partition cut
+                            && cut.clients() != NodeFault.Clients.CUT) {
+                        checkOffers(event, rows);
+                    }
+                }
+                case Event.OnUnits event -> {
+                    if (event.fault() instanceof UnitFault.Replay replay) {
+                        checkReplay(i, event, replay);
+                    }
+                }
+            }
+        }
+        return matched;
+    }
+
+    private List<Fault> match(int index, IdentityHashMap<Fault, Integer> matched) {
+        Event event = drill.scenario.events().get(index);
+        List<Fault> rows = new ArrayList<>();
+        expectedRows(event)
+                .forEach((who, hits) -> journals.faults().stream()
+                        .filter(row -> !matched.containsKey(row) && hits.test(row.node()) && fits(event, row))
+                        .min(Comparator.comparingDouble(row -> offSeconds(event, row)))
+                        .ifPresentOrElse(
+                                row -> {
+                                    matched.put(row, index);
+                                    rows.add(row);
+                                },
+                                () -> summary.findings.doubt(
+                                        "events",
+                                        name(event) + " is not in events.csv at that time and length (" + who + ")")));
+        return rows;
+    }
+
+    private static Map<String, LongPredicate> expectedRows(Event event) {
+        if (!(event instanceof Event.OnNodes onNodes)) {
+            return Map.of("units", node -> node == Cell.NONE);
+        }
+        return switch (onNodes.node()) {
+            case NodeSelector.CoordinatorOf(String pool) -> Map.of("coordinator of " + pool, node -> node != Cell.NONE);
+            case NodeSelector.Numbered(List<Integer> nodes) -> {
+                Map<String, LongPredicate> each = new TreeMap<>();
+                nodes.forEach(wanted -> each.put("node " + wanted, node -> node == wanted));
+                yield each;
+            }
+        };
+    }
+
+    /** Only the part of an event up to the last target has a fixed length. */
+    private boolean fits(Event event, Fault row) {
+        double start = event.atSeconds();
+        double end = drill.endSeconds(event);
+        double last = drill.scenario.lastTargetSeconds();
+        double least = Math.min(end, Math.max(last, start)) - start;
+        double most = end > last ? Double.POSITIVE_INFINITY : least + 2;
+        double length = (row.endMicros() - row.startMicros()) / SECOND_MICROS;
+        return row.action().equals(event.action())
+                && offSeconds(event, row) <= SLACK_SECONDS
+                && (end == start || (0.95 * least - 0.2 <= length && length <= most));
+    }
+
+    private double offSeconds(Event event, Fault row) {
+        return Math.abs(row.startMicros() - drill.clock(event.atSeconds())) / SECOND_MICROS;
+    }
+
+    /** A node that is offered nothing keeps promise 5 for free. */
+    private void checkOffers(Event event, List<Fault> cut) {
+        long due = drill.scenario.targets().stream()
+                .filter(target -> event.atSeconds() + 0.5 <= target.atSeconds()
+                        && target.atSeconds() <= drill.endSeconds(event) - 0.5)
+                .count();
+        long offers = journals.attempts().stream()
+                .filter(attempt -> cut.stream()
+                        .anyMatch(row -> row.node() == attempt.node()
+                                && row.startMicros() <= attempt.sentMicros()
+                                && attempt.sentMicros() <= row.endMicros()))
+                .map(attempt -> new InPool(attempt.pool(), attempt.seq()))
+                .distinct()
+                .count();
+        if (2 * offers < due) {
+            summary.findings.doubt(
+                    "offers", name(event) + ": only " + offers + " of " + due + " targets went to a cut-off node");
+        }
+    }
+
+    /** The selected units must have refused old commands, and not just copies of fresh ones. */
+    private void checkReplay(int index, Event event, UnitFault.Replay replay) {
+        double now = drill.clock(event.atSeconds());
+        PoolSummary.Span unseen = new PoolSummary.Span(now, now);
+        boolean refusedOld = summary.pools.values().stream()
+                .flatMap(pool -> pool.refusedInReplay.getOrDefault(index, List.of()).stream()
+                        .map(revision -> pool.arrivals.getOrDefault(revision, unseen)))
+                .anyMatch(span -> span.firstMicros() <= now - replay.ageSeconds() * SECOND_MICROS / 2);
+        if (!refusedOld) {
+            summary.findings.doubt("replay", "no old command was refused in the " + name(event));
+        }
+    }
+
+    private static String name(Event event) {
+        return event.action() + " at " + Numbers.plain(event.atSeconds()) + " s";
+    }
+}

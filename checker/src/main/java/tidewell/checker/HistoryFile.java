@@ -1,0 +1,126 @@
+package tidewell.checker;
+
+import static tidewell.checker.Cell.real;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidewell.checker.Findings.RowDoubt;
+import tidewell.checker.UnitHistory.Command;
+import tidewell.checker.UnitHistory.Outcome;
+import tidewell.input.InputException;
+import tidewell.input.Table;
+
+/** One file of a large table, once read: its summary, and its rows packed by batch of units. */
+final class HistoryFile {
+    static final int UNITS_PER_BATCH = 128;
+
+    final Summary summary = new Summary();
+
+    private final Drill drill;
+    private final Path path;
+    private final Map<Integer, PackedRows> batches = new HashMap<>();
+    private @Nullable UnitTable table;
+
+    HistoryFile(Drill drill, Path path) {
+        this.drill = drill;
+        this.path = path;
+    }
+
+    /** The files of a folder whose names end in one of these ways, in order of name. None if there is no such folder. */
+    static List<Path> list(Path folder, String... endings) {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> Stream.of(endings).anyMatch(file.toString()::endsWith))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new InputException(folder + ": it cannot be listed. Check its permissions.", e);
+        }
+    }
+
+    HistoryFile readPower() {
+        return read(List.of("pool", "t_us", "delivered_kw", "up_kw", "down_kw"), row -> {
+            double micros = real(row, "t_us");
+            PoolSummary.Sample sample =
+                    new PoolSummary.Sample(real(row, "delivered_kw"), real(row, "up_kw"), real(row, "down_kw"), 1);
+            if (!drill.hasPool(row.text("pool", ""))) {
+                stray(row);
+            } else if (micros % Rules.TICK_MICROS == 0
+                    && Double.isFinite(sample.deliveredKw() + sample.upKw() + sample.downKw())) {
+                summary.pool(row.text("pool")).power.merge((long) micros, sample, PoolSummary.Sample::plus);
+            }
+        });
+    }
+
+    /** Traces are only drawn, so a damaged file costs its plots and raises no doubt. */
+    HistoryFile readTraces() {
+        read(
+                List.of("t_us", "unit", "delivered_w", "soc_pct"),
+                row -> summary.trace(
+                        row.text("unit"),
+                        new Summary.TracePoint(row.number("t_us"), row.number("delivered_w"), row.number("soc_pct"))));
+        HistoryFile plots = new HistoryFile(drill, path);
+        plots.summary.traces.putAll(summary.traces);
+        return plots;
+    }
+
+    /** Keeps the rows of the wanted batches. The summary covers every row. */
+    HistoryFile readUnits(UnitTable kind, IntPredicate wanted) {
+        table = kind;
+        long[] packed = kind.newRow();
+        return read(kind.columns(), row -> {
+            int unit = drill.unitNumber(row.text("unit", ""), row.text("pool", ""));
+            if (unit < 0) {
+                stray(row);
+                return;
+            }
+            kind.pack(unit, row, packed);
+            if (kind == UnitTable.COMMANDS) {
+                noteToken(drill.units.get(unit).nameplate().pool(), UnitTable.command(packed));
+            }
+            if (wanted.test(unit / UNITS_PER_BATCH)) {
+                batches.computeIfAbsent(unit / UNITS_PER_BATCH, _ -> new PackedRows(packed.length))
+                        .add(packed);
+            }
+        });
+    }
+
+    /** Adds this file's rows to the histories of one batch, which are in order of unit number. */
+    void unpack(int batch, List<UnitHistory> histories) {
+        PackedRows rows = batches.get(batch);
+        UnitTable kind = table;
+        if (rows != null && kind != null) {
+            rows.forEach(row -> kind.unpack(
+                    row, histories.get((int) row[0] % UNITS_PER_BATCH).at(new Revision(row[1], row[2]))));
+        }
+    }
+
+    private void noteToken(String pool, Command command) {
+        if (command.outcome() != Outcome.LOST && Double.isFinite(command.handledMicros())) {
+            summary.pool(pool).firstHeardMicros.merge(command.token(), command.handledMicros(), Math::min);
+        }
+    }
+
+    private void stray(Table row) {
+        summary.findings.doubt(RowDoubt.STRAY, path + " line " + row.line());
+    }
+
+    private HistoryFile read(List<String> columns, Consumer<Table> eachRow) {
+        try {
+            Table.read(path, columns, eachRow);
+        } catch (InputException e) {
+            summary.findings.doubt("files", String.valueOf(e.getMessage()));
+        }
+        return this;
+    }
+}

@@ -1,0 +1,128 @@
+package tidewell.checker;
+
+import static tidewell.checker.Cell.real;
+import static tidewell.checker.Cell.whole;
+import static tidewell.checker.Cell.wholeOrNone;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import tidewell.input.InputException;
+import tidewell.input.Table;
+
+/** The small files of a history: what the operator, the drill and the cluster say happened. Times are wall-clock. */
+record Journals(
+        List<Attempt> attempts, List<Notice> notices, List<Fault> faults, List<Node> nodes, List<Exported> revisions) {
+
+    record Attempt(
+            String pool,
+            long seq,
+            double targetKw,
+            double dueMicros,
+            double sentMicros,
+            double answeredMicros,
+            long node,
+            String answer,
+            long epoch) {
+        boolean accepted() {
+            return answer.equals("accepted");
+        }
+    }
+
+    record Notice(String pool, long epoch, String kind, double receivedMicros) {}
+
+    record Fault(String action, long node, double startMicros, double endMicros) {}
+
+    record Node(long id, List<String> pools, double cpuSeconds) {}
+
+    record Exported(
+            String pool,
+            Revision revision,
+            long seq,
+            double targetKw,
+            double allocatedKw,
+            double heldKw,
+            double shortKw,
+            long node,
+            double proposedMicros) {}
+
+    /** A file that cannot be read is a doubt, and counts as empty. */
+    static Journals read(Path history, Findings findings) {
+        Folder folder = new Folder(history, findings);
+        return new Journals(
+                attempts(history, findings),
+                folder.rows(
+                        "notices",
+                        "pool epoch kind received_us",
+                        row -> new Notice(
+                                row.text("pool", ""),
+                                wholeOrNone(row, "epoch"),
+                                row.text("kind", ""),
+                                real(row, "received_us"))),
+                folder.rows(
+                        "events",
+                        "do node start_us end_us",
+                        row -> new Fault(
+                                row.text("do", ""),
+                                wholeOrNone(row, "node"),
+                                real(row, "start_us"),
+                                real(row, "end_us"))),
+                folder.rows(
+                        "nodes",
+                        "node pools cpu_s",
+                        row -> new Node(
+                                wholeOrNone(row, "node"),
+                                List.of(row.text("pools", "").split("\\s+", -1)),
+                                real(row, "cpu_s"))),
+                folder.rows(
+                        "epochs",
+                        "pool epoch revision seq target_kw allocated_kw held_kw short_kw node proposed_us",
+                        row -> new Exported(
+                                row.text("pool", ""),
+                                new Revision(wholeOrNone(row, "epoch"), whole(row, "revision")),
+                                whole(row, "seq"),
+                                real(row, "target_kw"),
+                                real(row, "allocated_kw"),
+                                real(row, "held_kw"),
+                                real(row, "short_kw"),
+                                wholeOrNone(row, "node"),
+                                real(row, "proposed_us"))));
+    }
+
+    static List<Attempt> attempts(Path history, Findings findings) {
+        return new Folder(history, findings)
+                .rows(
+                        "operator",
+                        "pool seq target_kw due_us sent_us answered_us node answer epoch",
+                        row -> new Attempt(
+                                row.text("pool", ""),
+                                whole(row, "seq"),
+                                real(row, "target_kw"),
+                                real(row, "due_us"),
+                                real(row, "sent_us"),
+                                real(row, "answered_us"),
+                                wholeOrNone(row, "node"),
+                                row.text("answer", ""),
+                                wholeOrNone(row, "epoch")));
+    }
+
+    private record Folder(Path path, Findings findings) {
+        <T> List<T> rows(String name, String columns, Function<Table, T> parse) {
+            Path plain = path.resolve(name + ".csv");
+            Path packed = path.resolve(name + ".csv.gz");
+            List<T> rows = new ArrayList<>();
+            try {
+                Table.read(
+                        Files.exists(plain) || !Files.exists(packed) ? plain : packed,
+                        List.of(columns.split(" ", -1)),
+                        row -> rows.add(parse.apply(row)));
+                return rows;
+            } catch (InputException e) {
+                findings.doubt("files", String.valueOf(e.getMessage()));
+                return List.of();
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package tidewell.checker;
+
+import java.util.List;
+
+/** One pool's power and targets, with all that is known about them. */
+record Judged(String pool, PowerTrace power, PoolScore score, List<Outcome> targets) {
+    /**
+     * @param noticeOwed revision 0 did not allocate it
+     * @param inFault it was due between a fault's start and 10 s after its end
+     */
+    record Outcome(
+            Offered offered, PoolScore.Verdict verdict, boolean noticeOwed, boolean inFault, double latencyMillis) {
+        boolean delivered() {
+            return verdict.delivered(offered.accepted());
+        }
+
+        boolean silentMiss() {
+            return verdict.silentMiss(offered.accepted(), offered.warned());
+        }
+
+        String whyMissed() {
+            if (!offered.accepted()) {
+                return "not accepted";
+            }
+            if (verdict.reached()) {
+                return "reached, but power left the corridor";
+            }
+            return (verdict.impossible() ? "beyond what the fleet could do" : "not reached in time")
+                    + (silentMiss() ? ", with no notice in time" : "");
+        }
+    }
+
+    List<Outcome> scored() {
+        return targets.stream().filter(target -> target.verdict.scored()).toList();
+    }
+}

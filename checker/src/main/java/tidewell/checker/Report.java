@@ -1,0 +1,199 @@
+package tidewell.checker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static tidewell.checker.Chart.escape;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tidewell.input.Numbers;
+import tidewell.input.Words;
+import tidewell.scenario.Event;
+import tidewell.scenario.NodeSelector;
+import tidewell.scenario.UnitSelector;
+
+/** Fills report.html: one file with no script, which fetches nothing. */
+record Report(Drill drill, Result result, List<Judged> pools, Map<String, List<Summary.TracePoint>> traces) {
+    private static final int MAX_MISSES_LISTED = 200;
+    private static final Pattern SLOT = Pattern.compile("\\{\\{(\\w+)}}");
+
+    String html() {
+        Plots plots = new Plots(drill);
+        Map<String, String> slots = Map.of(
+                "name", escape(drill.scenario.name()),
+                "setting", setting(),
+                "verdict", verdict(),
+                "figures",
+                        result.figures().entrySet().stream()
+                                .map(figure ->
+                                        "<div><dt>" + figure.getKey() + "</dt><dd>" + figure.getValue() + "</dd></div>")
+                                .collect(joining()),
+                "promises", Stream.of(Promise.values()).map(this::promise).collect(joining()) + doubts(),
+                "faults",
+                        table(
+                                Stream.of("From", "To", "Event", "Hits"),
+                                drill.scenario.events().stream()
+                                        .map(this::fault)
+                                        .toList()),
+                "pools", pools.stream().map(pool -> pool(pool, plots)).collect(joining("\n")),
+                "misses", misses(),
+                "traces",
+                        traces.entrySet().stream()
+                                .map(unit -> plots.trace(unit.getKey(), unit.getValue()))
+                                .collect(joining("\n")));
+        return SLOT.matcher(template())
+                .replaceAll(slot -> Matcher.quoteReplacement(Objects.requireNonNull(slots.get(slot.group(1)))));
+    }
+
+    private String setting() {
+        double soldMw = drill.scenario.pools().stream()
+                .mapToDouble(pool -> pool.soldWatts() / 1e6)
+                .sum();
+        return String.format(
+                Locale.ROOT,
+                "%,d simulated units in %d pools, %,.1f MW sold. %d nodes, %d replicas, seed %d. Began %s.",
+                drill.units.size(),
+                drill.scenario.pools().size(),
+                soldMw,
+                drill.scenario.nodes(),
+                drill.scenario.replicas(),
+                drill.scenario.seed(),
+                Instant.ofEpochSecond(drill.zeroMicros / Rules.SECOND_MICROS));
+    }
+
+    private String verdict() {
+        long broken = result.promises().values().stream()
+                .filter(promise -> !promise.ok())
+                .count();
+        if (result.ok()) {
+            return "<p class='verdict kept'>All five promises kept</p>";
+        }
+        return "<p class='verdict broken'>"
+                + (broken > 0 ? broken + " of five promises broken" : "The history is in doubt") + "</p>";
+    }
+
+    private String promise(Promise promise) {
+        Result.Verdict verdict = result.verdict(promise);
+        return finding(
+                verdict.ok(),
+                verdict.ok() ? "Kept" : "Broken (" + verdict.violations() + ")",
+                promise.number() + ". " + promise.wording(),
+                verdict.examples());
+    }
+
+    private String doubts() {
+        boolean sound = result.sanity().isEmpty();
+        return finding(
+                sound,
+                sound ? "No doubt" : "In doubt",
+                "The history is complete and physically possible",
+                result.sanity());
+    }
+
+    private static String finding(boolean good, String status, String claim, List<String> details) {
+        return "<tr><td class='" + (good ? "kept" : "broken") + "'>" + status + "</td><td>" + claim
+                + details.stream()
+                        .map(detail -> "<small>" + escape(detail) + "</small>")
+                        .collect(joining()) + "</td></tr>";
+    }
+
+    private Stream<String> fault(Event event) {
+        String hits = switch (event) {
+            case Event.OnUnits onUnits -> describe(onUnits.units());
+            case Event.OnNodes onNodes ->
+                switch (onNodes.node()) {
+                    case NodeSelector.Numbered(List<Integer> nodes) ->
+                        nodes.stream().map(node -> "node " + node).collect(joining(", "));
+                    case NodeSelector.CoordinatorOf(String pool) -> "the coordinator of " + pool;
+                };
+        };
+        return Stream.of(
+                seconds(event.atSeconds()),
+                event.forSeconds() == 0 ? "" : seconds(drill.endSeconds(event)),
+                event.action(),
+                hits);
+    }
+
+    private String describe(UnitSelector units) {
+        long count = drill.units.stream()
+                .filter(unit -> units.matches(unit.nameplate()))
+                .count();
+        return String.format(Locale.ROOT, "%,d units", count)
+                + Stream.of(
+                                units.makers().stream(),
+                                units.pools().stream(),
+                                units.links().stream().map(Words::of))
+                        .flatMap(names -> names)
+                        .map(name -> ", " + name)
+                        .collect(joining());
+    }
+
+    private String pool(Judged pool, Plots plots) {
+        return String.format(
+                Locale.ROOT,
+                "<section class='pool'><h3>%s <small>%,.0f kW sold, %s delivered</small></h3>%s%s</section>",
+                escape(pool.pool()),
+                drill.soldKw(pool.pool()),
+                Result.percent(result.deliveryRateByPool().get(pool.pool())),
+                plots.power(pool),
+                plots.error(pool));
+    }
+
+    private String misses() {
+        List<Judged.Outcome> misses = pools.stream()
+                .flatMap(pool -> pool.scored().stream())
+                .filter(target -> !target.delivered())
+                .toList();
+        List<Stream<String>> rows = misses.stream()
+                .limit(MAX_MISSES_LISTED)
+                .map(miss -> Stream.of(
+                        miss.verdict().target().pool(),
+                        seconds(miss.verdict().target().atSeconds()),
+                        Numbers.plain(miss.verdict().target().kw()) + " kW",
+                        miss.offered().accepted() ? Long.toString(miss.offered().epoch()) : "",
+                        miss.whyMissed(),
+                        miss.offered().notices().stream()
+                                .map(Journals.Notice::kind)
+                                .distinct()
+                                .collect(joining(", "))))
+                .toList();
+        return table(Stream.of("Pool", "Due", "Target", "Epoch", "Why", "Notices"), rows)
+                + (misses.size() > rows.size()
+                        ? "<p>And " + (misses.size() - rows.size()) + " more, listed in result.json.</p>"
+                        : "");
+    }
+
+    private static String table(Stream<String> headings, List<Stream<String>> rows) {
+        return rows.isEmpty()
+                ? "<p>None.</p>"
+                : rows.stream()
+                        .map(cells -> row("td", cells))
+                        .collect(joining("\n", "<table>" + row("th", headings), "</table>"));
+    }
+
+    private static String row(String tag, Stream<String> cells) {
+        return cells.map(cell -> "<" + tag + ">" + escape(cell) + "</" + tag + ">")
+                .collect(joining("", "<tr>", "</tr>"));
+    }
+
+    private static String seconds(double seconds) {
+        return String.format(Locale.ROOT, "%.1f s", seconds);
+    }
+
+    private static String template() {
+        try (InputStream in = Objects.requireNonNull(Report.class.getResourceAsStream("report.html"))) {
+            return new String(in.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package tidewell.checker;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+import tidewell.checker.Judged.Outcome;
+
+/** Adds the pools' outcomes up into the scores of the whole drill. */
+final class Scores {
+    private final List<Judged> pools;
+    private final List<Outcome> scored;
+
+    Scores(List<Judged> pools) {
+        this.pools = pools;
+        scored = pools.stream()
+                .flatMap(pool -> pool.scored().stream())
+                .sorted(Comparator.comparingDouble(outcome -> outcome.offered().dueMicros()))
+                .toList();
+    }
+
+    Result result(Drill drill, Journals journals, Findings findings) {
+        Map<String, Double> byPool = new TreeMap<>();
+        for (Judged pool : pools) {
+            Double rate =
+                    deliveryRate(target -> target.verdict().target().pool().equals(pool.pool()));
+            if (rate != null) {
+                byPool.put(pool.pool(), rate);
+            }
+        }
+        return new Result(
+                Result.VERSION,
+                drill.scenario.name(),
+                findings.verdicts(),
+                deliveryRate(_ -> true),
+                byPool.values().stream().min(Double::compare).orElse(null),
+                byPool,
+                deliveryRate(Outcome::inFault),
+                deliveryRate(target -> !target.verdict().impossible()),
+                count(target -> target.verdict().impossible()),
+                count(target -> target.verdict().impossible()
+                        && target.offered().accepted()
+                        && !target.offered().warned("short")),
+                ratio(
+                        each(PoolScore::errorKwSeconds).sum(),
+                        each(PoolScore::wantedKwSeconds).sum()),
+                each(PoolScore::overshoot).max().orElse(0),
+                each(PoolScore::outsideSeconds).max().orElse(0),
+                latencyMillis(50, _ -> true),
+                latencyMillis(99, _ -> true),
+                latencyMillis(99, target -> !target.inFault()),
+                latencyMillis(99, Outcome::inFault),
+                count(Outcome::silentMiss),
+                count(target -> target.offered().notices().stream()
+                        .anyMatch(notice -> notice.kind().equals("short"))),
+                share(Outcome::delivered, target -> !target.offered().notices().isEmpty() && !target.noticeOwed()),
+                ratio(
+                        drill.units.size() * drill.targetsSeconds(),
+                        journals.nodes().stream()
+                                .mapToDouble(Journals.Node::cpuSeconds)
+                                .sum()),
+                scored.stream().map(Scores::describe).toList(),
+                findings.sanity());
+    }
+
+    private static Result.ScoredTarget describe(Outcome outcome) {
+        PoolScore.Verdict verdict = outcome.verdict();
+        return new Result.ScoredTarget(
+                verdict.target().pool(),
+                verdict.target().atSeconds(),
+                outcome.offered().accepted(),
+                verdict.reached(),
+                outcome.delivered(),
+                verdict.impossible());
+    }
+
+    private @Nullable Double deliveryRate(Predicate<Outcome> among) {
+        return share(among, Outcome::delivered);
+    }
+
+    private @Nullable Double share(Predicate<Outcome> among, Predicate<Outcome> which) {
+        return ratio((double) count(among.and(which)), (double) count(among));
+    }
+
+    /** By nearest rank, so that infinite values need no special care. */
+    private @Nullable Double latencyMillis(int percentile, Predicate<Outcome> among) {
+        double[] sorted = scored.stream()
+                .filter(among)
+                .mapToDouble(Outcome::latencyMillis)
+                .sorted()
+                .toArray();
+        return sorted.length == 0 ? null : sorted[(int) Math.ceilDiv((long) sorted.length * percentile, 100) - 1];
+    }
+
+    private long count(Predicate<Outcome> which) {
+        return scored.stream().filter(which).count();
+    }
+
+    private DoubleStream each(ToDoubleFunction<PoolScore> figure) {
+        return pools.stream().map(Judged::score).mapToDouble(figure);
+    }
+
+    private static @Nullable Double ratio(double part, double whole) {
+        return whole > 0 ? part / whole : null;
+    }
+}

@@ -1,0 +1,47 @@
+package tidewell.checker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** All that the verdicts need from some of a history's large tables. Summaries of different units add up. */
+final class Summary {
+    /** As many as one simulator writes. */
+    static final int MAX_TRACES = 20;
+
+    final Findings findings = new Findings();
+    final Map<String, PoolSummary> pools = new TreeMap<>();
+    final Map<String, List<TracePoint>> traces = new TreeMap<>();
+    /** The folders in which any file was found. */
+    final Set<String> folders = new TreeSet<>();
+
+    long commandedUnits;
+    long appliedCommands;
+    /** Applied sooner after arriving than the unit's simulated delay makes likely. */
+    long hastyCommands;
+
+    record TracePoint(double micros, double deliveredWatts, double chargePct) {}
+
+    PoolSummary pool(String name) {
+        return pools.computeIfAbsent(name, _ -> new PoolSummary());
+    }
+
+    void trace(String unit, TracePoint point) {
+        if (traces.containsKey(unit) || traces.size() < MAX_TRACES) {
+            traces.computeIfAbsent(unit, _ -> new ArrayList<>()).add(point);
+        }
+    }
+
+    void add(Summary other) {
+        findings.add(other.findings);
+        other.pools.forEach((name, summary) -> pool(name).add(summary));
+        other.traces.forEach((unit, points) -> points.forEach(point -> trace(unit, point)));
+        folders.addAll(other.folders);
+        commandedUnits += other.commandedUnits;
+        appliedCommands += other.appliedCommands;
+        hastyCommands += other.hastyCommands;
+    }
+}

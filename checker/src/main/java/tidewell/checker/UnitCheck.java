@@ -1,0 +1,164 @@
+package tidewell.checker;
+
+import static tidewell.checker.Rules.SECOND_MICROS;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidewell.checker.Findings.RowDoubt;
+import tidewell.checker.UnitHistory.Command;
+import tidewell.checker.UnitHistory.Delivery;
+import tidewell.checker.UnitHistory.Outcome;
+import tidewell.scenario.Event;
+import tidewell.scenario.UnitFault;
+
+/** Promise 2 and the sanity of commands and delivery records, as far as one unit's rows can show them. */
+final class UnitCheck {
+    /** More commands than this within the window are over two a second, with slack for jitter. */
+    private static final int MAX_COMMANDS_IN_WINDOW = 20;
+
+    private static final double RATE_WINDOW_MICROS = 9.5 * SECOND_MICROS;
+    private static final double MAX_IN_FORCE_MILLIS = 10_200;
+    private static final double MAX_SHARE_OF_SWING = 1.1;
+    private static final double HASTY_SHARE_OF_LATENCY = 0.7;
+
+    private final Drill drill;
+    private final UnitHistory history;
+    private final PoolSummary tokens;
+    private final Summary summary;
+    private final PoolSummary pool;
+    private final Stretches stretches;
+
+    private @Nullable Revision appliedRevision;
+    private double appliedMicros;
+
+    /** {@code tokens} knows when each token was first heard in this unit's pool. */
+    UnitCheck(Drill drill, UnitHistory history, PoolSummary tokens, Summary into) {
+        this.drill = drill;
+        this.history = history;
+        this.tokens = tokens;
+        summary = into;
+        pool = into.pool(history.pool());
+        stretches = Stretches.of(drill);
+    }
+
+    void run() {
+        double[] arrivals = new double[history.revisions().size()];
+        int count = 0;
+        for (var entry : history.revisions().entrySet()) {
+            Revision revision = entry.getKey();
+            double arrived = firstArrival(entry.getValue().commands());
+            if (Double.isFinite(arrived)) {
+                arrivals[count++] = arrived;
+                pool.arrivals.merge(revision, new PoolSummary.Span(arrived, arrived), PoolSummary.Span::cover);
+            }
+            for (Command command : entry.getValue().commands()) {
+                if (command.outcome() == Outcome.APPLIED) {
+                    checkOrder(revision, command);
+                    checkFence(revision, command);
+                    checkDelay(revision, command);
+                } else if (command.outcome() == Outcome.REFUSED) {
+                    noteRefusal(revision, command);
+                }
+            }
+            checkRecords(revision, entry.getValue().recorded());
+        }
+        summary.commandedUnits += count > 0 ? 1 : 0;
+        checkRate(Arrays.copyOf(arrivals, count));
+    }
+
+    private static double firstArrival(List<Command> copies) {
+        double first = Double.POSITIVE_INFINITY;
+        for (Command copy : copies) {
+            first = copy.arrivedMicros() < first ? copy.arrivedMicros() : first;
+        }
+        return first;
+    }
+
+    /** Commands come here in (epoch, revision) order, so their times must be in order too. */
+    private void checkOrder(Revision revision, Command command) {
+        if (appliedRevision != null && (revision.equals(appliedRevision) || command.handledMicros() < appliedMicros)) {
+            summary.findings.breach(
+                    Promise.FENCED, appliedRevision.of(history.name()) + ": applied twice, or after a later command");
+        }
+        appliedRevision = revision;
+        appliedMicros = command.handledMicros();
+    }
+
+    private void checkFence(Revision revision, Command command) {
+        PoolSummary.Use use = new PoolSummary.Use(command.handledMicros(), history.name(), revision);
+        if (!isFencedOut(tokens, command.token(), use, summary.findings) && Double.isFinite(use.micros())) {
+            pool.lastApplied.merge(command.token(), use, PoolSummary.Use::later);
+        }
+    }
+
+    /** Whether this use of a token came after a higher one was heard. If so, it is recorded as a breach. */
+    static boolean isFencedOut(PoolSummary pool, long token, PoolSummary.Use use, Findings findings) {
+        boolean fencedOut = use.micros() > pool.fencedOutMicros(token);
+        if (fencedOut) {
+            findings.breach(Promise.FENCED, use.revision().of(use.unit()) + ": applied under a fenced-out token");
+        }
+        return fencedOut;
+    }
+
+    private void checkDelay(Revision revision, Command command) {
+        double delayMillis = (command.handledMicros() - command.arrivedMicros()) / 1000;
+        doubtIf(Double.isNaN(command.handledMicros()) || delayMillis < 0, RowDoubt.EARLY, revision);
+        summary.appliedCommands++;
+        summary.hastyCommands +=
+                delayMillis < HASTY_SHARE_OF_LATENCY * history.unit().latencyMillis() ? 1 : 0;
+    }
+
+    private void noteRefusal(Revision revision, Command command) {
+        List<Event> events = drill.scenario.events();
+        for (int i = 0; i < events.size(); i++) {
+            double afterSeconds =
+                    drill.seconds(command.handledMicros()) - events.get(i).atSeconds();
+            if (afterSeconds >= -1
+                    && afterSeconds <= 5
+                    && events.get(i) instanceof Event.OnUnits event
+                    && event.fault() instanceof UnitFault.Replay
+                    && event.units().covers(history.unit().nameplate())) {
+                pool.refused(i, revision);
+            }
+        }
+    }
+
+    private void checkRecords(Revision revision, List<Delivery> records) {
+        double swingWatts = (double) history.unit().nameplate().dischargeWatts()
+                + history.unit().nameplate().chargeWatts();
+        boolean applied = revision.equals(appliedRevision);
+        for (int i = 0; i < records.size(); i++) {
+            Delivery delivery = records.get(i);
+            boolean plausible = Math.abs(delivery.watts()) <= MAX_SHARE_OF_SWING * swingWatts;
+            boolean brief = delivery.inForceMillis() <= MAX_IN_FORCE_MILLIS;
+            doubtIf(!applied, RowDoubt.UNCOMMANDED, revision);
+            doubtIf(i > 0, RowDoubt.REPEATED, revision);
+            doubtIf(!plausible, RowDoubt.OVERSIZED, revision);
+            doubtIf(!brief, RowDoubt.OVERLONG, revision);
+            if (applied && Double.isFinite(delivery.watts() + delivery.inForceMillis() + appliedMicros)) {
+                stretches.spread(
+                        delivery.watts() / 1000,
+                        appliedMicros,
+                        delivery.inForceMillis() * 1000,
+                        pool.recordedKwSeconds);
+            }
+        }
+    }
+
+    private void checkRate(double[] arrivals) {
+        Arrays.sort(arrivals);
+        for (int i = MAX_COMMANDS_IN_WINDOW; i < arrivals.length; i++) {
+            if (arrivals[i] - arrivals[i - MAX_COMMANDS_IN_WINDOW] < RATE_WINDOW_MICROS) {
+                summary.findings.doubt(RowDoubt.FLOODED, history.name());
+                return;
+            }
+        }
+    }
+
+    private void doubtIf(boolean wrong, RowDoubt kind, Revision revision) {
+        if (wrong) {
+            summary.findings.doubt(kind, revision.of(history.name()));
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package tidewell.checker;
+
+import static tidewell.checker.Cell.NONE;
+import static tidewell.checker.Cell.whole;
+
+import java.util.List;
+import tidewell.checker.UnitHistory.Command;
+import tidewell.checker.UnitHistory.Delivery;
+import tidewell.checker.UnitHistory.Outcome;
+import tidewell.checker.UnitHistory.Settled;
+import tidewell.input.Table;
+
+/**
+ * The three tables with a row for each unit and revision, and how a row is held as whole numbers. The first three
+ * numbers are always the unit, the epoch and the revision.
+ */
+enum UnitTable {
+    COMMANDS("commands", "token setpoint_w arrived_us handled_us outcome") {
+        @Override
+        void packValues(Table row, long[] packed) {
+            packed[3] = whole(row, "token");
+            packed[4] = fixed(row, "setpoint_w", FINE);
+            packed[5] = fixed(row, "arrived_us", 1);
+            packed[6] = fixed(row, "handled_us", 1);
+            packed[7] = switch (row.text("outcome", "")) {
+                case "applied" -> 0;
+                case "lost" -> 1;
+                default -> 2;
+            };
+        }
+
+        @Override
+        void unpack(long[] packed, UnitHistory.Rows into) {
+            into.commands().add(command(packed));
+        }
+    },
+    REPORTS("reports", "delivered_w in_force_ms") {
+        @Override
+        void packValues(Table row, long[] packed) {
+            packed[3] = fixed(row, "delivered_w", FINE);
+            packed[4] = fixed(row, "in_force_ms", FINE);
+        }
+
+        @Override
+        void unpack(long[] packed, UnitHistory.Rows into) {
+            into.recorded().add(delivery(packed));
+        }
+    },
+    SETTLEMENT("settlement", "delivered_w in_force_ms setpoint_w") {
+        @Override
+        void packValues(Table row, long[] packed) {
+            REPORTS.packValues(row, packed);
+            packed[5] = fixed(row, "setpoint_w", FINE);
+        }
+
+        @Override
+        void unpack(long[] packed, UnitHistory.Rows into) {
+            into.settled().add(new Settled(real(packed[5], FINE), delivery(packed)));
+        }
+    };
+
+    /** Watts and milliseconds are held in steps of one part in this, which keeps halves exact. */
+    private static final int FINE = 64;
+
+    private static final List<Outcome> OUTCOMES = List.of(Outcome.APPLIED, Outcome.LOST, Outcome.REFUSED);
+
+    final String folder;
+    private final String valueColumns;
+
+    UnitTable(String folder, String valueColumns) {
+        this.folder = folder;
+        this.valueColumns = valueColumns;
+    }
+
+    abstract void packValues(Table row, long[] packed);
+
+    abstract void unpack(long[] packed, UnitHistory.Rows into);
+
+    List<String> columns() {
+        return List.of(("pool unit epoch revision " + valueColumns).split(" ", -1));
+    }
+
+    /** The unit's number stands for its name and its pool. */
+    long[] newRow() {
+        return new long[columns().size() - 1];
+    }
+
+    void pack(int unit, Table row, long[] packed) {
+        packed[0] = unit;
+        packed[1] = whole(row, "epoch");
+        packed[2] = whole(row, "revision");
+        packValues(row, packed);
+    }
+
+    static Command command(long[] packed) {
+        return new Command(packed[3], real(packed[4], FINE), real(packed[5], 1), real(packed[6], 1), OUTCOMES.get((int)
+                packed[7]));
+    }
+
+    private static Delivery delivery(long[] packed) {
+        return new Delivery(real(packed[3], FINE), real(packed[4], FINE));
+    }
+
+    private static long fixed(Table row, String column, int steps) {
+        double value = Cell.real(row, column);
+        return Double.isNaN(value) ? NONE : Math.round(value * steps);
+    }
+
+    private static double real(long fixed, int steps) {
+        return fixed == NONE ? Double.NaN : (double) fixed / steps;
+    }
+}

@@ -1,0 +1,304 @@
+package tidewell.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static tidewell.checker.ModelHistory.at;
+import static tidewell.checker.Promise.ACCOUNTED;
+import static tidewell.checker.Promise.DURABLE;
+import static tidewell.checker.Promise.FENCED;
+import static tidewell.checker.Promise.MAJORITY;
+import static tidewell.checker.Promise.SETTLED;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidewell.scenario.Scenario;
+
+/** Damages a flawless history in one way at a time. Each verdict must be the same whole and in parts. */
+class CheckerTest {
+    @TempDir
+    Path folder;
+
+    static Stream<Arguments> breaches() {
+        return Stream.of(
+                damage(DURABLE, "was accepted, but is not in", h -> h.remove("epochs", 3)),
+                damage(
+                        DURABLE,
+                        "was refused, but is in",
+                        h -> h.row("operator", 3).set("answer", "refused")),
+                damage(
+                        DURABLE,
+                        "was never sent",
+                        h -> h.copy("epochs", 15).set("epoch", 16).set("seq", 16)),
+                damage(DURABLE, "exported as", h -> h.row("operator", 3).set("epoch", 33)),
+                damage(DURABLE, "another value", h -> h.row("epochs", 3).set("target_kw", 631)),
+                damage(DURABLE, "repeats a revision", h -> h.copy("epochs", 3)),
+                damage(DURABLE, "after epoch 33", h -> {
+                    h.row("operator", 3).set("epoch", 33);
+                    h.row("epochs", 3).set("epoch", 33);
+                }),
+                damage(FENCED, "applied twice", h -> h.copy("commands", 3)),
+                damage(
+                        FENCED,
+                        "after a later command",
+                        h -> h.row("commands", 3).set("handled_us", at(7))),
+                // Only a unit of the other simulator has heard token 2 by then.
+                damage(FENCED, "fenced-out token", h -> {
+                    h.add("commands", "u1", "p1", 2, 9, 0, 2300, at(15), at(15.1), "late", 1);
+                    h.row("commands", 8).set("handled_us", at(15.2));
+                }),
+                damage(
+                        ACCOUNTED,
+                        "accounts for 730 of 630",
+                        h -> h.row("epochs", 3).set("held_kw", 100)),
+                damage(
+                        ACCOUNTED,
+                        "no notice in time",
+                        h -> h.row("epochs", 3).set("allocated_kw", 530).set("short_kw", 100)),
+                damage(ACCOUNTED, "no notice in time", h -> {
+                    h.row("epochs", 3).set("allocated_kw", 530).set("short_kw", 100);
+                    h.add("notices", "p1", 3, "short", 100, at(8.001));
+                }),
+                damage(ACCOUNTED, "target at 12 s was a silent miss", h -> h.setPower("delivered_kw", 12, 16, 640)),
+                damage(SETTLED, "epoch 3", h -> h.remove("settlement", 3)),
+                damage(SETTLED, "settled twice", h -> h.copy("settlement", 3)),
+                damage(SETTLED, "epoch 3", h -> h.row("settlement", 3).set("setpoint_w", 2101)),
+                damage(SETTLED, "epoch 3", h -> h.row("settlement", 3).set("delivered_w", 2100)),
+                damage(SETTLED, "epoch 3", h -> h.row("settlement", 3).set("in_force_ms", 1999)),
+                damage(
+                        SETTLED,
+                        "epoch 3",
+                        h -> h.row("settlement", 3).set("delivered_w", "").set("in_force_ms", "")),
+                damage(SETTLED, "epoch 3", h -> h.remove("reports", 3)),
+                damage(
+                        SETTLED,
+                        "epoch 3",
+                        h -> h.copy("commands", 3).set("outcome", "late").set("setpoint_w", 1)),
+                damage(SETTLED, "u0 epoch 3 revision 0: command is not in", h -> {
+                    h.row("commands", 3).set("outcome", "lost");
+                    h.remove("reports", 3);
+                    h.remove("settlement", 3);
+                }),
+                damage(MAJORITY, "node 2 accepted", h -> h.row("operator", 12).set("node", 2)),
+                damage(
+                        MAJORITY,
+                        "while node 2 was cut off",
+                        h -> h.row("epochs", 12).set("node", 2)),
+                damage(MAJORITY, "every node had lost the majority", h -> {
+                    h.add("events", "kill", 0, "", at(22.5), at(24.5), "");
+                    h.row("operator", 13).set("answer", "unknown");
+                }),
+                damage(MAJORITY, "is not in epochs.csv", h -> {
+                    h.remove("epochs", 12);
+                    h.row("operator", 12).set("answer", "unknown");
+                }));
+    }
+
+    @ParameterizedTest(name = "{0}: {1}")
+    @MethodSource
+    void breaches(Promise promise, String example, Consumer<ModelHistory> damage) throws IOException {
+        for (Result result : wholeAndInParts(damage)) {
+            assertThat(Stream.of(Promise.values())
+                            .filter(each -> !result.verdict(each).ok()))
+                    .containsExactly(promise);
+            assertThat(result.verdict(promise).examples()).anyMatch(text -> text.contains(example));
+            assertThat(result.ok()).isFalse();
+        }
+    }
+
+    static Stream<Arguments> doubts() {
+        return Stream.of(
+                damage("files", "name a unit or pool", h -> h.copy("reports", 3).set("unit", "stranger")),
+                damage("files", "column epoch", h -> h.copy("commands", 3).set("epoch", "three")),
+                damage("targets", "with that value", h -> h.row("operator", 3).set("target_kw", 1)),
+                damage(
+                        "targets",
+                        "first sent 1500 ms",
+                        h -> h.row("operator", 3).set("sent_us", at(5.5))),
+                damage("targets", "one seq", h -> h.row("operator", 3).set("seq", 2)),
+                damage(
+                        "targets",
+                        "that the scenario does not",
+                        h -> h.copy("operator", 3).set("due_us", at(5))),
+                damage(
+                        "events",
+                        "partition at 21 s",
+                        h -> h.rows("events").getFirst().set("end_us", at(22))),
+                damage("events", "trip at 5 s", h -> h.events.add("{at_s: 5, do: trip, for_s: 2}")),
+                damage(
+                        "offers",
+                        "only 0 of 2",
+                        h -> h.rows("operator").removeIf(row -> row.get("node").equals("2"))),
+                damage("replay", "no old command", CheckerTest::addReplay),
+                damage("nodes", "CPU time", h -> h.rows("nodes").getFirst().set("cpu_s", 0)),
+                damage("nodes", "3 replicas", h -> h.rows("nodes").getFirst().set("pools", "")),
+                damage(
+                        "revisions",
+                        "not in epochs.csv",
+                        h -> h.copy("commands", 3).set("revision", 1)),
+                damage(
+                        "power",
+                        "lacks 3 samples",
+                        h -> h.rows("power").subList(100, 105).clear()),
+                damage(
+                        "units",
+                        "only 1 of 300",
+                        h -> h.rows("commands").removeIf(row -> !row.get("unit").equals("u0"))),
+                damage("rate", "such as u0", h -> {
+                    for (int revision = 1; revision <= 20; revision++) {
+                        h.copy("commands", 3).set("revision", revision);
+                    }
+                }),
+                damage("latency", "before arriving", h -> h.row("commands", 3).set("handled_us", at(4))),
+                damage(
+                        "latency",
+                        "much sooner",
+                        h -> h.rows("commands").forEach(row -> row.set("handled_us", row.get("arrived_us")))),
+                damage(
+                        "reports",
+                        "no applied command",
+                        h -> h.row("commands", 3).set("outcome", "lost")),
+                damage("reports", "repeated", h -> h.copy("reports", 3)),
+                damage("reports", "nameplate", h -> h.row("reports", 3).set("delivered_w", 11_001)),
+                damage("reports", "over 10 s", h -> h.row("reports", 3).set("in_force_ms", 10_201)),
+                damage(
+                        "energy",
+                        "differ from power",
+                        h -> h.rows("reports").forEach(row -> row.set("in_force_ms", 1700))),
+                damage("ramp", "at 15.0 s", h -> h.setPower("delivered_kw", 15, 40, 1500)));
+    }
+
+    @ParameterizedTest(name = "{0}: {1}")
+    @MethodSource
+    void doubts(String check, String detail, Consumer<ModelHistory> damage) throws IOException {
+        for (Result result : wholeAndInParts(damage)) {
+            assertThat(result.sanity()).anyMatch(doubt -> doubt.startsWith(check + ": ") && doubt.contains(detail));
+            assertThat(result.ok()).isFalse();
+        }
+    }
+
+    @Test
+    void whatThePromisesAllowIsNoBreach() throws IOException {
+        List<Result> results = wholeAndInParts(h -> {
+            h.add("settlement", "p1", 3, 1, 1, "u0", 5, "", "");
+            h.row("commands", 4).set("outcome", "lost");
+            h.remove("reports", 4);
+            h.row("settlement", 4).set("delivered_w", "").set("in_force_ms", "");
+            h.row("reports", 5).set("in_force_ms", 2000.4);
+            h.add("commands", "u1", "p1", 2, 9, 0, 2300, at(16.01), at(1), "lost", 1);
+            addReplay(h);
+            h.copy("commands", 2)
+                    .set("outcome", "stale")
+                    .set("arrived_us", at(12))
+                    .set("handled_us", at(12.1));
+            h.row("epochs", 7).set("allocated_kw", 570).set("held_kw", 100);
+            h.add("notices", "p1", 7, "unconfirmed", 100, at(16));
+        });
+        assertThat(results)
+                .allSatisfy(result -> assertThat(result.ok()).as(result.text()).isTrue());
+    }
+
+    @Test
+    void aFlawlessHistoryIsScored() throws IOException {
+        Result result = new ModelHistory(folder).check();
+
+        assertThat(result.ok()).as(result.text()).isTrue();
+        assertThat(result.targets()).hasSize(10);
+        assertThat(result.deliveryRate()).isEqualTo(1);
+        assertThat(result.dispatchP99Ms()).isEqualTo(12.99);
+        assertThat(result.unitsPerCore()).isCloseTo(300 * 28 / 0.3, within(1e-6));
+        assertThat(Files.readString(folder.resolve(Checker.RESULT)))
+                .contains("\"dispatch_p99_ms\" : 12.99", "\"time_to_cover_s\" : 0.0");
+        assertThat(Files.readString(folder.resolve(Checker.REPORT)))
+                .contains("&lt;b&gt;model", "All five promises kept")
+                .doesNotContain("<b>", "http:", "https:", "{{");
+    }
+
+    @Test
+    void missesAndNoticesAreCounted() throws IOException {
+        ModelHistory history = new ModelHistory(folder);
+        history.setPower("delivered_kw", 12, 16, 640);
+        history.setPower("up_kw", 12, 16, 640);
+        history.add("notices", "p1", 7, "unconfirmed", 30, at(15));
+        history.add("notices", "p1", 14, "short", 30, at(27));
+        history.row("operator", 15).set("answer", "unknown");
+        Result result = history.check();
+
+        assertThat(result.targets())
+                .filteredOn(target -> !target.delivered())
+                .extracting(Result.ScoredTarget::atSeconds)
+                .containsExactly(12.0, 14.0, 16.0, 28.0);
+        assertThat(result.impossibleTargets()).isEqualTo(1);
+        assertThat(result.impossibleWithoutShortNotice()).isEqualTo(1);
+        assertThat(result.silentMisses()).isZero();
+        assertThat(result.shortNotices()).isEqualTo(1);
+        assertThat(result.deliveryRateInFaults()).isEqualTo(0.75);
+        assertThat(result.dispatchP99Ms()).isInfinite();
+    }
+
+    @Test
+    void littleMemoryChangesNothing() throws IOException {
+        ModelHistory history = new ModelHistory(folder);
+        history.rows("settlement").removeIf(row -> row.get("epoch").equals("3"));
+        history.copy("reports", 3).set("unit", "stranger");
+        Result inOnePass = history.check();
+
+        assertThat(inOnePass.verdict(SETTLED).violations()).isEqualTo(2L * ModelHistory.UNITS);
+        assertThat(history.check(1)).isEqualTo(inOnePass);
+    }
+
+    @Test
+    void partsGiveTheScoresOfTheWhole() throws IOException {
+        List<Result> results = wholeAndInParts(h -> h.setPower("delivered_kw", 12, 13, 800));
+        assertThat(results.getLast()).isEqualTo(results.getFirst());
+    }
+
+    @Test
+    void aMissingPartOrOneFromAnotherRunIsNoticed() throws IOException {
+        new ModelHistory(folder).checkInParts();
+        Scenario scenario = Scenario.load(folder.resolve("scenario.yaml"));
+        Path part = folder.resolve("parts/1.json.gz");
+
+        Files.delete(part);
+        assertThat(Checker.merge(scenario, folder).verdict(SETTLED).ok()).isFalse();
+        Checker.summarise(scenario, folder.resolve("1"), OptionalLong.of(at(1)), part);
+        assertThatThrownBy(() -> Checker.merge(scenario, folder))
+                .hasMessageContaining("--zero-us " + ModelHistory.ZERO);
+    }
+
+    @Test
+    void anEmptyFolderPassesNothing() throws IOException {
+        new ModelHistory(folder).check();
+        Result result = Checker.check(
+                Scenario.load(folder.resolve("scenario.yaml")), Files.createDirectory(folder.resolve("empty")));
+
+        assertThat(result.deliveryRate()).isZero();
+        assertThat(result.sanity()).anyMatch(doubt -> doubt.startsWith("files: "));
+    }
+
+    private static void addReplay(ModelHistory history) {
+        history.events.add("{at_s: 12, do: replay, age_s: 10}");
+        history.add("events", "replay", "", "", at(12), at(12), "");
+    }
+
+    private static Arguments damage(Object expected, String words, Consumer<ModelHistory> damage) {
+        return arguments(expected, words, damage);
+    }
+
+    private List<Result> wholeAndInParts(Consumer<ModelHistory> damage) throws IOException {
+        ModelHistory history = new ModelHistory(folder);
+        damage.accept(history);
+        return List.of(history.check(), history.checkInParts());
+    }
+}
