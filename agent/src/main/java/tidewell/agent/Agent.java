@@ -46,16 +46,20 @@ public final class Agent {
 
     /** Checks a command and applies it, in one step. Its token and its receipt count even if it is refused. */
     public Outcome handle(long token, long stamp, Command command, long nowMillis) {
-        expire(nowMillis);
+        see(token);
         stored(Stamp.of(command.getStoredEpoch(), command.getStoredRevision()));
-        if (token > journal.token()) {
-            journal.saveToken(token);
-        }
         Outcome outcome = judge(token, stamp, command, nowMillis);
         if (outcome == Outcome.APPLIED) {
             apply(stamp, command, nowMillis);
         }
         return outcome;
+    }
+
+    /** Saving a token takes time, so a caller with a real disk does this before it reads the clock for a command. */
+    public void see(long token) {
+        if (token > journal.token()) {
+            journal.saveToken(token);
+        }
     }
 
     /** A receipt: the cluster has stored every record up to and including this stamp. */

@@ -11,11 +11,8 @@ import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
-import javax.net.ssl.SSLEngine;
 import tidewell.input.InputException;
 import tidewell.simulator.Client;
 
@@ -26,13 +23,13 @@ final class Dialer implements AutoCloseable {
     private static final WriteBufferWaterMark UNIT_BACKLOG = new WriteBufferWaterMark(8 << 10, 16 << 10);
 
     private final Inbox inbox;
-    private final BiFunction<Client, Address, Optional<SSLEngine>> tls;
+    private final Identities identities;
     private final EventLoopGroup clouds = thread("cloud-sockets");
     private final EventLoopGroup units = thread("unit-sockets");
 
-    Dialer(Inbox inbox, BiFunction<Client, Address, Optional<SSLEngine>> tls) {
+    Dialer(Inbox inbox, Identities identities) {
         this.inbox = inbox;
-        this.tls = tls;
+        this.identities = identities;
     }
 
     Connection dial(Client client, String clientId, Address address, Connection.Listener listener) {
@@ -40,8 +37,11 @@ final class Dialer implements AutoCloseable {
         var connection = new Connection(inbox, clientId, listener, channel);
         // Closing with a reset leaves no port in TIME_WAIT, of which a reconnect storm would run out.
         channel.config().setSoLinger(0).setWriteBufferWaterMark(client.isCloud() ? CLOUD_BACKLOG : UNIT_BACKLOG);
-        tls.apply(client, address)
-                .ifPresent(engine -> channel.pipeline().addLast(new SslHandler(engine, ForkJoinPool.commonPool())));
+        identities.engineFor(client).ifPresent(engine -> {
+            var tls = new SslHandler(engine, ForkJoinPool.commonPool());
+            tls.setHandshakeTimeoutMillis(0); // The link has a timeout of its own, and nodes pace their handshakes.
+            channel.pipeline().addLast(tls);
+        });
         channel.pipeline().addLast(MqttEncoder.INSTANCE, new MqttDecoder(MAX_PACKET_BYTES), connection);
         (client.isCloud() ? clouds : units)
                 .register(channel)

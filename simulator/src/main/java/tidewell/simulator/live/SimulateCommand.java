@@ -7,7 +7,6 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +56,12 @@ public final class SimulateCommand implements Subcommand, Runnable {
     @Option(names = "--free-running", description = "Run alone: start when ready, and go on until interrupted.")
     private boolean freeRunning;
 
+    @Option(
+            names = "--tls",
+            paramLabel = "DIR",
+            description = "Connect with the identities that `tidewell pki` made here.")
+    private @Nullable Path pkiFolder;
+
     private final InputStream input;
 
     public SimulateCommand() {
@@ -73,9 +78,10 @@ public final class SimulateCommand implements Subcommand, Runnable {
         Part part = Part.parse(share);
         checkStart();
         Scenario scenario = part.load(scenarioFile);
+        Identities identities = pkiFolder == null ? Identities.NONE : Identities.load(pkiFolder, scenario.fleet());
         var inbox = new Inbox();
         var flushed = new CompletableFuture<Boolean>();
-        try (var dialer = new Dialer(inbox, (_, _) -> Optional.empty());
+        try (var dialer = new Dialer(inbox, identities);
                 HistoryFiles files = outFolder == null ? null : new HistoryFiles(outFolder, part.index());
                 inbox) {
             History history = files == null ? new History() {} : files;

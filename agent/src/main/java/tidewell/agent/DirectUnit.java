@@ -1,0 +1,106 @@
+package tidewell.agent;
+
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Admission;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Hello;
+import tidewell.protocol.unit.Receipt;
+import tidewell.protocol.unit.Reports;
+import tidewell.protocol.unit.Welcome;
+
+/**
+ * All of a unit with links of its own, but for the MQTT client and a timer. Any thread may call it.
+ *
+ * <p>Send {@link #hello} on every new connection, and each second until there are {@link #holders}. Keep a connection
+ * to each holder, publish {@link #report} to them all every 500 ms, and pass on whatever they send. Call {@link #tick}
+ * every 20 ms or so, from a thread that the network cannot block.
+ */
+public final class DirectUnit {
+    private static final int NO_SLOT = -1;
+
+    private final String name;
+    private final Agent agent;
+    private final LongSupplier clockMillis;
+    private Welcome layout = Welcome.getDefaultInstance();
+    private int slot = NO_SLOT;
+
+    /** The clock must never go back or stand still, not even in a suspend. */
+    public DirectUnit(String name, Inverter inverter, Journal journal, LongSupplier clockMillis) {
+        this.name = name;
+        this.agent = new Agent(new SecureRandom().nextLong() | 1, inverter, journal);
+        this.clockMillis = clockMillis;
+    }
+
+    public Hello hello() {
+        return Hello.newBuilder().addUnits(name).build();
+    }
+
+    /** As host:port. There are none until the unit is admitted. */
+    public synchronized List<String> holders() {
+        return admitted() ? layout.getShards(shard()).getAddressesList() : List.of();
+    }
+
+    public synchronized Optional<Reports> report() {
+        if (!admitted()) {
+            return Optional.empty();
+        }
+        return Optional.of(Reports.newBuilder()
+                .setShard(shard())
+                .addReports(agent.report(slot, clockMillis.getAsLong()))
+                .build());
+    }
+
+    public synchronized void receive(Downlink message) {
+        switch (message.getKindCase()) {
+            case WELCOME -> welcome(message.getWelcome());
+            case COMMANDS -> obey(message.getCommands());
+            case RECEIPTS -> {
+                for (Receipt receipt : message.getReceipts().getReceiptsList()) {
+                    if (receipt.getSlot() == slot) {
+                        agent.stored(Stamp.of(receipt.getEpoch(), receipt.getRevision()));
+                    }
+                }
+            }
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    public synchronized void tick() {
+        agent.expire(clockMillis.getAsLong());
+    }
+
+    private void welcome(Welcome welcome) {
+        if (welcome.getShardsCount() > 0 && welcome.getLayoutVersion() >= layout.getLayoutVersion()) {
+            layout = welcome;
+        }
+        for (Admission admission : welcome.getUnitsList()) {
+            if (admission.getUnit().equals(name) && admission.hasSlot()) {
+                slot = admission.getSlot();
+            }
+        }
+    }
+
+    private void obey(Commands commands) {
+        long stamp = Stamp.of(commands.getEpoch(), commands.getRevision());
+        for (Command command : commands.getCommandsList()) {
+            if (command.getSlot() == slot) {
+                agent.see(commands.getToken());
+                agent.handle(commands.getToken(), stamp, command, clockMillis.getAsLong());
+            }
+        }
+    }
+
+    private boolean admitted() {
+        return slot >= 0 && layout.getShardsCount() > 0;
+    }
+
+    private int shard() {
+        return slot % layout.getShardsCount();
+    }
+}

@@ -1,0 +1,109 @@
+package tidewell.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.DeliveryRecord;
+
+class FileJournalTest {
+    @TempDir
+    Path folder;
+
+    private static DeliveryRecord record(int epoch) {
+        return DeliveryRecord.newBuilder()
+                .setEpoch(epoch)
+                .setRevision(3)
+                .setDeliveredW(-100 * epoch)
+                .setInForceMs(2_000)
+                .setFirstSinceBoot(epoch == 1)
+                .build();
+    }
+
+    private Path file() {
+        return folder.resolve("journal");
+    }
+
+    private FileJournal open() throws IOException {
+        return FileJournal.open(file(), 10);
+    }
+
+    @Test
+    void keepsTheTokenAndTheUnacknowledgedRecords() throws IOException {
+        FileJournal journal = open();
+        journal.saveToken(1L << 40);
+        journal.append(record(1));
+        journal.append(record(2));
+        assertThat(open().records()).containsExactly(record(1), record(2));
+
+        journal.forgetThrough(Stamp.of(1, 3));
+        journal.append(record(3));
+        assertThat(open().records()).containsExactly(record(2), record(3));
+        assertThat(open().token()).isEqualTo(1L << 40);
+        assertThat(open().room()).isEqualTo(8);
+    }
+
+    @Test
+    void aReceiptFromTheFutureForgetsNoLaterRecord() throws IOException {
+        FileJournal journal = open();
+        journal.append(record(1));
+        journal.forgetThrough(Stamp.of(99, 0));
+        journal.append(record(2));
+        journal.append(record(3));
+        assertThat(open().records()).containsExactly(record(2), record(3));
+    }
+
+    @Test
+    void onlyAppendsUntilTheFileIsMostlyStale() throws IOException {
+        FileJournal journal = open();
+        journal.saveToken(7);
+        int rewrites = 0;
+        for (int epoch = 1; epoch <= 100; epoch++) {
+            byte[] before = Files.readAllBytes(file());
+            journal.forgetThrough(Stamp.of(Math.max(0, epoch - 2), 3));
+            journal.append(record(epoch));
+            byte[] after = Files.readAllBytes(file());
+            rewrites += Arrays.equals(before, Arrays.copyOf(after, before.length)) ? 0 : 1;
+            assertThat(after.length).isLessThan(600);
+            assertThat(open().records()).containsExactlyElementsOf(journal.records());
+        }
+        assertThat(rewrites).isBetween(5, 10);
+        assertThat(open().token()).isEqualTo(7);
+    }
+
+    @Test
+    void aPowerCutAtAnyByteOfAWriteLosesOnlyThatWrite() throws IOException {
+        FileJournal journal = open();
+        journal.append(record(1));
+        int before = (int) Files.size(file());
+        journal.append(record(2));
+        byte[] whole = Files.readAllBytes(file());
+        for (int written = before; written < whole.length; written++) {
+            for (int length : new int[] {written, whole.length}) {
+                Files.write(file(), Arrays.copyOf(Arrays.copyOf(whole, written), length));
+                open().append(record(3));
+                assertThat(open().records()).containsExactly(record(1), record(3));
+            }
+        }
+    }
+
+    @Test
+    void refusesDamageAndOtherFiles() throws IOException {
+        FileJournal journal = open();
+        journal.append(record(1));
+        journal.append(record(2));
+        byte[] bytes = Files.readAllBytes(file());
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file(), bytes);
+        assertThatIOException().isThrownBy(this::open).withMessageContaining("is damaged at byte 56");
+
+        Files.writeString(file(), "notes");
+        assertThatIOException().isThrownBy(this::open).withMessageContaining("is not a journal");
+    }
+}
