@@ -1,0 +1,228 @@
+package tidewell.catalog;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.Envelope;
+import tidewell.catalog.wire.News;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.Poll;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.Wire;
+import tidewell.replication.Disk;
+import tidewell.replication.FileDisk;
+import tidewell.replication.ReplicaStatus;
+
+/**
+ * One node's part in the catalog. Every node follows the directory and is told which pools to host. Up to five also
+ * hold a seat in the catalog's Raft group. Nothing here is on the path of a target. Any thread may call it.
+ */
+public final class Catalog implements AutoCloseable {
+    static final long TICK_MILLIS = 200;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+    /** {@code dir} is a folder of the catalog's own. */
+    public record Config(int self, List<NodeAddress> founders, int defaultReplicas, Path dir) {}
+
+    /** What the catalog runs on. {@code worker} takes the work that is too long for the loop. */
+    record Means(
+            Clock clock, Loop loop, Wire wire, Executor worker, Function<Path, Disk> disks, RandomGenerator random) {}
+
+    private final Config config;
+    private final Means means;
+    private final PoolHost host;
+    private final DirectoryFile file;
+    private final Follower follower;
+    private final Hosting hosting;
+    private final Outbox outbox;
+    private final long processId;
+    private @Nullable Seat seat;
+    private volatile Optional<ReplicaStatus> seatStatus = Optional.empty();
+    private volatile boolean closed;
+
+    private Catalog(Config config, Means means, PoolHost host) {
+        this.config = config;
+        this.means = means;
+        this.host = host;
+        processId = means.random().nextLong();
+        file = new DirectoryFile(config.dir());
+        var founding = Directory.founding(config.founders());
+        var known = file.load().map(founding::with).orElse(founding);
+        follower = new Follower(
+                config.self(), known, means.clock(), this::send, means.random(), this::condition, this::changed);
+        hosting = new Hosting(config.self(), means.clock(), this::send, host);
+        outbox = new Outbox(means.clock(), this::send, follower, means.random());
+    }
+
+    public static Catalog start(Config config, Clock clock, Loop loop, Wire wire, PoolHost host) {
+        // Its one thread ends by itself when there is no work, as on a node that does not lead.
+        Executor worker = Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("catalog-worker").factory());
+        return start(config, new Means(clock, loop, wire, worker, FileDisk::new, new SecureRandom()), host);
+    }
+
+    static Catalog start(Config config, Means means, PoolHost host) {
+        var catalog = new Catalog(config, means, host);
+        catalog.onLoop(() -> {
+            catalog.obey(catalog.directory());
+            catalog.tick();
+        });
+        return catalog;
+    }
+
+    /** This node's copy, which may be a moment behind. */
+    public Directory directory() {
+        return follower.directory();
+    }
+
+    /** Whether the copy was lately confirmed by the catalog's leader, so that a pool missing from it does not exist. */
+    public boolean informed() {
+        return follower.informed();
+    }
+
+    /** This node's replica of the catalog's group, if it has one. */
+    public Optional<ReplicaStatus> seatStatus() {
+        return seatStatus;
+    }
+
+    /** See {@link RaftLog#vouch}. */
+    public void vouch() {
+        onLoop(() -> withSeat(own -> own.log().vouch()));
+    }
+
+    /** The outcome comes once this node's directory shows the change, or once no leader has answered for 8 s. */
+    public CompletableFuture<Outcome> submit(CatalogRequest request) {
+        var outcome = new CompletableFuture<Outcome>();
+        var bytes = request.toByteString();
+        onLoop(() -> outbox.submit(bytes, outcome::complete));
+        return outcome;
+    }
+
+    public void receive(int node, ByteString message) {
+        onLoop(() -> {
+            try {
+                var envelope = Envelope.parseFrom(message);
+                if (envelope.getFormat() == Codec.FORMAT) {
+                    handle(node, envelope);
+                }
+            } catch (InvalidProtocolBufferException unreadable) {
+                LOG.debug("Dropped a catalog message from node {}", node, unreadable);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        means.loop().execute(() -> withSeat(Seat::close));
+    }
+
+    private void handle(int from, Envelope envelope) {
+        switch (envelope.getKindCase()) {
+            case RAFT -> withSeat(own -> own.log().receive(from, envelope.getRaft()));
+            case POLL -> answer(from, envelope.getPoll());
+            case NEWS -> follower.receive(from, envelope.getNews());
+            case PAGE_QUERY -> withSeat(own -> own.receive(from, envelope.getPageQuery()));
+            case PAGES -> hosting.receive(envelope.getPages());
+            case REQUEST_PART -> withSeat(own -> own.receive(from, envelope.getRequestPart()));
+            case PROGRESS -> outbox.receive(from, envelope.getProgress());
+            case HAND_OVER ->
+                host.handOver(
+                        envelope.getHandOver().getPool(), envelope.getHandOver().getNode());
+            case KIND_NOT_SET -> LOG.debug("Node {} sent a catalog message of a later release", from);
+        }
+    }
+
+    private void answer(int from, Poll poll) {
+        var news = News.newBuilder().setDelta(directory().since(poll.getVersion()));
+        withSeat(own -> {
+            own.heard(from, poll);
+            if (own.leader() != ReplicatedLog.NOBODY) {
+                news.setLeader(own.leader());
+            }
+        });
+        send(from, Envelope.newBuilder().setNews(news));
+    }
+
+    private void tick() {
+        means.loop().schedule(() -> onLoop(this::tick), TICK_MILLIS);
+        withSeat(Seat::tick);
+        seatStatus = Optional.ofNullable(seat).map(own -> own.log().status());
+        follower.poll();
+        hosting.tick();
+        outbox.tick();
+    }
+
+    private Poll.Builder condition() {
+        var poll = Poll.newBuilder()
+                .setProcessId(processId)
+                .setSeated(seat != null && seat.log().caughtUp());
+        host.replicas().forEach(view -> poll.addReplicas(view.report()));
+        return poll;
+    }
+
+    /** The copy is saved before it is acted on, so a restart never finds a replica that it does not know of. */
+    private void changed(Directory directory) {
+        file.save(directory);
+        obey(directory);
+        outbox.tick();
+    }
+
+    private void obey(Directory directory) {
+        hosting.follow(directory);
+        var row = directory.nodeRow(config.self()).orElse(NodeRow.getDefaultInstance());
+        if (row.getSeat() != NodeRow.Seat.NONE && seat == null) {
+            seat = new Seat(
+                    config,
+                    row.getJoinedGroup(),
+                    means,
+                    this::send,
+                    committed -> follower.learn(committed.since(directory().version())));
+        } else if (row.getSeat() == NodeRow.Seat.NONE && seat != null) {
+            // The log stays on disk. Should the node be seated again, the restart rule treats it as any old disk.
+            seat.close();
+            seat = null;
+        }
+        withSeat(own -> own.log().reconcileMembers(directory.seats()));
+    }
+
+    private void send(int node, Envelope.Builder message) {
+        var envelope = message.setFormat(Codec.FORMAT).build();
+        if (node == config.self()) {
+            onLoop(() -> handle(node, envelope));
+        } else {
+            means.wire().send(node, envelope.toByteString());
+        }
+    }
+
+    private void withSeat(Consumer<Seat> action) {
+        if (seat != null) {
+            action.accept(seat);
+        }
+    }
+
+    private void onLoop(Runnable task) {
+        means.loop().execute(() -> {
+            if (!closed) {
+                task.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,78 @@
+package tidewell.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidewell.catalog.wire.NodeReport;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.Poll;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.ReplicaReport;
+
+/**
+ * What the catalog's leader has lately heard from each node.
+ *
+ * @param polls of the nodes that were heard within {@link #FRESH_MILLIS}
+ * @param seated the members of the catalog's own Raft group
+ */
+record Census(long nowMillis, Map<Integer, Poll> polls, List<Integer> seated) {
+    static final long FRESH_MILLIS = 2_000;
+
+    boolean heard(int node) {
+        return polls.containsKey(node);
+    }
+
+    /** Empty unless the node has seen the pool's row as it is now, so that nothing rests on an outdated report. */
+    Optional<ReplicaReport> report(PoolRow pool, int node) {
+        return Optional.ofNullable(polls.get(node)).filter(poll -> poll.getVersion() >= pool.getVersion()).stream()
+                .flatMap(poll -> poll.getReplicasList().stream())
+                .filter(report -> report.getPool().equals(pool.getSettings().getName()))
+                .findAny();
+    }
+
+    /** The replica has caught up, with its sealed segments too. */
+    boolean ready(PoolRow pool, int node) {
+        return report(pool, node)
+                .filter(report -> report.getReady() && report.getWhole())
+                .isPresent();
+    }
+
+    /** The report of the replica that says it coordinates. */
+    Optional<ReplicaReport> coordinator(PoolRow pool) {
+        return Directory.hosts(pool).stream()
+                .flatMap(node ->
+                        report(pool, node)
+                                .filter(report -> report.getReady() && report.getCoordinator() == node)
+                                .stream())
+                .findFirst();
+    }
+
+    List<NodeReport> survey(Directory directory) {
+        var reports = new TreeMap<Integer, NodeReport.Builder>();
+        for (var node : directory.nodeRows()) {
+            var poll = polls.getOrDefault(node.getId(), Poll.getDefaultInstance());
+            boolean seatReady = node.getSeat() != NodeRow.Seat.MEMBER || poll.getSeated();
+            reports.put(
+                    node.getId(),
+                    NodeReport.newBuilder()
+                            .setId(node.getId())
+                            .setHeard(heard(node.getId()))
+                            .setProcessId(poll.getProcessId())
+                            .setReady(heard(node.getId()) && seatReady));
+        }
+        for (var pool : directory.poolRows()) {
+            for (int node : Directory.hosts(pool)) {
+                var report = Objects.requireNonNull(reports.get(node));
+                report.setReady(report.getReady() && ready(pool, node));
+                if (report(pool, node)
+                        .filter(own -> own.getCoordinator() == node)
+                        .isPresent()) {
+                    report.addCoordinates(pool.getSettings().getName());
+                }
+            }
+        }
+        return reports.values().stream().map(NodeReport.Builder::build).toList();
+    }
+}

@@ -1,0 +1,69 @@
+package tidewell.catalog;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tidewell.catalog.wire.Delta;
+import tidewell.catalog.wire.FoundUnit;
+import tidewell.catalog.wire.Page;
+import tidewell.catalog.wire.PageRows;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.UnitRow;
+
+/** The whole catalog at one version. Immutable, so that long work can read it away from the loop. */
+record Contents(Directory directory, Map<PageKey, Page> pages) {
+    static final int PAGE_SLOTS = 1024;
+
+    record PageKey(String pool, int index) {}
+
+    static Contents founding(List<NodeAddress> founders) {
+        return new Contents(Directory.founding(founders), Map.of());
+    }
+
+    Optional<Page> page(String pool, int index) {
+        return Optional.ofNullable(pages.get(new PageKey(pool, index)));
+    }
+
+    /** The pool's units by rising slot, decoded a page at a time. */
+    Stream<FoundUnit> units(PoolRow pool, int fromSlot) {
+        String name = pool.getSettings().getName();
+        return IntStream.range(fromSlot / PAGE_SLOTS, pool.getPageVersionsCount())
+                .mapToObj(index -> page(name, index).orElseThrow())
+                .flatMap(Contents::rows)
+                .filter(row -> row.getUnit().getSlot() >= fromSlot)
+                .map(row -> FoundUnit.newBuilder().setPool(name).setRow(row).build());
+    }
+
+    Stream<FoundUnit> units() {
+        return directory.poolRows().stream().flatMap(pool -> units(pool, 0));
+    }
+
+    static Stream<UnitRow> rows(Page page) {
+        return encodedRows(page).stream().map(bytes -> Codec.decode(UnitRow.parser(), bytes));
+    }
+
+    static List<ByteString> encodedRows(Page page) {
+        return Codec.decode(PageRows.parser(), page.getRows()).getRowsList();
+    }
+
+    Contents with(Delta delta) {
+        var newPages = new HashMap<>(pages);
+        delta.getPagesList().forEach(page -> newPages.put(new PageKey(page.getPool(), page.getIndex()), page));
+        return new Contents(directory.with(delta), newPages);
+    }
+
+    /** Everything, in an order that is the same on every replica. */
+    Delta all() {
+        var delta = directory.since(0).toBuilder();
+        for (var pool : directory.poolRows()) {
+            for (int index = 0; index < pool.getPageVersionsCount(); index++) {
+                delta.addPages(page(pool.getSettings().getName(), index).orElseThrow());
+            }
+        }
+        return delta.build();
+    }
+}

@@ -1,0 +1,110 @@
+package tidewell.catalog;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.PoolRow;
+
+/** Takes coordinators off nodes that are about to go, and in calm times spreads them by load. */
+final class Coordinators {
+    /** A handover costs a fence wait, so none is made for balance until all has been well for this long. */
+    static final long CALM_MILLIS = 60_000;
+
+    static final long SPREAD_GAP_MILLIS = 10_000;
+
+    /** A handover waits for the pool's next target, so it is given this long before it is asked for again. */
+    private static final long RETRY_MILLIS = 5_000;
+
+    private static final double MIN_GAIN = 0.05;
+    private static final double CALM_ANSWERING_SHARE = 0.9;
+
+    record Order(String pool, int from, int to) {}
+
+    private record Seat(PoolRow pool, int node) {}
+
+    private final Map<String, Long> orderedAtMillis = new HashMap<>();
+    private long nextSpreadMillis;
+
+    Coordinators(long nowMillis) {
+        nextSpreadMillis = nowMillis + CALM_MILLIS;
+    }
+
+    List<Order> step(Directory directory, Census census) {
+        var seats = directory.poolRows().stream()
+                .flatMap(pool ->
+                        census.coordinator(pool).map(report -> new Seat(pool, report.getCoordinator())).stream())
+                .toList();
+        var loads = new HashMap<Integer, Long>();
+        seats.forEach(seat -> loads.merge(seat.node(), Loads.weight(seat.pool()), Long::sum));
+        orderedAtMillis.values().removeIf(at -> census.nowMillis() - at >= RETRY_MILLIS);
+
+        var orders = new ArrayList<Order>();
+        for (var seat : seats) {
+            if (!fit(directory, seat.pool(), seat.node())
+                    && !orderedAtMillis.containsKey(seat.pool().getSettings().getName())) {
+                successor(seat, directory, census, loads).ifPresent(to -> orders.add(order(seat, to, census, loads)));
+            }
+        }
+        if (!orders.isEmpty() || !directory.poolRows().stream().allMatch(pool -> calm(pool, census))) {
+            nextSpreadMillis = census.nowMillis() + CALM_MILLIS;
+        } else if (census.nowMillis() >= nextSpreadMillis) {
+            nextSpreadMillis = census.nowMillis() + SPREAD_GAP_MILLIS;
+            spread(seats, directory, census, loads).ifPresent(orders::add);
+        }
+        return orders;
+    }
+
+    private Optional<Order> spread(List<Seat> seats, Directory directory, Census census, Map<Integer, Long> loads) {
+        record Choice(Seat seat, int to, long gain) {}
+        return seats.stream()
+                .flatMap(seat -> successor(seat, directory, census, loads).stream()
+                        .map(to -> new Choice(
+                                seat,
+                                to,
+                                Loads.gain(
+                                        Loads.weight(seat.pool()),
+                                        loads.getOrDefault(seat.node(), 0L),
+                                        loads.getOrDefault(to, 0L)))))
+                .filter(choice -> choice.gain()
+                        > MIN_GAIN * loads.getOrDefault(choice.seat().node(), 0L))
+                .max(Comparator.comparingLong(Choice::gain))
+                .map(choice -> order(choice.seat(), choice.to(), census, loads));
+    }
+
+    private Order order(Seat seat, int to, Census census, Map<Integer, Long> loads) {
+        String pool = seat.pool().getSettings().getName();
+        loads.merge(seat.node(), -Loads.weight(seat.pool()), Long::sum);
+        loads.merge(to, Loads.weight(seat.pool()), Long::sum);
+        orderedAtMillis.put(pool, census.nowMillis());
+        return new Order(pool, seat.node(), to);
+    }
+
+    private static Optional<Integer> successor(
+            Seat seat, Directory directory, Census census, Map<Integer, Long> loads) {
+        return seat.pool().getReplicasList().stream()
+                .filter(node ->
+                        node != seat.node() && fit(directory, seat.pool(), node) && census.ready(seat.pool(), node))
+                .min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
+    }
+
+    private static boolean fit(Directory directory, PoolRow pool, int node) {
+        return Loads.destined(pool).contains(node)
+                && directory
+                        .nodeRow(node)
+                        .filter(row -> Directory.stays(row) && row.getState() != NodeRow.State.RESTING)
+                        .isPresent();
+    }
+
+    private static boolean calm(PoolRow pool, Census census) {
+        return !pool.hasMove()
+                && pool.getReplicasList().stream().allMatch(node -> census.ready(pool, node))
+                && census.coordinator(pool)
+                        .filter(report -> report.getAnswering() == 0
+                                || report.getAnswering() >= CALM_ANSWERING_SHARE * pool.getUnits())
+                        .isPresent();
+    }
+}

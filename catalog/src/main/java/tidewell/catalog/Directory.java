@@ -1,0 +1,166 @@
+package tidewell.catalog;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tidewell.catalog.wire.Delta;
+import tidewell.catalog.wire.Move;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.protocol.Layout;
+
+/** The nodes and pools at one version of the catalog: all of it but the units. Immutable. */
+public final class Directory {
+    static final int MAX_SEATS = 5;
+
+    private final long version;
+    private final Map<Integer, NodeAddress> founders;
+    private final SortedMap<Integer, NodeRow> nodes;
+    private final SortedMap<String, PoolRow> pools;
+
+    private Directory(
+            long version,
+            Map<Integer, NodeAddress> founders,
+            SortedMap<Integer, NodeRow> nodes,
+            SortedMap<String, PoolRow> pools) {
+        this.version = version;
+        this.founders = founders;
+        this.nodes = nodes;
+        this.pools = pools;
+    }
+
+    /** Version 0, which every node derives from its configuration. */
+    static Directory founding(List<NodeAddress> founders) {
+        var byId = new TreeMap<>(founders.stream().collect(Collectors.toMap(NodeAddress::id, Function.identity())));
+        var nodes = new TreeMap<Integer, NodeRow>();
+        for (int id : byId.keySet()) {
+            var seat = nodes.size() < seatsAmong(byId.size()) ? NodeRow.Seat.MEMBER : NodeRow.Seat.NONE;
+            nodes.put(id, NodeRow.newBuilder().setId(id).setSeat(seat).build());
+        }
+        return new Directory(0, byId, nodes, new TreeMap<>());
+    }
+
+    /** The size of the catalog's own group in a cluster of this many nodes. */
+    static int seatsAmong(int nodes) {
+        return largestOddUpTo(Math.min(MAX_SEATS, nodes));
+    }
+
+    static int largestOddUpTo(int count) {
+        return (count - 1) | 1;
+    }
+
+    public long version() {
+        return version;
+    }
+
+    public Optional<NodeAddress> node(int id) {
+        return nodeRow(id).filter(Directory::inCluster).map(this::address);
+    }
+
+    public List<NodeAddress> nodes() {
+        return nodeRows().stream().map(this::address).toList();
+    }
+
+    public Optional<Placement> pool(String name) {
+        return poolRow(name).map(this::placement);
+    }
+
+    public List<Placement> pools() {
+        return pools.values().stream().map(this::placement).toList();
+    }
+
+    /** Those of removed nodes too. */
+    public Optional<NodeRow> nodeRow(int id) {
+        return Optional.ofNullable(nodes.get(id));
+    }
+
+    /** By rising number, without removed nodes. */
+    public List<NodeRow> nodeRows() {
+        return nodes.values().stream().filter(Directory::inCluster).toList();
+    }
+
+    public Optional<PoolRow> poolRow(String name) {
+        return Optional.ofNullable(pools.get(name));
+    }
+
+    /** By name. */
+    public Collection<PoolRow> poolRows() {
+        return List.copyOf(pools.values());
+    }
+
+    /** A founder's address always comes from the configuration, so that editing it there is enough. */
+    public NodeAddress address(NodeRow row) {
+        var stored =
+                new NodeAddress(row.getId(), row.getHost(), row.getPeerPort(), row.getHttpPort(), row.getMqttPort());
+        return founders.getOrDefault(row.getId(), stored);
+    }
+
+    /** The members that the catalog's own group should have. */
+    List<Integer> seats() {
+        return nodes.values().stream()
+                .filter(row -> row.getSeat() == NodeRow.Seat.MEMBER)
+                .map(NodeRow::getId)
+                .toList();
+    }
+
+    /** The nodes that run a replica of the pool, with the one on its way in or out. */
+    public static List<Integer> hosts(PoolRow pool) {
+        var hosts = new ArrayList<>(pool.getReplicasList());
+        if (pool.hasMove()) {
+            hosts.add(pool.getMove().getNode());
+        }
+        return List.copyOf(hosts);
+    }
+
+    /** Whether the node may be given replicas. */
+    static boolean stays(NodeRow node) {
+        return switch (node.getState()) {
+            case ACTIVE, FILLING, RESTING -> true;
+            case DRAINING, LEAVING, REMOVED, UNRECOGNIZED -> false;
+        };
+    }
+
+    Placement placement(PoolRow pool) {
+        var holders = pool.getReplicasList().stream()
+                .map(id -> new Layout.Holder(id, node(id).orElseThrow().mqtt()))
+                .toList();
+        boolean releasing = pool.getMove().getStage() == Move.Stage.RELEASING;
+        return new Placement(
+                pool.getSettings(),
+                new Layout(pool.getLayoutVersion(), holders),
+                pool.getFoundersList(),
+                releasing ? pool.getReplicasList() : hosts(pool),
+                pool.getDepartedFoundersList());
+    }
+
+    Delta since(long known) {
+        var delta = Delta.newBuilder().setSince(known).setVersion(version);
+        if (known < version) {
+            nodes.values().stream().filter(row -> row.getVersion() > known).forEach(delta::addNodes);
+            pools.values().stream().filter(row -> row.getVersion() > known).forEach(delta::addPools);
+        }
+        return delta.build();
+    }
+
+    /** This directory itself, if the delta is no newer or would leave a gap. */
+    Directory with(Delta delta) {
+        if (delta.getVersion() <= version || delta.getSince() > version) {
+            return this;
+        }
+        var newNodes = new TreeMap<>(nodes);
+        var newPools = new TreeMap<>(pools);
+        delta.getNodesList().forEach(row -> newNodes.put(row.getId(), row));
+        delta.getPoolsList().forEach(row -> newPools.put(row.getSettings().getName(), row));
+        return new Directory(delta.getVersion(), founders, newNodes, newPools);
+    }
+
+    private static boolean inCluster(NodeRow row) {
+        return row.getState() != NodeRow.State.REMOVED;
+    }
+}

@@ -1,0 +1,153 @@
+package tidewell.catalog;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidewell.catalog.Contents.PageKey;
+import tidewell.catalog.wire.Delta;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.Page;
+import tidewell.catalog.wire.PageRows;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.UnitRow;
+import tidewell.protocol.log.Unit;
+
+/** The catalog's next version while it is being worked out. Dropping a draft leaves nothing half done. */
+final class Draft {
+    private final Contents base;
+    private final Map<Integer, NodeRow.Builder> nodes = new TreeMap<>();
+    private final Map<String, PoolRow.Builder> pools = new TreeMap<>();
+    private final Map<PageKey, List<ByteString>> openPages = new LinkedHashMap<>();
+
+    Draft(Contents base) {
+        this.base = base;
+    }
+
+    Contents base() {
+        return base;
+    }
+
+    long version() {
+        return base.directory().version() + 1;
+    }
+
+    /** The node's row, new or not, marked as changed. */
+    NodeRow.Builder node(int id) {
+        return nodes.computeIfAbsent(
+                id,
+                _ -> base.directory()
+                        .nodeRow(id)
+                        .map(NodeRow::toBuilder)
+                        .orElseGet(NodeRow::newBuilder)
+                        .setId(id)
+                        .setVersion(version()));
+    }
+
+    /** The pool's row, new or not, marked as changed. */
+    PoolRow.Builder pool(String name) {
+        return pools.computeIfAbsent(
+                name,
+                _ -> base.directory()
+                        .poolRow(name)
+                        .map(PoolRow::toBuilder)
+                        .orElseGet(PoolRow::newBuilder)
+                        .setVersion(version()));
+    }
+
+    UnitRow unit(String pool, int slot) {
+        return Codec.decode(UnitRow.parser(), pageOf(pool, slot).get(slot % Contents.PAGE_SLOTS));
+    }
+
+    /** Gives the unit the pool's next slot. */
+    void enrol(String name, Unit unit) {
+        var pool = pool(name);
+        int slot = pool.getSlots();
+        pool.setSlots(slot + 1);
+        if (slot % Contents.PAGE_SLOTS == 0) {
+            pool.addPageVersions(version());
+        }
+        var row = UnitRow.newBuilder().setUnit(unit.toBuilder().setSlot(slot)).build();
+        pageOf(name, slot).add(row.toByteString());
+        written(pool, row);
+    }
+
+    void rewrite(String name, UnitRow row) {
+        var pool = pool(name);
+        int slot = row.getUnit().getSlot();
+        var old = unit(name, slot);
+        count(pool, old, -1);
+        if (!retired(old) && retired(row)) {
+            pool.setRetirementVersion(version());
+        }
+        pageOf(name, slot).set(slot % Contents.PAGE_SLOTS, row.toByteString());
+        written(pool, row);
+    }
+
+    static boolean retired(UnitRow row) {
+        return row.getUnit().getStanding() == Unit.Standing.RETIRED;
+    }
+
+    void discard() {
+        nodes.clear();
+        pools.clear();
+        openPages.clear();
+    }
+
+    /** The directory as it would be. */
+    Directory directory() {
+        return base.directory().with(directoryDelta().build());
+    }
+
+    /** Empty if nothing was changed. */
+    Optional<Delta> delta() {
+        if (nodes.isEmpty() && pools.isEmpty()) {
+            return Optional.empty();
+        }
+        var delta = directoryDelta();
+        openPages.forEach((key, rows) -> {
+            var pool = pools.get(key.pool());
+            if (pool != null && pool.getPageVersions(key.index()) == version()) {
+                delta.addPages(Page.newBuilder()
+                        .setPool(key.pool())
+                        .setIndex(key.index())
+                        .setVersion(version())
+                        .setRows(PageRows.newBuilder().addAllRows(rows).build().toByteString()));
+            }
+        });
+        return Optional.of(delta.build());
+    }
+
+    private Delta.Builder directoryDelta() {
+        var delta = Delta.newBuilder().setSince(version() - 1).setVersion(version());
+        nodes.values().forEach(delta::addNodes);
+        pools.values().forEach(delta::addPools);
+        return delta;
+    }
+
+    private void written(PoolRow.Builder pool, UnitRow row) {
+        count(pool, row, 1);
+        pool.setDefinitionVersion(version());
+        pool.setPageVersions(row.getUnit().getSlot() / Contents.PAGE_SLOTS, version());
+    }
+
+    private static void count(PoolRow.Builder pool, UnitRow row, int step) {
+        if (!retired(row)) {
+            pool.setUnits(pool.getUnits() + step);
+            pool.setDirectUnits(pool.getDirectUnits() + (row.getUnit().getDirect() ? step : 0));
+        }
+        if (row.hasTransfer()) {
+            pool.setTransfers(pool.getTransfers() + step);
+        }
+    }
+
+    private List<ByteString> pageOf(String pool, int slot) {
+        return openPages.computeIfAbsent(
+                new PageKey(pool, slot / Contents.PAGE_SLOTS),
+                key -> new ArrayList<>(
+                        base.page(pool, key.index()).map(Contents::encodedRows).orElse(List.of())));
+    }
+}

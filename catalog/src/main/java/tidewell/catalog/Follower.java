@@ -1,0 +1,116 @@
+package tidewell.catalog;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import tidewell.catalog.wire.Delta;
+import tidewell.catalog.wire.Envelope;
+import tidewell.catalog.wire.News;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.Poll;
+import tidewell.protocol.Clock;
+import tidewell.protocol.ReplicatedLog;
+
+/**
+ * Keeps this node's copy of the directory current. Every copy is some committed version of the one history, so a newer
+ * one is good from any node, and no leader is needed to learn it.
+ */
+final class Follower {
+    /** With no word from the leader for this long, the node asks around. */
+    private static final long LEADER_SILENCE_MILLIS = 1_000;
+
+    /** Asked besides the catalog's members, which may all be down or long replaced. */
+    private static final int BYSTANDERS_ASKED = 3;
+
+    private final int self;
+    private final Clock clock;
+    private final Post post;
+    private final RandomGenerator random;
+    private final Supplier<Poll.Builder> condition;
+    private final Consumer<Directory> onChange;
+
+    private volatile Directory directory;
+    private volatile boolean informed;
+    private int leader = ReplicatedLog.NOBODY;
+    private long leaderHeardMillis;
+
+    Follower(
+            int self,
+            Directory known,
+            Clock clock,
+            Post post,
+            RandomGenerator random,
+            Supplier<Poll.Builder> condition,
+            Consumer<Directory> onChange) {
+        this.self = self;
+        this.directory = known;
+        this.clock = clock;
+        this.post = post;
+        this.random = random;
+        this.condition = condition;
+        this.onChange = onChange;
+    }
+
+    Directory directory() {
+        return directory;
+    }
+
+    boolean informed() {
+        return informed;
+    }
+
+    int leader() {
+        return leader;
+    }
+
+    void poll() {
+        if (clock.nowMillis() - leaderHeardMillis > LEADER_SILENCE_MILLIS) {
+            follow(ReplicatedLog.NOBODY);
+        }
+        var poll = condition.get().setVersion(directory.version()).build();
+        for (int node : leader == ReplicatedLog.NOBODY ? whomToAsk() : Set.of(leader)) {
+            post.send(node, Envelope.newBuilder().setPoll(poll));
+        }
+    }
+
+    void receive(int from, News news) {
+        learn(news.getDelta());
+        int named = news.hasLeader() ? news.getLeader() : ReplicatedLog.NOBODY;
+        if (named == from) {
+            leader = from;
+            leaderHeardMillis = clock.nowMillis();
+            informed = true;
+        } else if (from == leader || leader == ReplicatedLog.NOBODY) {
+            follow(named);
+        }
+    }
+
+    void learn(Delta delta) {
+        var newer = directory.with(delta);
+        if (newer.version() > directory.version()) {
+            directory = newer;
+            onChange.accept(newer);
+        }
+    }
+
+    private void follow(int node) {
+        leader = node;
+        leaderHeardMillis = clock.nowMillis();
+        informed = false;
+    }
+
+    private Set<Integer> whomToAsk() {
+        var asked = new TreeSet<>(directory.seats());
+        var others = new ArrayList<>(directory.nodeRows().stream()
+                .map(NodeRow::getId)
+                .filter(node -> node != self && !asked.contains(node))
+                .toList());
+        Collections.shuffle(others, random);
+        asked.addAll(others.subList(0, Math.min(BYSTANDERS_ASKED, others.size())));
+        return asked;
+    }
+}

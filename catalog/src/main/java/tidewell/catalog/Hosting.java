@@ -1,0 +1,133 @@
+package tidewell.catalog;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.wire.Envelope;
+import tidewell.catalog.wire.PageQuery;
+import tidewell.catalog.wire.Pages;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.UnitRow;
+import tidewell.protocol.Clock;
+import tidewell.protocol.log.Unit;
+
+/** Tells the node what the directory asks of it, and fetches the units of its own pools and no others. */
+final class Hosting {
+    static final int MAX_PAGES_A_QUERY = 8;
+
+    private static final long RETRY_MILLIS = 500;
+
+    private record Units(long version, List<Unit> units) {}
+
+    private static final class Hosted {
+        final Map<Integer, Units> pages = new HashMap<>();
+        PoolRow row = PoolRow.getDefaultInstance();
+        long definedVersion;
+        long retryAtMillis = Long.MIN_VALUE;
+
+        @Nullable
+        Placement placement;
+
+        long versionOf(int page) {
+            var held = pages.get(page);
+            return held == null ? 0 : held.version();
+        }
+    }
+
+    private final int self;
+    private final Clock clock;
+    private final Post post;
+    private final PoolHost host;
+    private final Map<String, Hosted> pools = new TreeMap<>();
+    private List<NodeAddress> nodes = List.of();
+    private List<Integer> sources = List.of();
+    private int source;
+
+    Hosting(int self, Clock clock, Post post, PoolHost host) {
+        this.self = self;
+        this.clock = clock;
+        this.post = post;
+        this.host = host;
+        source = self;
+    }
+
+    /** Directories come in rising versions, so a pool is dropped only by one that is newer than the one that gave it. */
+    void follow(Directory directory) {
+        if (!directory.nodes().equals(nodes)) {
+            nodes = directory.nodes();
+            host.nodes(nodes);
+        }
+        sources = directory.seats();
+        for (var row : directory.poolRows()) {
+            String name = row.getSettings().getName();
+            if (Directory.hosts(row).contains(self)) {
+                var pool = pools.computeIfAbsent(name, _ -> new Hosted());
+                var placement = directory.placement(row);
+                pool.row = row;
+                if (!placement.equals(pool.placement)) {
+                    pool.placement = placement;
+                    host.host(placement);
+                }
+            } else if (pools.remove(name) != null) {
+                host.drop(name);
+            }
+        }
+        tick();
+    }
+
+    void tick() {
+        var due = pools.values().stream()
+                .filter(pool -> clock.nowMillis() >= pool.retryAtMillis)
+                .toList();
+        if (due.stream().anyMatch(pool -> pool.retryAtMillis != Long.MIN_VALUE)) {
+            source++;
+        }
+        due.forEach(this::fetch);
+    }
+
+    void receive(Pages answer) {
+        for (var page : answer.getPagesList()) {
+            var pool = pools.get(page.getPool());
+            if (pool != null && page.getVersion() > pool.versionOf(page.getIndex())) {
+                pool.pages.put(
+                        page.getIndex(),
+                        new Units(
+                                page.getVersion(),
+                                Contents.rows(page).map(UnitRow::getUnit).toList()));
+                pool.retryAtMillis = Long.MIN_VALUE;
+            }
+        }
+        tick();
+    }
+
+    private void fetch(Hosted pool) {
+        var row = pool.row;
+        pool.retryAtMillis = Long.MIN_VALUE;
+        if (pool.definedVersion == row.getDefinitionVersion()) {
+            return;
+        }
+        var indexes = IntStream.range(0, row.getPageVersionsCount()).boxed().toList();
+        var missing = indexes.stream()
+                .filter(index -> pool.versionOf(index) < row.getPageVersions(index))
+                .limit(MAX_PAGES_A_QUERY)
+                .toList();
+        if (!missing.isEmpty()) {
+            pool.retryAtMillis = clock.nowMillis() + RETRY_MILLIS;
+            var query =
+                    PageQuery.newBuilder().setPool(row.getSettings().getName()).addAllIndexes(missing);
+            post.send(
+                    sources.get(Math.floorMod(source, sources.size())),
+                    Envelope.newBuilder().setPageQuery(query));
+        } else if (indexes.stream().allMatch(index -> pool.versionOf(index) == row.getPageVersions(index))) {
+            pool.definedVersion = row.getDefinitionVersion();
+            var units = indexes.stream()
+                    .flatMap(index -> Objects.requireNonNull(pool.pages.get(index)).units().stream())
+                    .toList();
+            host.define(pool.definedVersion, row.getSettings(), units);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package tidewell.catalog;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tidewell.catalog.wire.Envelope;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.Progress;
+import tidewell.catalog.wire.RequestPart;
+import tidewell.protocol.Clock;
+
+/** Puts together the requests that reach the leader, and keeps each outcome for a sender that asks again. */
+final class Inbox {
+    static final int MAX_REQUESTS = 4_096;
+    static final long MAX_BYTES = 512L << 20;
+
+    /** Longer than a sender waits, so that a request is not run again while it still asks. */
+    private static final long KEEP_MILLIS = Outbox.GIVE_UP_MILLIS + 2_000;
+
+    private static final class Arrival {
+        final List<ByteString> parts = new ArrayList<>();
+        final Progress.Builder progress = Progress.newBuilder();
+        long heardMillis;
+    }
+
+    private final Clock clock;
+    private final Post post;
+    private final BiConsumer<ByteString, Consumer<Outcome>> handler;
+    private final Map<Long, Arrival> arrivals = new HashMap<>();
+    private long bytesHeld;
+
+    Inbox(Clock clock, Post post, BiConsumer<ByteString, Consumer<Outcome>> handler) {
+        this.clock = clock;
+        this.post = post;
+        this.handler = handler;
+    }
+
+    void receive(int from, RequestPart part) {
+        if (!arrivals.containsKey(part.getId()) && arrivals.size() >= MAX_REQUESTS) {
+            answer(from, Progress.newBuilder().setId(part.getId()).setOutcome(busy()));
+            return;
+        }
+        var arrival = arrivals.computeIfAbsent(part.getId(), _ -> new Arrival());
+        var progress = arrival.progress.setId(part.getId());
+        arrival.heardMillis = clock.nowMillis();
+        if (!progress.hasOutcome() && part.getIndex() == progress.getParts() && part.getIndex() < part.getCount()) {
+            take(from, arrival, part);
+        }
+        answer(from, progress);
+    }
+
+    void tick() {
+        arrivals.values().removeIf(arrival -> {
+            boolean abandoned = clock.nowMillis() - arrival.heardMillis > KEEP_MILLIS;
+            if (abandoned) {
+                release(arrival);
+            }
+            return abandoned;
+        });
+    }
+
+    private void take(int from, Arrival arrival, RequestPart part) {
+        arrival.parts.add(part.getRequest());
+        arrival.progress.setParts(arrival.parts.size());
+        bytesHeld += part.getRequest().size();
+        Consumer<Outcome> conclude = outcome -> {
+            release(arrival);
+            answer(from, arrival.progress.setOutcome(outcome));
+        };
+        if (bytesHeld > MAX_BYTES) {
+            conclude.accept(busy());
+        } else if (arrival.parts.size() == part.getCount()) {
+            handler.accept(ByteString.copyFrom(arrival.parts), conclude);
+        }
+    }
+
+    private void release(Arrival arrival) {
+        bytesHeld -= arrival.parts.stream().mapToLong(ByteString::size).sum();
+        arrival.parts.clear();
+    }
+
+    private void answer(int node, Progress.Builder progress) {
+        post.send(node, Envelope.newBuilder().setProgress(progress));
+    }
+
+    private static Outcome busy() {
+        return Clerk.unavailable("the catalog holds too many requests at once. Try again.");
+    }
+}

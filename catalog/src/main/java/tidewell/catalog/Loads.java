@@ -1,0 +1,124 @@
+package tidewell.catalog;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidewell.catalog.wire.Move;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.PoolRowOrBuilder;
+
+/** What each node will carry once the moves under way are done, counted in units on a maker's cloud. */
+public final class Loads {
+    /** A process may hold 20,000 open files. The rest is left for clouds, peers and disks. */
+    static final int MAX_DIRECT_SOCKETS = 18_000;
+
+    /** For a pool that has no units yet: 240 MW is sold from 60,000. */
+    private static final long SOLD_WATTS_PER_UNIT = 4_000;
+
+    /** Heartbeats, summaries and fsyncs, which even an empty pool has. */
+    private static final long POOL_OVERHEAD = 200;
+
+    /** A unit on its own link costs a system call for each message, where a cloud batches. */
+    private static final long DIRECT_SURCHARGE = 3;
+
+    private final Map<Integer, Long> replicated = new HashMap<>();
+    private final Map<Integer, Long> founded = new HashMap<>();
+    private final Map<Integer, Long> sockets = new HashMap<>();
+
+    public Loads(Directory directory) {
+        for (var pool : directory.poolRows()) {
+            var nodes = destined(pool);
+            nodes.forEach(node -> add(pool, node));
+            int first = pool.getFounders(0);
+            founded.merge(nodes.contains(first) ? first : nodes.getFirst(), weight(pool), Long::sum);
+        }
+    }
+
+    static long weight(PoolRowOrBuilder pool) {
+        long units = pool.getSlots() == 0 ? pool.getSettings().getSoldW() / SOLD_WATTS_PER_UNIT : pool.getUnits();
+        return POOL_OVERHEAD + units + DIRECT_SURCHARGE * pool.getDirectUnits();
+    }
+
+    public long on(int node) {
+        return replicated.getOrDefault(node, 0L);
+    }
+
+    public long socketsOn(int node) {
+        return sockets.getOrDefault(node, 0L);
+    }
+
+    /** Chooses a new pool's replicas, with its first coordinator in front. Heavy pools should come first. */
+    List<Integer> place(PoolRowOrBuilder pool, Collection<NodeRow> candidates) {
+        var chosen = new ArrayList<>(candidates.stream()
+                .map(NodeRow::getId)
+                .sorted(preferenceFor(pool))
+                .limit(pool.getWantedReplicas())
+                .toList());
+        chosen.sort(Comparator.comparingLong(node -> founded.getOrDefault(node, 0L)));
+        chosen.forEach(node -> add(pool, node));
+        founded.merge(chosen.getFirst(), weight(pool), Long::sum);
+        return chosen;
+    }
+
+    /** The best home for one more replica of the pool. */
+    Optional<Integer> homeFor(PoolRow pool, Collection<Integer> candidates) {
+        return candidates.stream()
+                .filter(node -> !pool.getReplicasList().contains(node))
+                .min(preferenceFor(pool));
+    }
+
+    /** How much lighter the heavier of two nodes gets if the pool's replica moves between them. */
+    long gain(PoolRow pool, int from, int to) {
+        if (overflows(pool, to)) {
+            return 0;
+        }
+        if (socketsOn(from) > MAX_DIRECT_SOCKETS && pool.getDirectUnits() > 0) {
+            return Long.MAX_VALUE;
+        }
+        return gain(weight(pool), on(from), on(to));
+    }
+
+    static long gain(long weight, long fromLoad, long toLoad) {
+        return fromLoad - Math.max(fromLoad - weight, toLoad + weight);
+    }
+
+    private void add(PoolRowOrBuilder pool, int node) {
+        replicated.merge(node, weight(pool), Long::sum);
+        sockets.merge(node, socketsPerReplica(pool), Long::sum);
+    }
+
+    private Comparator<Integer> preferenceFor(PoolRowOrBuilder pool) {
+        return Comparator.<Integer, Boolean>comparing(node -> overflows(pool, node))
+                .thenComparingLong(this::on)
+                .thenComparingInt(node -> node);
+    }
+
+    private boolean overflows(PoolRowOrBuilder pool, int node) {
+        return pool.getDirectUnits() > 0 && socketsOn(node) + socketsPerReplica(pool) > MAX_DIRECT_SOCKETS;
+    }
+
+    /** A direct unit links to each holder of its shard, and those are a majority of the replicas. */
+    private static long socketsPerReplica(PoolRowOrBuilder pool) {
+        int replicas = pool.getWantedReplicas();
+        return Math.ceilDiv((long) pool.getDirectUnits() * (replicas / 2 + 1), replicas);
+    }
+
+    /** The pool's replicas once the one that is being copied has its place in the layout. */
+    static List<Integer> destined(PoolRow pool) {
+        var nodes = new ArrayList<>(pool.getReplicasList());
+        var move = pool.getMove();
+        if (pool.hasMove() && move.getStage() == Move.Stage.COPYING) {
+            if (move.hasReplaces()) {
+                nodes.set(nodes.indexOf(move.getReplaces()), move.getNode());
+            } else {
+                nodes.add(move.getNode());
+            }
+        }
+        return nodes;
+    }
+}

@@ -1,0 +1,20 @@
+package tidewell.catalog;
+
+/** Where a node listens. */
+public record NodeAddress(int id, String host, int peerPort, int httpPort, int mqttPort) {
+    public String peer() {
+        return at(peerPort);
+    }
+
+    public String http() {
+        return at(httpPort);
+    }
+
+    public String mqtt() {
+        return at(mqttPort);
+    }
+
+    private String at(int port) {
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    }
+}

@@ -1,0 +1,102 @@
+package tidewell.catalog;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidewell.catalog.wire.NodeEdits;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.NodeRow.State;
+import tidewell.input.InputException;
+import tidewell.input.Words;
+
+/** Adds nodes and sets what is wanted of each. The {@link Steward} then brings it about. */
+final class NodeEditor {
+    static final int MAX_NODES = 1_000;
+
+    private final Draft draft;
+    private final Tally tally;
+
+    NodeEditor(Draft draft, Tally tally) {
+        this.draft = draft;
+        this.tally = tally;
+    }
+
+    void apply(NodeEdits edits) {
+        edits.getAdditionsList().forEach(this::add);
+        new TreeMap<>(edits.getStatesMap()).forEach(this::set);
+        if (edits.getRebalance()) {
+            draft.directory().nodeRows().stream()
+                    .filter(node -> node.getState() == State.ACTIVE)
+                    .forEach(node -> set(node.getId(), State.FILLING));
+        }
+        refuseTooFewHomes();
+    }
+
+    private void add(NodeRow row) {
+        var directory = draft.directory();
+        var address =
+                new NodeAddress(row.getId(), row.getHost(), row.getPeerPort(), row.getHttpPort(), row.getMqttPort());
+        if (directory.node(row.getId()).equals(Optional.of(address))) {
+            tally.unchanged();
+            return;
+        }
+        if (directory.nodeRow(row.getId()).isPresent()) {
+            throw refusal(row.getId(), "is taken, and numbers are never used twice. Choose a new one.");
+        }
+        if (directory.nodes().size() >= MAX_NODES) {
+            throw refusal(row.getId(), "does not fit: a cluster has at most " + MAX_NODES + " nodes.");
+        }
+        for (var other : directory.nodes()) {
+            if (!Collections.disjoint(listeners(other), listeners(address))) {
+                throw refusal(row.getId(), "has an address of node " + other.id() + ". Choose other ports.");
+            }
+        }
+        draft.node(row.getId()).mergeFrom(row).setState(State.FILLING);
+        tally.changed("added", () -> "add node " + row.getId() + " at " + address.peer());
+    }
+
+    private static List<String> listeners(NodeAddress node) {
+        return List.of(node.peer(), node.http(), node.mqtt());
+    }
+
+    private void set(int id, State wanted) {
+        var node = draft.base()
+                .directory()
+                .nodeRow(id)
+                .orElseThrow(() -> refusal(id, "is unknown. See `tidewell nodes list`."));
+        var state = node.getState();
+        if (state == wanted || (state == State.REMOVED && wanted == State.LEAVING)) {
+            tally.unchanged();
+            return;
+        }
+        if (state == State.REMOVED) {
+            throw refusal(id, "was removed. Add the machine under a new number.");
+        }
+        if (wanted == State.RESTING && !Directory.stays(node)) {
+            throw refusal(id, "is " + Words.of(state) + ", and needs no rest before a restart.");
+        }
+        draft.node(id).setState(wanted);
+        tally.changed("changed", () -> "node " + id + ": " + Words.of(state) + " -> " + Words.of(wanted));
+    }
+
+    private void refuseTooFewHomes() {
+        var directory = draft.directory();
+        long homes = directory.nodeRows().stream().filter(Directory::stays).count();
+        if (homes == 0) {
+            throw Tally.refusal(0, "no node would be left. Add one first.");
+        }
+        for (var pool : directory.poolRows()) {
+            if (pool.getWantedReplicas() > homes) {
+                throw Tally.refusal(
+                        0,
+                        "pool %s has %d replicas, and only %d nodes would be left. Add a node first, or use `tidewell nodes replace`."
+                                .formatted(pool.getSettings().getName(), pool.getWantedReplicas(), homes));
+            }
+        }
+    }
+
+    private static InputException refusal(int id, String cause) {
+        return Tally.refusal(0, "node " + id + " " + cause);
+    }
+}

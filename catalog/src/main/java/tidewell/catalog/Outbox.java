@@ -1,0 +1,122 @@
+package tidewell.catalog;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.wire.Envelope;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.Progress;
+import tidewell.catalog.wire.RequestPart;
+import tidewell.protocol.Clock;
+import tidewell.protocol.ReplicatedLog;
+
+/** Takes this node's requests to the catalog's leader, whichever node that is, one part in flight for each. */
+final class Outbox {
+    static final long GIVE_UP_MILLIS = 8_000;
+
+    private static final long RESEND_MILLIS = 500;
+
+    private static final class Errand {
+        final List<ByteString> parts;
+        final Consumer<Outcome> done;
+        int leader = ReplicatedLog.NOBODY;
+        int delivered;
+        long sentMillis;
+        long heardMillis;
+
+        /** It waits here until this node's own directory shows the change. */
+        @Nullable
+        Outcome outcome;
+
+        Errand(List<ByteString> parts, Consumer<Outcome> done) {
+            this.parts = parts;
+            this.done = done;
+        }
+    }
+
+    private final Clock clock;
+    private final Post post;
+    private final Follower follower;
+    private final RandomGenerator random;
+    private final Map<Long, Errand> errands = new LinkedHashMap<>();
+
+    Outbox(Clock clock, Post post, Follower follower, RandomGenerator random) {
+        this.clock = clock;
+        this.post = post;
+        this.follower = follower;
+        this.random = random;
+    }
+
+    void submit(ByteString request, Consumer<Outcome> done) {
+        var errand = new Errand(Codec.split(request), done);
+        errand.heardMillis = clock.nowMillis();
+        errands.put(random.nextLong(), errand);
+        tick();
+    }
+
+    void receive(int from, Progress progress) {
+        var errand = errands.get(progress.getId());
+        if (errand == null || errand.outcome != null || from != errand.leader) {
+            return;
+        }
+        errand.heardMillis = clock.nowMillis();
+        if (progress.hasOutcome()) {
+            errand.outcome = progress.getOutcome();
+            if (progress.getOutcome().getVersion() > follower.directory().version()) {
+                follower.poll();
+            }
+            tick();
+        } else if (progress.getParts() != errand.delivered) {
+            errand.delivered = Math.min(progress.getParts(), errand.parts.size());
+            send(progress.getId(), errand);
+        }
+    }
+
+    void tick() {
+        errands.entrySet().removeIf(entry -> pursue(entry.getKey(), entry.getValue()));
+    }
+
+    /** Returns whether the errand is over. */
+    private boolean pursue(long id, Errand errand) {
+        boolean overdue = clock.nowMillis() - errand.heardMillis > GIVE_UP_MILLIS;
+        var outcome = errand.outcome;
+        if (outcome != null) {
+            boolean over =
+                    overdue || outcome.getVersion() <= follower.directory().version();
+            if (over) {
+                errand.done.accept(outcome);
+            }
+            return over;
+        }
+        if (overdue) {
+            errand.done.accept(
+                    Clerk.unavailable("the catalog has no leader that this node can reach. It needs most of nodes "
+                            + follower.directory().seats() + ". Dispatch goes on without it."));
+        } else if (follower.leader() != errand.leader) {
+            errand.leader = follower.leader();
+            errand.delivered = 0;
+            send(id, errand);
+        } else if (clock.nowMillis() - errand.sentMillis >= RESEND_MILLIS) {
+            send(id, errand);
+        }
+        return overdue;
+    }
+
+    private void send(long id, Errand errand) {
+        errand.sentMillis = clock.nowMillis();
+        if (errand.leader != ReplicatedLog.NOBODY) {
+            var part = RequestPart.newBuilder()
+                    .setId(id)
+                    .setIndex(errand.delivered)
+                    .setCount(errand.parts.size());
+            if (errand.delivered < errand.parts.size()) {
+                part.setRequest(errand.parts.get(errand.delivered));
+            }
+            post.send(errand.leader, Envelope.newBuilder().setRequestPart(part));
+        }
+    }
+}

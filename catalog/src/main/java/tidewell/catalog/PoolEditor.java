@@ -1,0 +1,135 @@
+package tidewell.catalog;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.PoolEdit;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.input.InputException;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.PoolSettings;
+
+/** Creates and places pools, and changes their settings. */
+final class PoolEditor {
+    private static final Set<Integer> REPLICA_COUNTS = Set.of(1, 3, 5, 7);
+
+    private final Draft draft;
+    private final Tally tally;
+    private final int defaultReplicas;
+    private final Directory directory;
+    private final List<NodeRow> homes;
+
+    PoolEditor(Draft draft, Tally tally, int defaultReplicas) {
+        this.draft = draft;
+        this.tally = tally;
+        this.defaultReplicas = defaultReplicas;
+        directory = draft.base().directory();
+        homes = directory.nodeRows().stream().filter(Directory::stays).toList();
+    }
+
+    void apply(List<PoolEdit> edits) {
+        var lines = new HashMap<String, Integer>();
+        var created = new ArrayList<PoolRow.Builder>();
+        for (var edit : edits) {
+            String name = edit.getSettings().getName();
+            Integer earlier = lines.put(name, edit.getLine());
+            if (earlier != null) {
+                throw refusal(edit, "is a duplicate of line " + earlier + ". List each pool once.");
+            }
+            directory.poolRow(name).ifPresentOrElse(pool -> change(pool, edit), () -> created.add(create(edit)));
+        }
+        if (directory.poolRows().size() + created.size() > tidewell.input.PoolRow.MAX_POOLS) {
+            throw Tally.refusal(0, "a cluster holds at most " + tidewell.input.PoolRow.MAX_POOLS + " pools.");
+        }
+        place(created);
+    }
+
+    private PoolRow.Builder create(PoolEdit edit) {
+        if (!PoolSetting.SOLD_KW.givenIn(edit)) {
+            throw refusal(edit, "does not exist. Correct the name, or give sold_kw to create it.");
+        }
+        String name = edit.getSettings().getName();
+        // A pool's name is also its folder's, and some file systems ignore letter case.
+        for (var other : directory.poolRows()) {
+            if (other.getSettings().getName().equalsIgnoreCase(name)) {
+                throw refusal(edit, "differs from pool " + other.getSettings().getName() + " only in letter case.");
+            }
+        }
+        int possible = Math.min(defaultReplicas, Directory.largestOddUpTo(homes.size()));
+        if (!edit.hasReplicas() && possible < defaultReplicas) {
+            tally.warn("pool %s has %d of the usual %d replicas, for lack of nodes"
+                    .formatted(name, possible, defaultReplicas));
+        }
+        return draft.pool(name)
+                .setSettings(merged(Pools.defaults(name, 0), edit))
+                .setWantedReplicas(replicas(edit, possible))
+                .setDefinitionVersion(draft.version())
+                .setLayoutVersion(draft.version());
+    }
+
+    private void place(List<PoolRow.Builder> created) {
+        var loads = new Loads(directory);
+        created.sort(Comparator.comparingLong(Loads::weight).reversed());
+        for (var pool : created) {
+            var nodes = loads.place(pool, homes);
+            pool.addAllFounders(nodes).addAllReplicas(nodes);
+            tally.changed("created", () -> "create " + pool.getSettings().getName() + " on nodes " + nodes);
+        }
+    }
+
+    private void change(PoolRow pool, PoolEdit edit) {
+        var old = pool.getSettings();
+        var settings = merged(old, edit);
+        int replicas = replicas(edit, pool.getWantedReplicas());
+        var differences = new Differences();
+        for (var setting : PoolSetting.values()) {
+            differences.note(setting.column(), setting.textIn(old), setting.textIn(settings));
+        }
+        differences.note("replicas", pool.getWantedReplicas(), replicas);
+        if (differences.none()) {
+            tally.unchanged();
+            return;
+        }
+        var changed = draft.pool(old.getName()).setWantedReplicas(replicas);
+        if (!settings.equals(old)) {
+            changed.setSettings(settings).setDefinitionVersion(draft.version());
+        }
+        tally.changed("changed", () -> "change " + old.getName() + ": " + differences);
+    }
+
+    private static PoolSettings merged(PoolSettings old, PoolEdit edit) {
+        var settings = old.toBuilder();
+        for (var setting : PoolSetting.values()) {
+            if (setting.givenIn(edit)) {
+                setting.copy(edit.getSettings(), settings);
+            }
+        }
+        PoolSetting.conflictIn(settings.build()).ifPresent(conflict -> {
+            throw Tally.refusal(edit.getLine(), conflict);
+        });
+        return settings.build();
+    }
+
+    private int replicas(PoolEdit edit, int otherwise) {
+        if (!edit.hasReplicas()) {
+            return otherwise;
+        }
+        if (!REPLICA_COUNTS.contains(edit.getReplicas())) {
+            throw refusal(edit, "cannot have " + edit.getReplicas() + " replicas. Give 1, 3, 5 or 7.");
+        }
+        if (edit.getReplicas() > homes.size()) {
+            throw refusal(
+                    edit,
+                    "cannot have %d replicas on %d nodes. Add nodes first."
+                            .formatted(edit.getReplicas(), homes.size()));
+        }
+        return edit.getReplicas();
+    }
+
+    private static InputException refusal(PoolEdit edit, String cause) {
+        return Tally.refusal(edit.getLine(), "pool " + edit.getSettings().getName() + " " + cause);
+    }
+}

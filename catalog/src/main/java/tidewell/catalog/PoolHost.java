@@ -1,0 +1,29 @@
+package tidewell.catalog;
+
+import java.util.List;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+
+/** The node, as the catalog steers it. Calls come in order on the catalog's loop, and must not wait for long. */
+public interface PoolHost {
+    /** The cluster's nodes. It comes before any placement that names a new one. */
+    void nodes(List<NodeAddress> nodes);
+
+    /** Starts this node's replica of the pool, or updates the one that runs. */
+    void host(Placement placement);
+
+    /**
+     * What a hosted pool should hold. It may come long after {@link #host}: until then the pool runs on what its own
+     * log says.
+     */
+    void define(long version, PoolSettings settings, List<Unit> unitsBySlot);
+
+    /** The pool's Raft group has let this replica go, and its successor is whole. Its data may be deleted. */
+    void drop(String pool);
+
+    /** Asks this node, if it coordinates the pool, to hand that over. */
+    void handOver(String pool, int node);
+
+    /** The latest that is known of each running replica, without waiting for any. */
+    List<ReplicaView> replicas();
+}

@@ -1,0 +1,38 @@
+package tidewell.catalog;
+
+import java.util.List;
+import tidewell.catalog.wire.ReplicaReport;
+
+/**
+ * What one replica of a pool says of itself.
+ *
+ * @param coordinator the node that it believes to coordinate, or -1
+ * @param members its Raft group's members, voting or not
+ * @param ready it has caught up, and hears a coordinator
+ * @param whole it holds every sealed segment
+ * @param enrolmentVersion the version of the last definition that it has applied
+ * @param answering the units that it hears, itself or through other holders
+ */
+public record ReplicaView(
+        String pool,
+        int coordinator,
+        List<Integer> members,
+        List<Integer> voters,
+        boolean ready,
+        boolean whole,
+        long enrolmentVersion,
+        int answering) {
+
+    ReplicaReport report() {
+        return ReplicaReport.newBuilder()
+                .setPool(pool)
+                .setCoordinator(coordinator)
+                .addAllMembers(members)
+                .addAllVoters(voters)
+                .setReady(ready)
+                .setWhole(whole)
+                .setEnrolmentVersion(enrolmentVersion)
+                .setAnswering(answering)
+                .build();
+    }
+}

@@ -1,0 +1,42 @@
+package tidewell.catalog;
+
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.Outcome;
+import tidewell.input.InputException;
+
+/** Works out what a request changes, and its answer. */
+final class Requests {
+    static final int MAX_UNITS_LISTED = 10_000;
+
+    private Requests() {}
+
+    static Outcome.Builder judge(CatalogRequest request, Draft draft, Census census, int defaultReplicas) {
+        var tally = new Tally();
+        var outcome = tally.outcome();
+        var contents = draft.base();
+        switch (request.getKindCase()) {
+            case POOLS ->
+                new PoolEditor(draft, tally, defaultReplicas)
+                        .apply(request.getPools().getEditsList());
+            case UNITS -> new UnitEditor(draft, tally, request.getUnits()).apply();
+            case NODES -> new NodeEditor(draft, tally).apply(request.getNodes());
+            case FIND_UNIT ->
+                contents.units()
+                        .filter(found -> found.getRow().getUnit().getName().equals(request.getFindUnit()))
+                        .forEach(outcome::addUnits);
+            case LIST_UNITS ->
+                contents.directory().poolRow(request.getListUnits().getPool()).stream()
+                        .flatMap(pool -> contents.units(
+                                        pool, request.getListUnits().getFromSlot())
+                                .limit(MAX_UNITS_LISTED))
+                        .forEach(outcome::addUnits);
+            case SURVEY -> outcome.addAllNodes(census.survey(contents.directory()));
+            case KIND_NOT_SET ->
+                throw new InputException("the catalog's leader does not know this request. Upgrade it.");
+        }
+        if (request.getDryRun()) {
+            draft.discard();
+        }
+        return outcome;
+    }
+}

@@ -1,0 +1,155 @@
+package tidewell.catalog;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.Envelope;
+import tidewell.catalog.wire.HandOver;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.PageQuery;
+import tidewell.catalog.wire.Pages;
+import tidewell.catalog.wire.Poll;
+import tidewell.catalog.wire.RequestPart;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.Wire;
+import tidewell.replication.RaftLog;
+
+/** This node's replica of the catalog's Raft group, and the work that falls to it while it leads. */
+final class Seat implements AutoCloseable {
+    private static final long STEWARD_GAP_MILLIS = 250;
+
+    private record Heard(Poll poll, long atMillis) {}
+
+    private final Catalog.Config config;
+    private final Clock clock;
+    private final Loop loop;
+    private final Post post;
+    private final Consumer<Directory> onCommitted;
+    private final CatalogState state;
+    private final RaftLog log;
+    private final Clerk clerk;
+    private final Inbox inbox;
+    private final Map<Integer, Heard> heard = new HashMap<>();
+    private Steward steward;
+    private long stewardTerm;
+    private long nextStewardMillis;
+
+    Seat(Catalog.Config config, boolean joined, Catalog.Means means, Post post, Consumer<Directory> onCommitted) {
+        this.config = config;
+        this.clock = means.clock();
+        this.loop = means.loop();
+        this.post = post;
+        this.onCommitted = onCommitted;
+        var founding = Contents.founding(config.founders());
+        state = new CatalogState(founding, (entry, changed) -> loop.execute(() -> applied(entry, changed)));
+        Wire wire = (node, message) -> post.send(node, Envelope.newBuilder().setRaft(message));
+        var group =
+                new RaftLog.Group("catalog", config.self(), founding.directory().seats(), joined);
+        log = RaftLog.open(
+                group, means.disks().apply(config.dir().resolve("log")), clock, loop, wire, state, means.random());
+        clerk = new Clerk(log, state::contents, loop, means.worker());
+        inbox = new Inbox(clock, post, this::serve);
+        steward = new Steward(clock.nowMillis());
+        nextStewardMillis = clock.nowMillis();
+    }
+
+    RaftLog log() {
+        return log;
+    }
+
+    /** A new leader does not name itself until it can answer. */
+    int leader() {
+        return log.leader() == config.self() && !log.leads() ? ReplicatedLog.NOBODY : log.leader();
+    }
+
+    void tick() {
+        long now = clock.nowMillis();
+        clerk.tick();
+        inbox.tick();
+        heard.values().removeIf(last -> now - last.atMillis() > Census.FRESH_MILLIS);
+        if (!log.leads()) {
+            return;
+        }
+        if (log.term() != stewardTerm) {
+            stewardTerm = log.term();
+            steward = new Steward(now);
+            // Until every running node has had time to poll, silence means nothing.
+            nextStewardMillis = now + Census.FRESH_MILLIS;
+        }
+        if (now >= nextStewardMillis && clerk.idle()) {
+            nextStewardMillis = now + STEWARD_GAP_MILLIS;
+            tend(steward, census());
+        }
+    }
+
+    void heard(int from, Poll poll) {
+        heard.put(from, new Heard(poll, clock.nowMillis()));
+    }
+
+    void receive(int from, RequestPart part) {
+        if (log.leads()) {
+            inbox.receive(from, part);
+        }
+    }
+
+    void receive(int from, PageQuery query) {
+        var pages = Pages.newBuilder();
+        query.getIndexesList().stream()
+                .limit(Hosting.MAX_PAGES_A_QUERY)
+                .forEach(index -> state.contents().page(query.getPool(), index).ifPresent(pages::addPages));
+        post.send(from, Envelope.newBuilder().setPages(pages));
+    }
+
+    private void serve(ByteString request, Consumer<Outcome> done) {
+        // A deposed leader would call a request unchanged, or refuse it, by an outdated catalog.
+        log.whenCurrent(current -> {
+            if (!current) {
+                done.accept(Clerk.unavailable("the catalog's leader has lost its majority. Try again."));
+                return;
+            }
+            var census = census();
+            clerk.submit(new Clerk.Job(
+                    draft -> Requests.judge(
+                            Codec.decode(CatalogRequest.parser(), request), draft, census, config.defaultReplicas()),
+                    done));
+        });
+    }
+
+    private void tend(Steward ofThisTerm, Census census) {
+        clerk.submit(new Clerk.Job(
+                draft -> {
+                    var orders = ofThisTerm.step(draft, census);
+                    loop.execute(() -> orders.forEach(this::order));
+                    return Outcome.newBuilder();
+                },
+                _ -> {}));
+    }
+
+    private void order(Coordinators.Order order) {
+        var handOver = HandOver.newBuilder().setPool(order.pool()).setNode(order.to());
+        post.send(order.from(), Envelope.newBuilder().setHandOver(handOver));
+    }
+
+    private Census census() {
+        var polls = new HashMap<Integer, Poll>();
+        heard.forEach((node, last) -> polls.put(node, last.poll()));
+        return new Census(clock.nowMillis(), polls, List.copyOf(log.members()));
+    }
+
+    private void applied(ByteString entry, boolean changed) {
+        if (changed) {
+            onCommitted.accept(state.contents().directory());
+        }
+        clerk.applied(entry, changed);
+    }
+
+    @Override
+    public void close() {
+        log.close();
+    }
+}

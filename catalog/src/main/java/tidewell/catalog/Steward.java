@@ -1,0 +1,66 @@
+package tidewell.catalog;
+
+import java.util.Comparator;
+import java.util.List;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.NodeRow.Seat;
+
+/**
+ * Brings about what the catalog says is wanted, a step at a time, on the catalog's leader. It remembers only timers,
+ * and a new leader starts those again, so a change of leader can delay a step but never hasten one.
+ */
+final class Steward {
+    private final Mover mover = new Mover();
+    private final Transfers transfers = new Transfers();
+    private final Coordinators coordinators;
+
+    Steward(long nowMillis) {
+        coordinators = new Coordinators(nowMillis);
+    }
+
+    /** Adds the next steps to the draft, and returns the handovers to ask for. */
+    List<Coordinators.Order> step(Draft draft, Census census) {
+        mover.advance(draft, census);
+        mover.start(draft, census);
+        transfers.step(draft, census);
+        reseat(draft, census);
+        removeDrained(draft);
+        return coordinators.step(draft.base().directory(), census);
+    }
+
+    /** Keeps the catalog's own group on nodes that stay. A member is released only once it has a successor. */
+    private static void reseat(Draft draft, Census census) {
+        var nodes = draft.base().directory().nodeRows();
+        var homes = nodes.stream().filter(Directory::stays).toList();
+        var chosen = homes.stream()
+                .filter(node -> node.getSeat() == Seat.MEMBER || census.heard(node.getId()))
+                .sorted(Comparator.<NodeRow, Boolean>comparing(node -> node.getSeat() != Seat.MEMBER)
+                        .thenComparing(node -> !census.heard(node.getId())))
+                .limit(Directory.seatsAmong(homes.size()))
+                .toList();
+        if (chosen.size() < Directory.seatsAmong(homes.size())) {
+            return;
+        }
+        for (var node : nodes) {
+            boolean held = node.getSeat() == Seat.MEMBER || census.seated().contains(node.getId());
+            var seat = chosen.contains(node) ? Seat.MEMBER : held ? Seat.RELEASED : Seat.NONE;
+            if (seat != node.getSeat()) {
+                draft.node(node.getId())
+                        .setSeat(seat)
+                        .setJoinedGroup(node.getJoinedGroup() || node.getSeat() == Seat.NONE);
+            }
+        }
+    }
+
+    private static void removeDrained(Draft draft) {
+        var directory = draft.base().directory();
+        for (var node : directory.nodeRows()) {
+            if (node.getState() == NodeRow.State.LEAVING
+                    && node.getSeat() == Seat.NONE
+                    && directory.poolRows().stream()
+                            .noneMatch(pool -> Directory.hosts(pool).contains(node.getId()))) {
+                draft.node(node.getId()).setState(NodeRow.State.REMOVED);
+            }
+        }
+    }
+}

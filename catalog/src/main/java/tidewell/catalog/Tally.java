@@ -1,0 +1,41 @@
+package tidewell.catalog;
+
+import java.util.function.Supplier;
+import tidewell.catalog.wire.Outcome;
+import tidewell.input.InputException;
+
+/** What a request did, or would do, for the person who sent it. */
+final class Tally {
+    static final int MAX_CHANGES_SHOWN = 100;
+
+    private final Outcome.Builder outcome = Outcome.newBuilder();
+
+    static InputException refusal(int line, String cause) {
+        return new InputException(line == 0 ? cause : "line " + line + ": " + cause);
+    }
+
+    void unchanged() {
+        count("unchanged");
+    }
+
+    void changed(String fate, Supplier<String> description) {
+        count(fate);
+        if (outcome.getChangesCount() < MAX_CHANGES_SHOWN) {
+            outcome.addChanges(description.get());
+        }
+    }
+
+    void warn(String warning) {
+        if (outcome.getWarningsCount() < MAX_CHANGES_SHOWN) {
+            outcome.addWarnings(warning);
+        }
+    }
+
+    Outcome.Builder outcome() {
+        return outcome;
+    }
+
+    private void count(String fate) {
+        outcome.putCounts(fate, outcome.getCountsOrDefault(fate, 0) + 1);
+    }
+}

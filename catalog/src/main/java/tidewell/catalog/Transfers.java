@@ -1,0 +1,50 @@
+package tidewell.catalog;
+
+import java.util.HashMap;
+import java.util.Map;
+import tidewell.catalog.wire.FoundUnit;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.UnitRow;
+
+/** Enrols a moved unit in its new slot once no command to the old one can be applied or in force. */
+final class Transfers {
+    /** The longest hold that an agent accepts, and a second for clocks that run at different rates. */
+    static final long HOLD_MILLIS = 10_000 + 1_000;
+
+    /** The old pool's log was seen, at this time, to hold every retirement up to this version of the catalog. */
+    private record Confirmation(long version, long atMillis) {}
+
+    private final Map<String, Confirmation> confirmations = new HashMap<>();
+
+    void step(Draft draft, Census census) {
+        var directory = draft.base().directory();
+        for (var pool : directory.poolRows()) {
+            String name = pool.getSettings().getName();
+            var confirmation = confirmations.get(name);
+            if (confirmation == null) {
+                if (pool.getTransfers() > 0 && retirementsLogged(pool, census)) {
+                    confirmations.put(name, new Confirmation(directory.version(), census.nowMillis()));
+                }
+            } else if (census.nowMillis() - confirmation.atMillis() >= PoolSetting.MAX_FENCE_MILLIS + HOLD_MILLIS) {
+                confirmations.remove(name);
+                draft.base()
+                        .units(pool, 0)
+                        .map(FoundUnit::getRow)
+                        .filter(row -> row.hasTransfer() && row.getTransfer().getVersion() <= confirmation.version())
+                        .forEach(row -> complete(draft, name, row));
+            }
+        }
+    }
+
+    private static boolean retirementsLogged(PoolRow pool, Census census) {
+        return census.coordinator(pool)
+                .filter(report -> report.getEnrolmentVersion() >= pool.getRetirementVersion())
+                .isPresent();
+    }
+
+    private static void complete(Draft draft, String oldPool, UnitRow row) {
+        draft.rewrite(
+                oldPool, row.toBuilder().clearTransfer().setSuperseded(true).build());
+        draft.enrol(row.getTransfer().getPool(), row.getTransfer().getUnit());
+    }
+}

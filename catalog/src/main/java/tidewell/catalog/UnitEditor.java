@@ -1,0 +1,214 @@
+package tidewell.catalog;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.wire.FoundUnit;
+import tidewell.catalog.wire.Transfer;
+import tidewell.catalog.wire.UnitEdit;
+import tidewell.catalog.wire.UnitEdits;
+import tidewell.catalog.wire.UnitRow;
+import tidewell.input.FleetRow;
+import tidewell.input.InputException;
+import tidewell.input.TextFiles;
+import tidewell.input.Words;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.log.Unit.Standing;
+
+/** Enrols, changes, suspends, retires and moves units. A name is in service in one slot of one pool at most. */
+final class UnitEditor {
+    static final int MAX_POOL_SLOTS = 2_000_000;
+
+    /** Where the unit that a line of the request names is now. */
+    private static final class Whereabouts {
+        final int line;
+
+        @Nullable
+        String pool;
+
+        int slot;
+
+        Whereabouts(int line) {
+            this.line = line;
+        }
+    }
+
+    private final Draft draft;
+    private final Tally tally;
+    private final UnitEdits request;
+    private final Map<String, Whereabouts> named = new HashMap<>();
+
+    UnitEditor(Draft draft, Tally tally, UnitEdits request) {
+        this.draft = draft;
+        this.tally = tally;
+        this.request = request;
+    }
+
+    void apply() {
+        edits().forEach(this::refuseDuplicate);
+        // One pass over the fleet for each request, so that no index of names has to be kept.
+        draft.base().units().filter(found -> !found.getRow().getSuperseded()).forEach(this::locate);
+        edits().forEach(this::apply);
+        warnOfSockets();
+    }
+
+    private Stream<UnitEdit> edits() {
+        return request.getEditsList().stream().map(bytes -> Codec.decode(UnitEdit.parser(), bytes));
+    }
+
+    private void refuseDuplicate(UnitEdit edit) {
+        var earlier = named.put(edit.getName(), new Whereabouts(edit.getLine()));
+        if (earlier != null) {
+            throw refusal(
+                    edit, "is a duplicate of line " + earlier.line + ". Give each unit one row and a name of its own.");
+        }
+    }
+
+    private void locate(FoundUnit found) {
+        var whereabouts = named.get(found.getRow().getUnit().getName());
+        if (whereabouts != null) {
+            whereabouts.pool = found.getPool();
+            whereabouts.slot = found.getRow().getUnit().getSlot();
+        }
+    }
+
+    private void apply(UnitEdit edit) {
+        if (edit.hasPool() && draft.base().directory().poolRow(edit.getPool()).isEmpty()) {
+            throw refusal(
+                    edit,
+                    "has the unknown pool " + TextFiles.quote(edit.getPool())
+                            + ". Correct the name, or add the pool first.");
+        }
+        var whereabouts = Objects.requireNonNull(named.get(edit.getName()));
+        if (whereabouts.pool == null) {
+            enrol(edit);
+            return;
+        }
+        var row = draft.unit(whereabouts.pool, whereabouts.slot);
+        var edited = edited(whereabouts.pool, row, edit);
+        if (edited.equals(row)) {
+            tally.unchanged();
+        } else {
+            draft.rewrite(whereabouts.pool, edited);
+            describe(whereabouts.pool, row, edited);
+        }
+    }
+
+    private void enrol(UnitEdit edit) {
+        if (!(edit.hasPool()
+                && edit.hasMaker()
+                && edit.hasDirect()
+                && edit.hasDischargeW()
+                && edit.hasChargeW()
+                && edit.hasCapacityWh())) {
+            throw refusal(
+                    edit,
+                    "is not enrolled. Correct the name, or enrol it with all of: " + String.join(", ", FleetRow.COLUMNS)
+                            + ".");
+        }
+        if (draft.pool(edit.getPool()).getSlots() >= MAX_POOL_SLOTS) {
+            throw refusal(edit, "does not fit: a pool has at most " + MAX_POOL_SLOTS + " slots. Use another pool.");
+        }
+        draft.enrol(
+                edit.getPool(), merged(Unit.newBuilder().setName(edit.getName()).build(), edit));
+        tally.changed("enrolled", () -> "enrol " + edit.getName() + " in " + edit.getPool());
+    }
+
+    private UnitRow edited(String home, UnitRow row, UnitEdit edit) {
+        String pool = row.hasTransfer() ? row.getTransfer().getPool() : home;
+        var unit = merged(inService(row), edit);
+        String wanted = edit.hasPool() ? edit.getPool() : pool;
+        boolean wasRetired = inService(row).getStanding() == Standing.RETIRED;
+        if (unit.getStanding() == Standing.RETIRED) {
+            if (wasRetired && !edit.hasStanding()) {
+                throw refusal(edit, "is retired. Leave it out, or give it the standing active to enrol it again.");
+            }
+            return retired(row).clearTransfer().build();
+        }
+        if (!wanted.equals(pool) && !wasRetired && !request.getAllowMoves()) {
+            throw refusal(
+                    edit,
+                    "is already in pool " + pool + ". Give it a name of its own, or allow moves (--move, ?move=true).");
+        }
+        if (!Draft.retired(row) && wanted.equals(home)) {
+            return row.toBuilder().setUnit(unit).build();
+        }
+        long version = row.hasTransfer() ? row.getTransfer().getVersion() : draft.version();
+        return retired(row)
+                .setTransfer(Transfer.newBuilder()
+                        .setVersion(version)
+                        .setPool(wanted)
+                        .setUnit(unit))
+                .build();
+    }
+
+    /** A retired slot keeps the nameplate and owner that its record was made under. */
+    private static UnitRow.Builder retired(UnitRow row) {
+        return row.toBuilder().setUnit(row.getUnit().toBuilder().setStanding(Standing.RETIRED));
+    }
+
+    private static Unit inService(UnitRow row) {
+        return row.hasTransfer() ? row.getTransfer().getUnit() : row.getUnit();
+    }
+
+    private static Unit merged(Unit old, UnitEdit edit) {
+        return old.toBuilder()
+                .setMaker(edit.hasMaker() ? edit.getMaker() : old.getMaker())
+                .setDirect(edit.hasDirect() ? edit.getDirect() : old.getDirect())
+                .setDischargeW(edit.hasDischargeW() ? edit.getDischargeW() : old.getDischargeW())
+                .setChargeW(edit.hasChargeW() ? edit.getChargeW() : old.getChargeW())
+                .setCapacityWh(edit.hasCapacityWh() ? edit.getCapacityWh() : old.getCapacityWh())
+                .setOwner(edit.hasOwner() ? edit.getOwner() : old.getOwner())
+                .setStanding(edit.hasStanding() ? edit.getStanding() : old.getStanding())
+                .build();
+    }
+
+    private void describe(String home, UnitRow before, UnitRow after) {
+        var old = inService(before);
+        var unit = inService(after);
+        String destination = after.getTransfer().getPool();
+        if (after.hasTransfer() && !destination.equals(before.getTransfer().getPool())) {
+            tally.changed(
+                    "moved", () -> "move " + unit.getName() + " from " + home + " to a new slot in " + destination);
+            return;
+        }
+        String fate = unit.getStanding() == old.getStanding()
+                ? "changed"
+                : switch (unit.getStanding()) {
+                    case SUSPENDED -> "suspended";
+                    case RETIRED -> "retired";
+                    case ACTIVE, UNRECOGNIZED -> "resumed";
+                };
+        tally.changed(fate, () -> "change " + unit.getName() + ": " + differences(old, unit));
+    }
+
+    private static Differences differences(Unit old, Unit unit) {
+        return new Differences()
+                .note("standing", Words.of(old.getStanding()), Words.of(unit.getStanding()))
+                .note("maker", old.getMaker(), unit.getMaker())
+                .note("link", old.getDirect() ? "direct" : "cloud", unit.getDirect() ? "direct" : "cloud")
+                .note("discharge_kw", old.getDischargeW() / 1e3, unit.getDischargeW() / 1e3)
+                .note("charge_kw", old.getChargeW() / 1e3, unit.getChargeW() / 1e3)
+                .note("capacity_kwh", old.getCapacityWh() / 1e3, unit.getCapacityWh() / 1e3)
+                .note("owner", old.getOwner(), unit.getOwner());
+    }
+
+    private void warnOfSockets() {
+        var directory = draft.directory();
+        var loads = new Loads(directory);
+        for (var node : directory.nodes()) {
+            long sockets = loads.socketsOn(node.id());
+            if (sockets > Loads.MAX_DIRECT_SOCKETS) {
+                tally.warn(("node %d needs %d sockets for direct units, and is planned for %d: "
+                                + "raise its limit on open files, add nodes, or run `tidewell nodes rebalance`")
+                        .formatted(node.id(), sockets, Loads.MAX_DIRECT_SOCKETS));
+            }
+        }
+    }
+
+    private static InputException refusal(UnitEdit edit, String cause) {
+        return Tally.refusal(edit.getLine(), "unit " + TextFiles.quote(edit.getName()) + " " + cause);
+    }
+}

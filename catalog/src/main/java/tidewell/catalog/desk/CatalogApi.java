@@ -1,0 +1,222 @@
+package tidewell.catalog.desk;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.Catalog;
+import tidewell.catalog.PoolSetting;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.NodeEdits;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.NodeRow.State;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.UnitQuery;
+import tidewell.input.InputException;
+import tidewell.input.TextFiles;
+import tidewell.web.Access;
+import tidewell.web.HttpException;
+import tidewell.web.Request;
+import tidewell.web.Response;
+import tidewell.web.Router;
+
+/** The catalog's HTTP routes. Every change is all or nothing, may be repeated, and takes {@code ?dry_run=true}. */
+public final class CatalogApi {
+    static final int MAX_POOLS_BYTES = 4 << 20;
+    static final int MAX_UNITS_BYTES = 400 << 20;
+
+    /** Tables are held in memory while they are read, so only this many at once. */
+    private static final int MAX_UPLOADS = 8;
+
+    private static final long MAX_WAIT_SECONDS = 110;
+    private static final int MAX_PORT = 65_535;
+    private static final int MAX_NODE_ID = 1_000_000;
+    private static final Pattern HOST =
+            Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]{1,40}");
+    private static final Map<String, State> ACTIONS =
+            Map.of("drain", State.DRAINING, "remove", State.LEAVING, "rest", State.RESTING, "resume", State.ACTIVE);
+
+    private final Catalog catalog;
+    private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
+
+    private CatalogApi(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    public static void mount(Router router, Catalog catalog) {
+        var api = new CatalogApi(catalog);
+        router.get("/v1/pools", Access.READ_FILTERED, api::listPools)
+                .post("/v1/pools", Access.ADMINISTER, api::editPools)
+                .get("/v1/pools/{pool}/units", Access.READ, api::listUnits)
+                .post("/v1/units", Access.ADMINISTER, api::editUnits)
+                .get("/v1/units/{unit}", Access.READ, api::findUnit)
+                .get("/v1/nodes", Access.READ, _ -> api.listNodes())
+                .post("/v1/nodes", Access.ADMINISTER, api::addNode)
+                .post(
+                        "/v1/nodes/rebalance",
+                        Access.ADMINISTER,
+                        request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
+        new TreeMap<>(ACTIONS)
+                .forEach((action, state) -> router.post(
+                        "/v1/nodes/{node}/" + action,
+                        Access.ADMINISTER,
+                        request -> api.editNodes(
+                                request,
+                                NodeEdits.newBuilder()
+                                        .putStates(inRange("node", request.pathLong("node"), 0, MAX_NODE_ID), state))));
+    }
+
+    private Response listPools(Request request) {
+        var pools = catalog.directory().poolRows().stream()
+                .filter(pool -> request.identity().mayRead(pool.getSettings().getName()))
+                .map(CatalogApi::json)
+                .toList();
+        return Response.json(Map.of("pools", pools));
+    }
+
+    private static Map<String, Object> json(PoolRow pool) {
+        var json = new LinkedHashMap<String, Object>();
+        json.put("pool", pool.getSettings().getName());
+        for (var setting : PoolSetting.values()) {
+            json.put(setting.column(), setting.in(pool.getSettings()));
+        }
+        json.put("replicas", pool.getWantedReplicas());
+        json.put("nodes", pool.getReplicasList());
+        json.put("units", pool.getUnits());
+        json.put("direct_units", pool.getDirectUnits());
+        json.put("moving_units", pool.getTransfers());
+        return json;
+    }
+
+    private Response editPools(Request request) throws IOException, InterruptedException {
+        var edits = Sheets.pools(source(request), text(request, MAX_POOLS_BYTES));
+        return change(request, question().setPools(edits));
+    }
+
+    private Response editUnits(Request request) throws IOException, InterruptedException {
+        if (!uploads.tryAcquire()) {
+            throw HttpException.unavailable("this node is reading " + MAX_UPLOADS + " tables already. Try again.");
+        }
+        try {
+            var edits = Sheets.units(source(request), text(request, MAX_UNITS_BYTES));
+            return change(request, question().setUnits(edits.setAllowMoves(request.flag("move"))));
+        } finally {
+            uploads.release();
+        }
+    }
+
+    private Response listUnits(Request request) throws InterruptedException {
+        String name = request.path("pool");
+        int from = inRange("from_slot", request.queryLong("from_slot", 0), 0, Integer.MAX_VALUE);
+        var found =
+                ask(question().setListUnits(UnitQuery.newBuilder().setPool(name).setFromSlot(from)), "");
+        var pool = catalog.directory()
+                .poolRow(name)
+                .orElseThrow(() -> HttpException.notFound(
+                        "there is no pool " + TextFiles.quote(name) + ". See `tidewell pools list`."));
+        int next = from + found.getUnitsCount();
+        return Response.json(new UnitJson.Listing(units(found), next < pool.getSlots() ? next : null));
+    }
+
+    private Response findUnit(Request request) throws InterruptedException {
+        String name = request.path("unit");
+        var slots = units(ask(question().setFindUnit(name), ""));
+        if (slots.isEmpty()) {
+            throw HttpException.notFound("unit " + TextFiles.quote(name) + " was never enrolled. Check the name.");
+        }
+        return Response.json(new UnitJson.Listing(
+                slots.stream()
+                        .sorted(Comparator.comparing(UnitJson::superseded))
+                        .toList(),
+                null));
+    }
+
+    private static List<UnitJson> units(Outcome outcome) {
+        return outcome.getUnitsList().stream().map(UnitJson::of).toList();
+    }
+
+    private Response listNodes() throws InterruptedException {
+        var reports = ask(question().setSurvey(true), "").getNodesList();
+        return Response.json(NodeJson.list(catalog.directory(), reports));
+    }
+
+    private Response addNode(Request request) throws IOException, InterruptedException {
+        var node = request.json(NodeJson.Addition.class);
+        if (node.host() == null || !HOST.matcher(node.host()).matches()) {
+            throw new InputException("host must be a host name or an IP address, without a port.");
+        }
+        var row = NodeRow.newBuilder()
+                .setId(inRange("id", node.id(), 0, MAX_NODE_ID))
+                .setHost(node.host())
+                .setPeerPort(inRange("peer_port", node.peerPort(), 1, MAX_PORT))
+                .setHttpPort(inRange("http_port", node.httpPort(), 1, MAX_PORT))
+                .setMqttPort(inRange("mqtt_port", node.mqttPort(), 1, MAX_PORT));
+        if (IntStream.of(row.getPeerPort(), row.getHttpPort(), row.getMqttPort())
+                        .distinct()
+                        .count()
+                < 3) {
+            throw new InputException("peer_port, http_port and mqtt_port must differ.");
+        }
+        var edits = NodeEdits.newBuilder().addAdditions(row);
+        if (node.replaces() != null) {
+            edits.putStates(inRange("replaces", node.replaces(), 0, MAX_NODE_ID), State.LEAVING);
+        }
+        return editNodes(request, edits);
+    }
+
+    private Response editNodes(Request request, NodeEdits.Builder edits) throws InterruptedException {
+        return change(request, question().setNodes(edits));
+    }
+
+    private Response change(Request request, CatalogRequest.Builder change) throws InterruptedException {
+        change.setDryRun(request.flag("dry_run"));
+        return Response.json(Changes.of(ask(change, source(request)), change.getDryRun()));
+    }
+
+    private Outcome ask(CatalogRequest.Builder question, String source) throws InterruptedException {
+        Outcome outcome;
+        try {
+            outcome = catalog.submit(question.build()).get(MAX_WAIT_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException late) {
+            throw HttpException.unavailable("the catalog has not answered yet. Sending the request again is safe.");
+        }
+        String problem = outcome.getProblem();
+        return switch (outcome.getStatus()) {
+            case DONE -> outcome;
+            case INVALID -> throw new InputException(problem.startsWith("line ") ? source + " " + problem : problem);
+            case UNAVAILABLE, UNRECOGNIZED -> throw HttpException.unavailable(problem);
+        };
+    }
+
+    private static CatalogRequest.Builder question() {
+        return CatalogRequest.newBuilder();
+    }
+
+    /** What messages call the table. A client may give its file's name. */
+    private static String source(Request request) {
+        return request.query("file").orElse("the table");
+    }
+
+    private static Reader text(Request request, int maxBytes) throws IOException {
+        return TextFiles.utf8(new ByteArrayInputStream(request.body("text/csv", maxBytes)));
+    }
+
+    private static int inRange(String field, @Nullable Number value, int min, int max) {
+        if (value == null || value.longValue() < min || value.longValue() > max) {
+            throw new InputException(field + " must be a whole number from " + min + " to " + max + ".");
+        }
+        return value.intValue();
+    }
+}

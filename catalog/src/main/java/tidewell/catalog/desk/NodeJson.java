@@ -1,0 +1,102 @@
+package tidewell.catalog.desk;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.Directory;
+import tidewell.catalog.Loads;
+import tidewell.catalog.NodeAddress;
+import tidewell.catalog.wire.Move;
+import tidewell.catalog.wire.NodeReport;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.input.Words;
+
+/**
+ * A node, over HTTP.
+ *
+ * @param ready it is heard, and all its replicas have caught up
+ * @param process changes when the node restarts
+ * @param load the units that it replicates, with direct ones counting more
+ */
+record NodeJson(
+        int id,
+        String host,
+        int peerPort,
+        int httpPort,
+        int mqttPort,
+        String state,
+        boolean catalogMember,
+        boolean heard,
+        boolean ready,
+        @Nullable String process,
+        List<String> pools,
+        List<String> coordinates,
+        long load,
+        long directSockets) {
+
+    /** {@code moves} words the replicas that are on their way. */
+    record Listing(List<NodeJson> nodes, List<String> moves) {}
+
+    /** A node to add. With {@code replaces}, that node is removed in the same step. */
+    record Addition(
+            @Nullable Integer id,
+            @Nullable String host,
+            @Nullable Integer peerPort,
+            @Nullable Integer httpPort,
+            @Nullable Integer mqttPort,
+            @Nullable Integer replaces) {}
+
+    static Listing list(Directory directory, List<NodeReport> reports) {
+        var loads = new Loads(directory);
+        var pools = new HashMap<Integer, List<String>>();
+        var moves = new ArrayList<String>();
+        for (var pool : directory.poolRows()) {
+            String name = pool.getSettings().getName();
+            Directory.hosts(pool)
+                    .forEach(node ->
+                            pools.computeIfAbsent(node, _ -> new ArrayList<>()).add(name));
+            if (pool.hasMove()) {
+                moves.add(name + ": " + describe(pool.getMove()));
+            }
+        }
+        var nodes = reports.stream()
+                .flatMap(report -> directory.nodeRow(report.getId()).stream()
+                        .map(row -> of(
+                                directory.address(row),
+                                row,
+                                report,
+                                pools.getOrDefault(row.getId(), List.of()),
+                                loads)))
+                .toList();
+        return new Listing(nodes, moves);
+    }
+
+    static String describe(Move move) {
+        return switch (move.getStage()) {
+            case COPYING ->
+                "copying to node " + move.getNode()
+                        + (move.hasReplaces() ? ", in place of node " + move.getReplaces() : "");
+            case RELINKING -> "units are leaving node " + move.getNode();
+            case RELEASING, UNRECOGNIZED -> "releasing node " + move.getNode();
+        };
+    }
+
+    private static NodeJson of(NodeAddress address, NodeRow row, NodeReport report, List<String> pools, Loads loads) {
+        return new NodeJson(
+                address.id(),
+                address.host(),
+                address.peerPort(),
+                address.httpPort(),
+                address.mqttPort(),
+                Words.of(row.getState()),
+                row.getSeat() != NodeRow.Seat.NONE,
+                report.getHeard(),
+                report.getReady(),
+                report.getHeard() ? Long.toHexString(report.getProcessId()) : null,
+                pools,
+                report.getCoordinatesList(),
+                loads.on(address.id()),
+                loads.socketsOn(address.id()));
+    }
+}

@@ -1,0 +1,128 @@
+package tidewell.catalog.desk;
+
+import java.io.Reader;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tidewell.catalog.PoolSetting;
+import tidewell.catalog.wire.PoolEdit;
+import tidewell.catalog.wire.PoolEdits;
+import tidewell.catalog.wire.UnitEdit;
+import tidewell.catalog.wire.UnitEdits;
+import tidewell.input.FleetRow;
+import tidewell.input.InputException;
+import tidewell.input.Names;
+import tidewell.input.Table;
+import tidewell.protocol.log.Unit.Standing;
+
+/** Reads tables of pools and units as edits. An empty cell or a missing column leaves that value as it is. */
+final class Sheets {
+    static final int MAX_UNIT_ROWS = 2_500_000;
+
+    private static final String NO_OWNER = "(none)";
+
+    /** The standings that a person may write. */
+    enum Word {
+        ACTIVE,
+        SUSPENDED,
+        RETIRED
+    }
+
+    private Sheets() {}
+
+    static PoolEdits pools(String source, Reader text) {
+        var edits = PoolEdits.newBuilder();
+        Table.read(source, text, List.of("pool"), row -> {
+            if (edits.getEditsCount() == 0) {
+                refuseUnknownSettings(row);
+            }
+            if (edits.getEditsCount() == tidewell.input.PoolRow.MAX_POOLS) {
+                throw row.error("there are more than " + edits.getEditsCount() + " pools. Use fewer.");
+            }
+            edits.addEdits(pool(row));
+        });
+        refuseEmpty(source, edits.getEditsCount());
+        return edits.build();
+    }
+
+    static UnitEdits.Builder units(String source, Reader text) {
+        var edits = UnitEdits.newBuilder();
+        Table.read(source, text, List.of("unit"), row -> {
+            if (edits.getEditsCount() == 0 && Collections.disjoint(row.columns(), UnitJson.EDITABLE)) {
+                throw row.error("no column says what to change. The columns are: unit, "
+                        + String.join(", ", UnitJson.EDITABLE) + ".");
+            }
+            if (edits.getEditsCount() == MAX_UNIT_ROWS) {
+                throw row.error("there are more than " + MAX_UNIT_ROWS + " units. Split the table.");
+            }
+            edits.addEdits(unit(row).build().toByteString());
+        });
+        refuseEmpty(source, edits.getEditsCount());
+        return edits;
+    }
+
+    private static void refuseEmpty(String source, int rows) {
+        if (rows == 0) {
+            throw new InputException(source + ": it has a header and no rows. Add one.");
+        }
+    }
+
+    /** A misspelt setting would silently keep its default. Other columns, such as notes, are ignored. */
+    private static void refuseUnknownSettings(Table row) {
+        var known = Arrays.stream(PoolSetting.values()).map(PoolSetting::column).toList();
+        for (String column : row.columns()) {
+            String stem = column.replaceFirst("[_ ][^_ ]*$", "");
+            boolean near = known.stream()
+                    .anyMatch(setting -> setting.startsWith(stem + "_") || setting.startsWith(column + "_"));
+            if (!known.contains(column) && (near || column.matches(".*_(ms|s|pct|kw|mw|w)"))) {
+                throw row.error(
+                        column, "this is not a setting. The settings are: " + String.join(", ", known) + ", replicas.");
+            }
+        }
+    }
+
+    private static PoolEdit.Builder pool(Table row) {
+        String name = row.text("pool");
+        Names.poolProblem(name).ifPresent(problem -> {
+            throw row.error("pool", problem);
+        });
+        var edit = PoolEdit.newBuilder().setLine((int) row.line());
+        edit.getSettingsBuilder().setName(name);
+        for (var setting : PoolSetting.values()) {
+            setting.read(row, edit);
+        }
+        if (row.has("replicas")) {
+            edit.setReplicas((int) row.whole("replicas", 1, 7));
+        }
+        return edit;
+    }
+
+    private static UnitEdit.Builder unit(Table row) {
+        var edit = UnitEdit.newBuilder().setLine((int) row.line()).setName(row.name("unit"));
+        given(row, "pool", row::name, edit::setPool);
+        given(row, "maker", row::name, edit::setMaker);
+        given(row, "link", column -> row.choice(column, FleetRow.Link.class) == FleetRow.Link.DIRECT, edit::setDirect);
+        given(row, "discharge_kw", column -> thousandths(row, column, FleetRow.MAX_RATING_KW), edit::setDischargeW);
+        given(row, "charge_kw", column -> thousandths(row, column, FleetRow.MAX_RATING_KW), edit::setChargeW);
+        given(row, "capacity_kwh", column -> thousandths(row, column, FleetRow.MAX_CAPACITY_KWH), edit::setCapacityWh);
+        given(row, "owner", column -> row.text(column).equals(NO_OWNER) ? "" : row.name(column), edit::setOwner);
+        given(
+                row,
+                "standing",
+                column -> Standing.valueOf(row.choice(column, Word.class).name()),
+                edit::setStanding);
+        return edit;
+    }
+
+    private static <T> void given(Table row, String column, Function<String, T> read, Consumer<T> set) {
+        if (row.has(column)) {
+            set.accept(read.apply(column));
+        }
+    }
+
+    private static int thousandths(Table row, String column, double max) {
+        return (int) Math.round(row.number(column, 0.001, max) * 1000);
+    }
+}

@@ -1,0 +1,51 @@
+package tidewell.catalog.desk;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.wire.FoundUnit;
+import tidewell.input.FleetRow;
+import tidewell.input.Words;
+
+/**
+ * One slot of a pool, over HTTP.
+ *
+ * @param movingTo the pool in which a retired unit is about to be enrolled
+ * @param superseded the unit has since been enrolled in another slot
+ */
+record UnitJson(
+        String unit,
+        String pool,
+        String maker,
+        String link,
+        double dischargeKw,
+        double chargeKw,
+        double capacityKwh,
+        String owner,
+        String standing,
+        int slot,
+        @Nullable String movingTo,
+        boolean superseded) {
+    static final List<String> EDITABLE =
+            List.of("pool", "maker", "link", "discharge_kw", "charge_kw", "capacity_kwh", "owner", "standing");
+
+    /** {@code nextSlot} is where the listing goes on, and is left out at its end. */
+    record Listing(List<UnitJson> units, @Nullable Integer nextSlot) {}
+
+    static UnitJson of(FoundUnit found) {
+        var row = found.getRow();
+        var unit = row.getUnit();
+        return new UnitJson(
+                unit.getName(),
+                found.getPool(),
+                unit.getMaker(),
+                Words.of(unit.getDirect() ? FleetRow.Link.DIRECT : FleetRow.Link.CLOUD),
+                unit.getDischargeW() / 1e3,
+                unit.getChargeW() / 1e3,
+                unit.getCapacityWh() / 1e3,
+                unit.getOwner(),
+                Words.of(unit.getStanding()),
+                unit.getSlot(),
+                row.hasTransfer() ? row.getTransfer().getPool() : null,
+                row.getSuperseded());
+    }
+}

@@ -1,0 +1,76 @@
+package tidewell.catalog;
+
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.NodeEdits;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.PoolEdit;
+import tidewell.catalog.wire.PoolEdits;
+import tidewell.catalog.wire.UnitEdit;
+import tidewell.catalog.wire.UnitEdits;
+import tidewell.protocol.log.PoolSettings;
+
+/** Requests for tests. */
+final class Edits {
+    private Edits() {}
+
+    /** Pools p0, p1, ... */
+    static CatalogRequest.Builder pools(long... soldKw) {
+        var edits = PoolEdits.newBuilder();
+        for (int i = 0; i < soldKw.length; i++) {
+            edits.addEdits(pool("p" + i, soldKw[i]));
+        }
+        return CatalogRequest.newBuilder().setPools(edits);
+    }
+
+    static PoolEdit.Builder pool(String name, long soldKw) {
+        return PoolEdit.newBuilder()
+                .setSettings(PoolSettings.newBuilder().setName(name).setSoldW(soldKw * 1000))
+                .addGiven(PoolSettings.SOLD_W_FIELD_NUMBER);
+    }
+
+    static CatalogRequest.Builder replicas(String pool, int count) {
+        var edit = PoolEdit.newBuilder()
+                .setSettings(PoolSettings.newBuilder().setName(pool))
+                .setReplicas(count);
+        return CatalogRequest.newBuilder().setPools(PoolEdits.newBuilder().addEdits(edit));
+    }
+
+    static UnitEdit.Builder unit(String name, String pool) {
+        return UnitEdit.newBuilder()
+                .setName(name)
+                .setPool(pool)
+                .setMaker("m1")
+                .setDirect(false)
+                .setDischargeW(5000)
+                .setChargeW(5000)
+                .setCapacityWh(10_000);
+    }
+
+    static CatalogRequest.Builder units(Stream<UnitEdit.Builder> edits) {
+        var encoded = edits.map(edit -> edit.build().toByteString()).toList();
+        return CatalogRequest.newBuilder()
+                .setUnits(UnitEdits.newBuilder().addAllEdits(encoded).setAllowMoves(true));
+    }
+
+    /** Units u0, u1, ... dealt over the pools in turn. */
+    static CatalogRequest.Builder fleet(int units, int pools) {
+        return units(IntStream.range(0, units).mapToObj(i -> unit("u" + i, "p" + i % pools)));
+    }
+
+    static CatalogRequest.Builder state(int node, NodeRow.State state) {
+        return CatalogRequest.newBuilder().setNodes(NodeEdits.newBuilder().putStates(node, state));
+    }
+
+    static CatalogRequest.Builder add(int node) {
+        var address = Cluster.address(node);
+        var row = NodeRow.newBuilder()
+                .setId(node)
+                .setHost(address.host())
+                .setPeerPort(address.peerPort())
+                .setHttpPort(address.httpPort())
+                .setMqttPort(address.mqttPort());
+        return CatalogRequest.newBuilder().setNodes(NodeEdits.newBuilder().addAdditions(row));
+    }
+}
