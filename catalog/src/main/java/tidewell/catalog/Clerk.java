@@ -114,7 +114,9 @@ final class Clerk {
                     outcome.build(),
                     new ArrayDeque<>(delta.map(CatalogState::entries).orElse(List.of())));
         } catch (InputException refusal) {
-            var outcome = Outcome.newBuilder().setStatus(Outcome.Status.INVALID).setProblem(String.valueOf(refusal.getMessage()));
+            var outcome = Outcome.newBuilder()
+                    .setStatus(Outcome.Status.INVALID)
+                    .setProblem(String.valueOf(refusal.getMessage()));
             return new Verdict(outcome.build(), new ArrayDeque<>());
         } catch (RuntimeException | OutOfMemoryError failure) {
             LOG.error("The catalog could not work out a change", failure);
