@@ -97,7 +97,7 @@ final class Coordinator {
         boolean outdated =
                 intake.hasNewerThan(attempt) || ageMillis > Math.max(pool.getDeadlineMs(), pool.getPeriodMs());
         var allocation = Allocation.newBuilder()
-                .setEpoch(state.last().getEpoch() + 1)
+                .setEpoch(Math.max(state.last().getEpoch(), parts.ledger().epochBase()) + 1)
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
                 .setDueUs(world.clock().wallMicros() - ageMillis * 1_000)

@@ -1,6 +1,7 @@
 package tidewell.dispatch;
 
 import tidewell.planner.Planner;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.ReplicatedLog;
 
 /** The parts of a replica that outlive a term, as a coordinator borrows them. */
@@ -9,6 +10,7 @@ record Parts(
         ReplicatedLog log,
         PoolState state,
         Planner planner,
+        Ledger ledger,
         Peers peers,
         TargetInForce target,
         Notices notices) {}

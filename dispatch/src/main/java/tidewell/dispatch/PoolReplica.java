@@ -66,7 +66,7 @@ public final class PoolReplica implements StateMachine {
     }
 
     public void start(ReplicatedLog log) {
-        running = new Parts(world, log, state, planner, new Peers(world, log), target, notices);
+        running = new Parts(world, log, state, planner, ledger, new Peers(world, log), target, notices);
         running.peers().layout(layout);
         world.loop().execute(this::tick);
     }
@@ -138,7 +138,7 @@ public final class PoolReplica implements StateMachine {
                 state.roster().version(),
                 log.members(),
                 log.leader(),
-                log.term(),
+                ledger.tokenBase() + log.term(),
                 log.caughtUp()
                         && running.peers().inReach(log.leader())
                         && running.peers().majorityInReach(),
@@ -272,7 +272,8 @@ public final class PoolReplica implements StateMachine {
                 .filter(reading -> reading.getProcessId() == world.processId())
                 .filter(reading -> nowMillis < reading.getClockMs() + allocation.getFenceMs())
                 .findAny();
-        echo.ifPresent(reading -> shards.command(entry.getToken(), allocation, reading.getClockMs()));
+        echo.ifPresent(
+                reading -> shards.command(ledger.tokenBase() + entry.getToken(), allocation, reading.getClockMs()));
         arrival.ifPresent(came -> target.committed(allocation, came.atMillis()));
         if (echo.isPresent()) {
             planner.commanded(state.lastStamp(), allocation.getSetpoints(), nowMillis);

@@ -44,12 +44,13 @@ final class RecordQueue {
             if (stamp > state.lastStamp() || !makeRoom()) {
                 break;
             }
+            // A log's first record of a unit proves nothing about earlier commands: the log may be a restored one.
             entries.getLast()
                     .addSlots(slot)
                     .addStamps(stamp)
                     .addDeliveredW(record.getDeliveredW())
                     .addInForceMs(record.getInForceMs())
-                    .addFirstSinceBoot(record.getFirstSinceBoot());
+                    .addFirstSinceBoot(record.getFirstSinceBoot() || mark == Stamp.NONE);
             mark = stamp;
         }
         queuedThrough[slot] = mark;

@@ -13,6 +13,16 @@ public interface Ledger {
     /** Asked of the coordinator about once a second. What it gives may come back as an entry's {@code ledger}. */
     Optional<ByteString> proposal();
 
+    /** Added to each term to make a token. A pool restored from a backup has a new log, and its units do not. */
+    default long tokenBase() {
+        return 0;
+    }
+
+    /** New epochs lie above this, for the same reason. */
+    default long epochBase() {
+        return 0;
+    }
+
     /** See {@link StateMachine#snapshot}. It covers all that is not yet sealed on a majority. */
     List<ByteString> snapshot();
 
