@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import tidewell.checker.Checker;
+import tidewell.checker.Result;
 import tidewell.drill.client.Export;
+import tidewell.drill.client.NodeCosts;
 import tidewell.drill.client.Operator;
 import tidewell.drill.local.Cut;
 import tidewell.drill.local.NodeEvents;
@@ -32,7 +35,9 @@ final class Drill {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
 
     /** {@code livePools} shows a table of the pools as the drill runs. {@code keepData} keeps the nodes' disks. */
-    record Options(boolean livePools, boolean keepData) {}
+    record Options(boolean livePools, boolean keepData) {
+        static final Options PLAIN = new Options(false, false);
+    }
 
     private final Rig rig;
     private final Timetable times;
@@ -43,12 +48,15 @@ final class Drill {
     private Drill(Rig rig, Scenario scenario, Progress progress) {
         this.rig = rig;
         this.progress = progress;
-        costs = new NodeCosts(rig);
+        costs = new NodeCosts(
+                rig.remote(), node -> rig.local().nodes().get(node).usage());
         times = new Timetable(scenario, WallClock.after(LEAD_IN));
     }
 
-    static void run(Path scenarioFile, Scenario scenario, Path out, Options options, Progress progress)
+    /** Runs a scenario, scores its history, and prints the scores and verdicts. */
+    static Result run(Path scenarioFile, Path out, Options options, Progress progress)
             throws IOException, InterruptedException {
+        Scenario scenario = Scenario.load(scenarioFile);
         Sizing sizing = Sizing.of(scenario);
         try (var folder = HistoryFolder.claim(out)) {
             List<String> simulatorOptions =
@@ -61,6 +69,10 @@ final class Drill {
                     rig.local().discardData();
                 }
             }
+            progress.say("Scoring the history");
+            Result result = Checker.check(scenario, out);
+            progress.say("\n" + result.text() + "\nReport: " + out.resolve(Checker.REPORT));
+            return result;
         }
     }
 
@@ -76,7 +88,7 @@ final class Drill {
                 costs.write(folder);
             }
             progress.say("Exporting the settlement record");
-            Export.write(rig.remote(), folder, progress::warn);
+            Export.write(rig.remote(), _ -> true, folder, progress::warn);
         }
     }
 
@@ -133,7 +145,7 @@ final class Drill {
         Optional<String> unrest = WallClock.awaitNone(deadlineMicros, rig.remote()::lackOfRest);
         simulators.finish();
         WallClock.awaitNone(deadlineMicros, simulators::lackOfReceipts)
-                .map(lack -> lack + unrest.map(what -> ", and only " + what).orElse(""))
+                .map(lack -> lack + unrest.map(what -> ", and " + what).orElse(""))
                 .ifPresent(lack -> progress.warn("after " + DRAIN_TIMEOUT.toSeconds() + " s, " + lack));
         simulators.stop().ifPresent(progress::warn);
     }

@@ -7,7 +7,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tidewell.drill.support.Progress;
 import tidewell.scenario.Recipe;
-import tidewell.scenario.Scenario;
 
 @Command(
         name = "drill",
@@ -31,8 +30,7 @@ public final class DrillCommand extends LongCommand {
 
     @Override
     boolean run(Progress progress) throws IOException, InterruptedException {
-        Path file = Recipe.resolve(scenario, out.resolve("scenario"));
-        Drill.run(file, Scenario.load(file), out, new Drill.Options(live, keepData), progress);
-        return true;
+        Path file = Recipe.resolve(scenario, HistoryFolder.generated(out));
+        return Drill.run(file, out, new Drill.Options(live, keepData), progress).ok();
     }
 }

@@ -71,6 +71,11 @@ final class HistoryFolder implements AutoCloseable {
         return NAMES.stream().map(path::resolve);
     }
 
+    /** Where the tables of a scenario that is generated for this drill go. */
+    static Path generated(Path out) {
+        return out.resolve("scenario");
+    }
+
     Path path() {
         return path;
     }

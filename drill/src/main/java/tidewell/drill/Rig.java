@@ -52,7 +52,7 @@ record Rig(LocalCluster local, RemoteCluster remote) implements AutoCloseable {
     }
 
     private void bringUp(Plan plan, Progress progress) throws IOException, InterruptedException {
-        require(remote::lackOfNodes);
+        require(remote.watch()::lackOfNodes);
         progress.say("Enrolling %,d units in %d pools"
                 .formatted(plan.scenario.fleet().size(), plan.scenario.pools().size()));
         remote.enrolment().enrol();
@@ -60,23 +60,21 @@ record Rig(LocalCluster local, RemoteCluster remote) implements AutoCloseable {
         progress.say("Starting the simulated fleet in %d processes".formatted(plan.sizing.simulators()));
         local.startSimulators(plan.scenarioFile, plan.simulatorOptions);
         require(local.simulators()::lackOfLinks);
-        await(ANSWERING_TIMEOUT, remote::lackOfAnsweringUnits)
-                .ifPresent(lack -> progress.warn("going on, although only " + lack));
+        WallClock.awaitNone(WallClock.after(ANSWERING_TIMEOUT), unlessCrashed(remote::lackOfAnsweringUnits))
+                .ifPresent(lack -> progress.warn("going on, although " + lack));
     }
 
     private void require(Supplier<Optional<String>> lack) throws InterruptedException {
-        await(START_TIMEOUT, lack).ifPresent(what -> {
-            throw new DrillFailure("the cluster was not ready in " + START_TIMEOUT.toMinutes() + " minutes: " + what);
-        });
+        DrillFailure.unlessSupplied(START_TIMEOUT, unlessCrashed(lack));
     }
 
-    private Optional<String> await(Duration timeout, Supplier<Optional<String>> lack) throws InterruptedException {
-        return WallClock.awaitNone(WallClock.after(timeout), () -> {
+    private Supplier<Optional<String>> unlessCrashed(Supplier<Optional<String>> lack) {
+        return () -> {
             local.crash().ifPresent(obituary -> {
                 throw new DrillFailure(obituary);
             });
             return lack.get();
-        });
+        };
     }
 
     @Override

@@ -19,6 +19,7 @@ import tidewell.drill.support.WallClock;
 import tidewell.web.Json;
 import tidewell.web.NodeClient;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** What a client can know of a cluster by asking each node for its status twice a second. */
 public final class ClusterWatch implements AutoCloseable {
@@ -36,6 +37,8 @@ public final class ClusterWatch implements AutoCloseable {
     private final List<NodeClient> nodes;
     private final Map<Integer, Sighting> sightings = new ConcurrentHashMap<>();
     private final Map<String, List<Integer>> lastReplicas = new ConcurrentHashMap<>();
+    private final Map<Integer, Vitals> vitals = new ConcurrentHashMap<>();
+    private final Map<Integer, String> lastProblems = new ConcurrentHashMap<>();
     private final Tasks polls = Tasks.light("watch");
 
     public ClusterWatch(List<NodeClient> nodes) {
@@ -69,10 +72,12 @@ public final class ClusterWatch implements AutoCloseable {
     private void poll(int node) {
         NodeClient client = nodes.get(node);
         var request = client.request("/v1/status").timeout(POLL_TIMEOUT).build();
+        long askedMicros = WallClock.nowMicros();
         try (InputStream body = client.send(request).body()) {
-            Map<String, PoolView> pools = Json.MAPPER
-                    .readTree(body.readAllBytes())
-                    .required("pools")
+            long answeredMicros = WallClock.nowMicros();
+            JsonNode status = Json.MAPPER.readTree(body.readAllBytes());
+            vitals(node).take(status, askedMicros, answeredMicros);
+            Map<String, PoolView> pools = status.required("pools")
                     .valueStream()
                     .map(PoolView::of)
                     .collect(Collectors.toMap(PoolView::pool, view -> view));
@@ -82,6 +87,7 @@ public final class ClusterWatch implements AutoCloseable {
                     .forEach(view -> lastReplicas.put(view.pool(), view.replicas()));
         } catch (IOException | JacksonException unreachable) {
             sightings.remove(node);
+            lastProblems.put(node, " (" + unreachable + ")");
         }
     }
 
@@ -90,7 +96,19 @@ public final class ClusterWatch implements AutoCloseable {
                 .filter(sighting -> WallClock.nowMicros() < sighting.trustedUntilMicros);
     }
 
-    public boolean answers(int node) {
+    public Vitals vitals(int node) {
+        return vitals.computeIfAbsent(node, _ -> new Vitals());
+    }
+
+    public Optional<String> lackOfNodes() {
+        return allNodes().stream()
+                .filter(node -> !answers(node))
+                .findFirst()
+                .map(node -> "node " + node + " does not answer at "
+                        + nodes.get(node).address() + lastProblems.getOrDefault(node, ""));
+    }
+
+    private boolean answers(int node) {
         return sighting(node).isPresent();
     }
 

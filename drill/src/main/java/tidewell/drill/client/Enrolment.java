@@ -3,6 +3,7 @@ package tidewell.drill.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +63,11 @@ public final class Enrolment {
                 .map(SimUnit::nameplate)
                 .gather(Gatherers.windowFixed(UNITS_PER_REQUEST))
                 .forEach(units -> post("/v1/units", FleetRow.COLUMNS, units, FleetRow::writeTo));
+    }
+
+    /** Sets how long every pool follows a target when no new one comes. */
+    public void keepTargetsFor(Duration time) {
+        postPools(scenario.pools(), _ -> time.toMillis());
     }
 
     /** Lets go of the last target in pools that would keep it too long for the drill's end. Says why if it cannot. */

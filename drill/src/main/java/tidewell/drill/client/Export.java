@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tidewell.drill.support.Folders;
 import tidewell.drill.support.Tasks;
 import tidewell.drill.support.WallClock;
@@ -30,18 +31,23 @@ public final class Export {
     private static final int MAX_ERROR_BYTES = 500;
 
     private final RemoteCluster cluster;
+    private final Predicate<String> settled;
     private final Consumer<String> warnings;
     private final Semaphore downloads = new Semaphore(MAX_POOLS_AT_ONCE);
 
-    private Export(RemoteCluster cluster, Consumer<String> warnings) {
+    private Export(RemoteCluster cluster, Predicate<String> settled, Consumer<String> warnings) {
+        this.settled = settled;
         this.cluster = cluster;
         this.warnings = warnings;
     }
 
-    /** A pool that no node will export gets a warning and no rows, which the checker then counts against it. */
-    public static void write(RemoteCluster cluster, Path folder, Consumer<String> warnings)
+    /**
+     * Fetches every pool's revisions, and the settlement of those that are {@code settled} here. A pool that no node
+     * will export gets a warning and no rows, which the checker then counts against it.
+     */
+    public static void write(RemoteCluster cluster, Predicate<String> settled, Path folder, Consumer<String> warnings)
             throws IOException, InterruptedException {
-        var export = new Export(cluster, warnings);
+        var export = new Export(cluster, settled, warnings);
         Path settlement = Files.createDirectories(folder.resolve("settlement"));
         Path revisions = Files.createTempDirectory(folder, "revisions");
         try (var tasks = Tasks.dedicated("export")) {
@@ -59,7 +65,9 @@ public final class Export {
     /** Revisions come second, so that they include every one that the settlement rows name. */
     private void fetchPool(String pool, Path settlement, Path revisions) throws IOException, InterruptedException {
         try {
-            fetch(pool, "settlement.csv", settlement.resolve(pool + ".csv"));
+            if (settled.test(pool)) {
+                fetch(pool, "settlement.csv", settlement.resolve(pool + ".csv"));
+            }
             fetch(pool, "revisions.csv", revisions.resolve(pool + ".csv"));
         } finally {
             downloads.release();

@@ -46,13 +46,6 @@ public final class RemoteCluster implements AutoCloseable {
 
     // Each of these says what is still lacking, if anything is.
 
-    public Optional<String> lackOfNodes() {
-        return watch.allNodes().stream()
-                .filter(node -> !watch.answers(node))
-                .findFirst()
-                .map(node -> "node " + node + " does not answer");
-    }
-
     public Optional<String> lackOfEnrolment() {
         return lack("are ready with all its units", view -> view.units() == unitsByPool.getOrDefault(view.pool(), 0L));
     }
@@ -70,8 +63,8 @@ public final class RemoteCluster implements AutoCloseable {
             List<PoolView> views = watch.views(pool, watch.allNodes());
             long passed = views.stream().filter(PoolView::ready).filter(test).count();
             if (passed < scenario.replicas()) {
-                return Optional.of(
-                        "%d of %s's %d replicas %s: %s".formatted(passed, pool, scenario.replicas(), state, views));
+                return Optional.of("only %d of %s's %d replicas %s: %s"
+                        .formatted(passed, pool, scenario.replicas(), state, views));
             }
         }
         return Optional.empty();

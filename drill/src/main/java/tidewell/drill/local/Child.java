@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A process that cannot outlive this one. */
@@ -106,14 +107,25 @@ final class Child {
     }
 
     private String endOfLog() {
+        List<String> lines = logLines();
+        return String.join("\n", lines.subList(Math.max(0, lines.size() - QUOTED_LOG_LINES), lines.size()))
+                .indent(4)
+                .stripTrailing();
+    }
+
+    /** The last line of its log that has these words, after its name. */
+    Optional<String> lastSaid(String words) {
+        return logLines().reversed().stream()
+                .filter(line -> line.contains(words))
+                .findFirst()
+                .map(line -> name + ": " + line);
+    }
+
+    private List<String> logLines() {
         try {
-            List<String> lines =
-                    new String(Files.readAllBytes(log), UTF_8).lines().toList();
-            return String.join("\n", lines.subList(Math.max(0, lines.size() - QUOTED_LOG_LINES), lines.size()))
-                    .indent(4)
-                    .stripTrailing();
+            return new String(Files.readAllBytes(log), UTF_8).lines().toList();
         } catch (IOException problem) {
-            return "    (unreadable: " + problem + ")";
+            return List.of("(unreadable: " + problem + ")");
         }
     }
 }

@@ -1,6 +1,7 @@
 package tidewell.drill.local;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import tidewell.drill.support.Folders;
+import tidewell.drill.support.Usage;
 
 /**
  * One node through all its incarnations. Faults may overlap, so they are counted: the node runs again only when the
@@ -131,15 +133,18 @@ public final class LocalNode {
         incarnations.getLast().peakResidentKib();
     }
 
-    public synchronized Duration cpuTime() {
-        return incarnations.stream().map(Child::cpuTime).reduce(Duration.ZERO, Duration::plus);
-    }
-
-    public synchronized long peakResidentKib() {
-        return incarnations.stream().mapToLong(Child::peakResidentKib).max().orElseThrow();
-    }
-
-    public long diskBytes() throws IOException {
-        return Folders.bytes(data);
+    public synchronized Usage usage() {
+        try {
+            return new Usage(
+                    incarnations.stream().map(Child::cpuTime).reduce(Duration.ZERO, Duration::plus),
+                    incarnations.stream()
+                                    .mapToLong(Child::peakResidentKib)
+                                    .max()
+                                    .orElseThrow()
+                            / 1_024,
+                    Folders.bytes(data));
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
 }

@@ -29,7 +29,9 @@ public final class Simulators {
     }
 
     public Optional<String> lackOfLinks() {
-        return lackOf("ready");
+        return lackOf("ready")
+                .map(lack ->
+                        lack + lastSaid("waiting:").map(why -> " (" + why + ")").orElse(""));
     }
 
     /** Sets the wall clock of the scenario's time 0. */
@@ -68,7 +70,14 @@ public final class Simulators {
         return all.stream()
                 .filter(simulator -> simulator.child.process().exitValue() != 0)
                 .findFirst()
-                .map(simulator -> simulator.child.obituary());
+                .map(simulator -> simulator.child.obituary())
+                .or(() -> lastSaid("behind the clock"));
+    }
+
+    private Optional<String> lastSaid(String words) {
+        return all.stream()
+                .flatMap(simulator -> simulator.child.lastSaid(words).stream())
+                .findFirst();
     }
 
     public Optional<String> crash() {

@@ -24,6 +24,14 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
 
     /** What a machine offers. {@code openFiles} is the limit for each process. */
     public record Machine(int cores, long memoryMib, long openFiles) {
+        private static final int UNITS_PER_CORE = 7_500;
+        private static final int UNITS_PER_GIB = 6_000;
+
+        /** The largest fleet that three nodes and its simulators can run here with time to spare. */
+        public long comfortableUnits() {
+            return Math.min((long) cores * UNITS_PER_CORE, Math.max(1, memoryMib >> 10) * UNITS_PER_GIB);
+        }
+
         public static Machine here() {
             var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
             return new Machine(

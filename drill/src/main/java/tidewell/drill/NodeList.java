@@ -1,0 +1,42 @@
+package tidewell.drill;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import tidewell.input.InputException;
+import tidewell.web.NodeClient;
+import tidewell.web.NodeOptions;
+
+/** The options that name all of a cluster's nodes. */
+final class NodeList {
+    @Option(
+            names = "--nodes",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Every node's HTTP address, in the order of their numbers.")
+    private List<String> addresses;
+
+    @Option(names = "--tls", paramLabel = "DIR", description = "An administrator's identity, made by `tidewell pki`.")
+    private @Nullable Path tls;
+
+    List<NodeClient> clients() {
+        return addresses.stream().map(this::client).toList();
+    }
+
+    private NodeClient client(String address) {
+        String node = "--node=" + address;
+        String[] options = tls == null ? new String[] {node} : new String[] {node, "--tls=" + tls};
+        return CommandLine.populateCommand(new NodeOptions(), options).client();
+    }
+
+    List<NodeClient> clients(int expected) {
+        if (addresses.size() != expected) {
+            throw new InputException("--nodes has %d addresses, but the scenario has %d nodes. Give one for each."
+                    .formatted(addresses.size(), expected));
+        }
+        return clients();
+    }
+}
