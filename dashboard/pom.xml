@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>tidewell</groupId>
-      <artifactId>tidewell-protocol</artifactId>
+      <artifactId>tidewell-dispatch</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

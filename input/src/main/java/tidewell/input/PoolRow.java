@@ -2,6 +2,7 @@ package tidewell.input;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** A row of a pools table. The power is sold in each direction. */
@@ -9,6 +10,8 @@ public record PoolRow(String name, long soldWatts) {
     public static final List<String> COLUMNS = List.of("pool", "sold_kw");
     public static final int MAX_POOLS = 10_000;
     public static final double MAX_SOLD_KW = 100_000_000;
+
+    private static final List<String> SUM_LABELS = List.of("total", "totals", "subtotal", "sum", "summe", "gesamt");
 
     /** Reads the rows of one table, and remembers them in order to refuse a repeat. */
     public static final class Parser {
@@ -19,6 +22,9 @@ public record PoolRow(String name, long soldWatts) {
             Names.poolProblem(name).ifPresent(problem -> {
                 throw row.error("pool", problem);
             });
+            if (SUM_LABELS.contains(name.toLowerCase(Locale.ROOT))) {
+                throw row.error("pool", name + " looks like a spreadsheet's sum. Remove the row, or rename the pool.");
+            }
             Long earlier = lines.put(name, row.line());
             if (earlier != null) {
                 throw row.error("pool", name + " is a duplicate of line " + earlier + ". List each pool once.");

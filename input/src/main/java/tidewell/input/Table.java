@@ -19,7 +19,7 @@ import tools.jackson.core.JacksonException;
  * {@link InputException} that names the file, line and column. Columns are asked for in lower case.
  */
 public final class Table {
-    private static final Pattern GROUPED_THOUSANDS = Pattern.compile("[-+]?[1-9][0-9]{0,2},[0-9]{3}");
+    private static final Pattern GROUPED_THOUSANDS = Pattern.compile("[-+]?[1-9][0-9]{0,2}[.,][0-9]{3}");
     private static final double MAX_EXACT_WHOLE = 0x1p53;
 
     private final String source;
@@ -133,23 +133,27 @@ public final class Table {
                             + " is not a number. Write it like 1234.5, with no unit and no thousands separator.");
         }
         if (text.indexOf(',') >= 0) {
-            if (header.separator() != ';'
-                    && decimalMark != ','
-                    && GROUPED_THOUSANDS.matcher(text).matches()) {
-                throw error(
-                        column,
-                        "the comma in " + TextFiles.quote(text)
-                                + " may mark decimals or thousands. Write it like 1234.5.");
-            }
-            keepToOneDecimalMark(column, ',');
+            checkDecimalMark(column, ',');
         } else if (text.indexOf('.') >= 0) {
-            keepToOneDecimalMark(column, '.');
+            checkDecimalMark(column, '.');
         }
         return value;
     }
 
-    /** Where a file uses both marks, one of them groups thousands, and reading it as a decimal is wrong a thousandfold. */
-    private void keepToOneDecimalMark(String column, char mark) {
+    /**
+     * Taking a thousands separator for a decimal mark is wrong a thousandfold. So a file keeps to one mark, and 1.500 or
+     * 1,500 is read only if that mark has been seen before or is the one that goes with the file's separator.
+     */
+    private void checkDecimalMark(String column, char mark) {
+        char usual = header.separator() == ';' ? ',' : '.';
+        if (decimalMark == 0
+                && mark != usual
+                && GROUPED_THOUSANDS.matcher(text(column)).matches()) {
+            throw error(
+                    column,
+                    "the '" + mark + "' in " + TextFiles.quote(text(column))
+                            + " may mark decimals or thousands. Write it like 1234" + usual + "5.");
+        }
         if (decimalMark != 0 && decimalMark != mark) {
             throw error(
                     column,

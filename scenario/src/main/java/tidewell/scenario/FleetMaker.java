@@ -122,7 +122,7 @@ final class FleetMaker {
                 slow ? between(15, 50) : between(80, 200),
                 slow ? between(500, 2500) : between(100, 400),
                 chance(recipe.weakShare()) ? 0.9 : 1,
-                Math.rint(nameplate.dischargeWatts() * random.nextDouble(-0.1, 0.2) / 10) / 100,
+                Math.round(nameplate.dischargeWatts() * random.nextDouble(-0.1, 0.2) / 10) / 100.0,
                 recipe.dropsPerH() * (chance(FLAKY_SHARE) ? FLAKY_DROPS_FACTOR : 1),
                 30);
     }
