@@ -1,0 +1,98 @@
+package tidewell.dashboard;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tidewell.protocol.Clock;
+import tidewell.web.Access;
+import tidewell.web.HttpException;
+import tidewell.web.Request;
+import tidewell.web.Response;
+import tidewell.web.Router;
+
+/** Serves the control room page, and the overview that it polls. It changes nothing in the cluster. */
+public final class Dashboard implements AutoCloseable {
+    private static final long SAMPLE_MILLIS = 1_000;
+    /** Enough that each of a node's pools has its current notices among them. */
+    private static final int MAX_NOTICES_SENT = 1_000;
+
+    private static final Pattern FILE = Pattern.compile("[a-z]+\\.(html|css|js|svg)");
+    private static final Map<String, String> TYPES =
+            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+    /** The browser itself then refuses anything from outside, any inline script, and being framed. */
+    private static final String POLICY =
+            "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+    private final Site site;
+    private final Clock clock;
+    private final Recorder recorder = new Recorder();
+    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofVirtual().name("dashboard").factory());
+
+    public Dashboard(Site site, Clock clock) {
+        this.site = site;
+        this.clock = clock;
+    }
+
+    /** Adds the routes, and starts to keep the recent history. */
+    public void start(Router router) {
+        router.get("/", Access.ANYONE, _ -> file("index.html"))
+                .get("/dashboard/overview", Access.READ_FILTERED, this::overview)
+                .get("/dashboard/{file}", Access.ANYONE, request -> file(request.path("file")));
+        var _ = sampler.scheduleAtFixedRate(
+                () -> recorder.record(site.replicas(), clock.nowMillis()), 0, SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** What this node knows, with this much history. */
+    public NodeView view(int historySeconds) {
+        long nowMillis = clock.nowMillis();
+        return new NodeView(
+                site.self(),
+                site.replicas().stream()
+                        .map(seen -> PoolView.of(
+                                site.self(),
+                                seen,
+                                recorder.last(seen.status().settings().getName(), historySeconds, nowMillis)))
+                        .toList(),
+                site.notices(MAX_NOTICES_SENT).stream().map(NoticeView::of).toList());
+    }
+
+    private Response overview(Request request) {
+        int seconds = Math.clamp(request.queryLong("history_s", 0), 0, Recorder.KEPT_SECONDS);
+        List<CompletableFuture<Optional<NodeView>>> asked = site.nodes().keySet().stream()
+                .map(node -> node == site.self()
+                        ? CompletableFuture.completedFuture(view(seconds))
+                        : site.ask(node, seconds))
+                .map(answer -> answer.handle((view, _) -> Optional.ofNullable(view)))
+                .toList();
+        List<NodeView> answers =
+                asked.stream().flatMap(answer -> answer.join().stream()).toList();
+        return Response.json(Overview.of(site, answers, request.identity()::mayRead));
+    }
+
+    private static Response file(String name) throws IOException {
+        Matcher known = FILE.matcher(name);
+        try (InputStream bytes = known.matches() ? Dashboard.class.getResourceAsStream(name) : null) {
+            if (bytes == null) {
+                throw HttpException.notFound("the dashboard has no such file: open / instead");
+            }
+            return Response.bytes(
+                            Objects.requireNonNull(TYPES.get(known.group(1))) + "; charset=utf-8", bytes.readAllBytes())
+                    .withHeader("Content-Security-Policy", POLICY);
+        }
+    }
+
+    @Override
+    public void close() {
+        sampler.shutdownNow();
+    }
+}

@@ -1,0 +1,85 @@
+package tidewell.dashboard;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.net.URI;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The whole cluster, put together from the nodes that answered. Its size depends on pools and makers, not on units. */
+record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeView> notices) {
+    static final int MAX_NOTICES = 200;
+
+    /** A deposed coordinator may still believe in itself, so the newest token counts before that belief. */
+    private static final Comparator<PoolView> TRUST = Comparator.comparing(
+                    (PoolView view) -> view.ageMs() <= Condition.STALE_MILLIS)
+            .thenComparing(PoolView::ready)
+            .thenComparingLong(PoolView::token)
+            .thenComparing(view -> view.coordinator() == view.node());
+
+    /** The view is missing if no replica answered. */
+    record Pool(String name, String condition, @Nullable PoolView view) {}
+
+    record Node(int id, URI address, boolean answering, int replicas, int replicasBehind, List<String> coordinates) {}
+
+    static Overview of(Site site, List<NodeView> answers, Predicate<String> mayRead) {
+        List<NoticeView> notices = distinctNotices(answers, mayRead);
+        Map<String, List<NoticeView>> noticesByPool = notices.stream().collect(groupingBy(NoticeView::pool));
+        Map<String, List<PoolView>> views =
+                answers.stream().flatMap(answer -> answer.pools().stream()).collect(groupingBy(PoolView::pool));
+        List<Pool> pools = site.pools().stream()
+                .filter(mayRead)
+                .sorted()
+                .map(name -> {
+                    PoolView best = views.getOrDefault(name, List.of()).stream()
+                            .max(TRUST)
+                            .orElse(null);
+                    Condition condition = Condition.of(best, noticesByPool.getOrDefault(name, List.of()));
+                    return new Pool(name, condition.name().toLowerCase(Locale.ROOT), best);
+                })
+                .toList();
+        List<Node> nodes = new TreeMap<>(site.nodes())
+                .entrySet().stream()
+                        .map(node -> node(node.getKey(), node.getValue(), answers, pools))
+                        .toList();
+        return new Overview(
+                site.self(), pools, nodes, notices.stream().limit(MAX_NOTICES).toList());
+    }
+
+    /** Newest first. Every replica tells of the same notice. */
+    private static List<NoticeView> distinctNotices(List<NodeView> answers, Predicate<String> mayRead) {
+        Set<List<Object>> seen = new HashSet<>();
+        return answers.stream()
+                .flatMap(answer -> answer.notices().stream())
+                .sorted(Comparator.comparingLong(NoticeView::ageMs))
+                .filter(notice ->
+                        mayRead.test(notice.pool()) && seen.add(List.of(notice.pool(), notice.epoch(), notice.kind())))
+                .toList();
+    }
+
+    private static Node node(int id, URI address, List<NodeView> answers, List<Pool> pools) {
+        Optional<NodeView> answer =
+                answers.stream().filter(view -> view.node() == id).findAny();
+        List<PoolView> replicas = answer.map(NodeView::pools).orElse(List.of());
+        return new Node(
+                id,
+                address,
+                answer.isPresent(),
+                replicas.size(),
+                (int) replicas.stream()
+                        .filter(view -> !view.ready() || view.ageMs() > Condition.STALE_MILLIS)
+                        .count(),
+                pools.stream()
+                        .filter(pool -> pool.view != null && pool.view.ready() && pool.view.coordinator() == id)
+                        .map(Pool::name)
+                        .toList());
+    }
+}

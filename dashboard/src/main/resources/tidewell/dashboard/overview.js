@@ -1,0 +1,108 @@
+// All pools at a glance.
+
+import { fullRange, powerChart } from "./chart.js";
+import { el, facts, hash, link, panel, table } from "./dom.js";
+import { count, power, sum } from "./format.js";
+import { badge, legend, level, makersPanel, noticesPanel } from "./panels.js";
+
+/** @import {Feed} from "./feed.js" */
+/** @import {ClusterNode, Overview, Point, Pool, PoolView} from "./types.js" */
+
+const SPAN_MILLIS = 120_000;
+const MAX_NOTICES = 5;
+const MAX_NAMED = 12;
+
+/**
+ * @param {Overview} overview
+ * @param {Feed} feed
+ */
+export function overviewPage(overview, feed) {
+  const known = overview.pools.flatMap(({ view, condition }) => (view && condition !== "no_data" ? [view] : []));
+  const cards = overview.pools.map((pool) => card(pool, feed.history(pool.name)));
+  return [
+    el("div.summary", [headline(overview), totals(known, overview.pools.length)]),
+    el("div.columns", [
+      el("section", [
+        el("div.heading", [el("h2", "Pools, last 2 minutes"), legend()]),
+        cards.length ? el("div.cards", cards) : el("p.quiet", "There are no pools yet. Create them with: tidewell pools"),
+      ]),
+      el("aside", [noticesPanel(overview.notices, MAX_NOTICES), makersPanel(known), nodesPanel(overview.nodes)]),
+    ]),
+  ];
+}
+
+/** @param {Overview} overview */
+function headline({ pools, nodes }) {
+  const [alarms, warnings] = ["alarm", "warning"].map((wanted) => pools.filter((pool) => level(pool.condition) === wanted));
+  const troubled = [...alarms, ...warnings];
+  const down = nodes.filter((node) => !node.answering).length;
+  return el("div.headline", [
+    el("h1", troubled.length ? `Attention: ${troubled.length} of ${pools.length} pools` : "No pool needs attention"),
+    el("p", [
+      el(down ? "span.badge.alarm" : "span.quiet", `${nodes.length - down} of ${nodes.length} nodes answering`),
+      ...troubled.slice(0, MAX_NAMED).map((pool) => link(pool.name, "pool", pool.name)),
+    ]),
+  ]);
+}
+
+/**
+ * Unknown is not zero, so totals say when they leave pools out.
+ * @param {PoolView[]} views
+ * @param {number} pools
+ */
+function totals(views, pools) {
+  const sold = sum(views, (view) => view.sold_watts);
+  /** @type {(watts: (view: PoolView) => number) => string} */
+  const total = (watts) => (views.length ? power(sum(views, watts), sold) : "–");
+  const [answering, units] = [sum(views, (view) => view.figures.answering), sum(views, (view) => view.figures.units)];
+  return el("div", [
+    facts([
+      ["Target", total((view) => view.target_watts)],
+      ["Delivery", total((view) => view.figures.delivered_watts)],
+      ["Sold", total((view) => view.sold_watts)],
+      ["Firm up", total((view) => view.figures.up.firm_watts)],
+      ["Firm down", total((view) => view.figures.down.firm_watts)],
+      [`Answering, of ${count(units)}`, count(answering)],
+    ]),
+    views.length < pools ? el("span.badge.alarm", `These totals cover only ${views.length} of ${pools} pools`) : "",
+  ]);
+}
+
+/**
+ * @param {Pool} pool
+ * @param {Point[]} history
+ */
+function card({ name, condition, view }, history) {
+  /** @type {(watts: (view: PoolView) => number) => string} */
+  const figure = (watts) => (view && condition !== "no_data" ? power(watts(view), view.sold_watts) : "–");
+  return el(
+    `a.card.${level(condition)}`,
+    [
+      el("div.heading", [el("h3", name), badge(condition)]),
+      powerChart(history, SPAN_MILLIS, fullRange(history, view?.sold_watts ?? 0)),
+      facts([
+        ["Target", figure((seen) => seen.target_watts)],
+        ["Delivery", figure((seen) => seen.figures.delivered_watts)],
+        ["Reserve", figure((seen) => (seen.target_watts < 0 ? seen.figures.down : seen.figures.up).reserve_watts)],
+      ]),
+    ],
+    { href: hash("pool", name) },
+  );
+}
+
+/** @param {ClusterNode[]} nodes */
+function nodesPanel(nodes) {
+  const rows = nodes.map((node) => [
+    el("a", `Node ${node.id}`, { href: node.address }),
+    nodeState(node),
+    node.answering ? count(node.replicas) : "–",
+    node.coordinates.join(" "),
+  ]);
+  return panel("Nodes", table(["Node", "State", ">Replicas", "Coordinates"], rows));
+}
+
+/** @param {ClusterNode} node */
+function nodeState(node) {
+  if (!node.answering) return el("span.badge.alarm", "Not answering");
+  return node.replicas_behind ? el("span.badge.warning", `${node.replicas_behind} not ready`) : el("span.badge.calm", "Ready");
+}

@@ -1,0 +1,75 @@
+// The pieces that the overview and a pool's page share.
+
+import { shareBar } from "./chart.js";
+import { el, link, panel, table } from "./dom.js";
+import { age, count, power, sum } from "./format.js";
+
+/** @import {Maker, Notice, PoolView} from "./types.js" */
+
+/** @type {Record<string, {words: string, level: "alarm" | "warning" | "calm"}>} */
+const CONDITIONS = {
+  no_data: { words: "No data", level: "alarm" },
+  no_coordinator: { words: "No coordinator", level: "alarm" },
+  short: { words: "Short", level: "alarm" },
+  unconfirmed: { words: "Unconfirmed", level: "warning" },
+  operator_silent: { words: "Operator silent", level: "warning" },
+  uncovered: { words: "Reserve low", level: "warning" },
+  idle: { words: "No target yet", level: "calm" },
+  normal: { words: "Normal", level: "calm" },
+};
+const MAX_MAKERS = 30;
+
+/** @param {string} condition of a pool, or the kind of a notice */
+export function level(condition) {
+  return CONDITIONS[condition].level;
+}
+
+/** @param {string} condition */
+export function badge(condition) {
+  return el(`span.badge.${level(condition)}`, CONDITIONS[condition].words);
+}
+
+export function legend() {
+  return el("p.legend", [
+    el("span.band", "target and band"),
+    el("span.delivery", "metered delivery"),
+    el("span.expected", "with silent units' holds"),
+  ]);
+}
+
+/**
+ * @param {Notice[]} notices newest first
+ * @param {number} most
+ */
+export function noticesPanel(notices, most) {
+  const lines = notices.slice(0, most).map((notice) =>
+    el("li", [
+      badge(notice.kind),
+      link(`${notice.pool} epoch ${notice.epoch}`, "epoch", notice.pool, notice.epoch),
+      el("span.quiet", `${age(notice.age_ms)} ago`),
+      el("small", `${power(Math.abs(notice.watts))}: ${notice.cause}`),
+    ]));
+  return panel("Notices", lines.length ? el("ul.notices", lines) : el("p.quiet", "None since the nodes started."));
+}
+
+/** @param {PoolView[]} views */
+export function makersPanel(views) {
+  const byName = Map.groupBy(views.flatMap((view) => view.figures.makers), (maker) => maker.name);
+  /** @type {Maker[]} */
+  const makers = [...byName].map(([name, parts]) => ({
+    name,
+    answering: sum(parts, (part) => part.answering),
+    silent: sum(parts, (part) => part.silent),
+    set_aside: sum(parts, (part) => part.set_aside),
+  }));
+  const rows = makers
+    .sort((a, b) => b.answering + b.silent - a.answering - a.silent || a.name.localeCompare(b.name))
+    .slice(0, MAX_MAKERS)
+    .map((maker) => [
+      el("bdi", maker.name),
+      shareBar([["answering", Math.max(0, maker.answering - maker.set_aside)], ["aside", maker.set_aside], ["silent", maker.silent]]),
+      ...[maker.answering, maker.set_aside, maker.silent].map(count),
+    ]);
+  const more = makers.length > MAX_MAKERS ? [el("p.quiet", `And ${makers.length - MAX_MAKERS} smaller makers.`)] : [];
+  return panel("Units by maker", table(["Maker", "", ">Answering", ">Set aside", ">Silent"], rows, "No units."), ...more);
+}

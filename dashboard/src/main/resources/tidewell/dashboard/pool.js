@@ -1,0 +1,98 @@
+// One pool: its last five minutes, its reserve, and what it could safely sell.
+
+import { fullRange, powerChart } from "./chart.js";
+import { el, facts, link, panel, table } from "./dom.js";
+import { HISTORY_MILLIS } from "./feed.js";
+import { age, count, power } from "./format.js";
+import { badge, legend, makersPanel, noticesPanel } from "./panels.js";
+
+/** @import {Feed} from "./feed.js" */
+/** @import {Direction, Overview, Point, PoolView} from "./types.js" */
+
+const MAX_NOTICES = 20;
+
+/**
+ * @param {Overview} overview
+ * @param {Feed} feed
+ * @param {string} name
+ */
+export function poolPage(overview, feed, name) {
+  const pool = overview.pools.find((each) => each.name === name);
+  if (!pool) return [el("h1", `There is no pool ${name}`)];
+  const title = el("div.headline", [el("h1", `Pool ${name}`), el("p", badge(pool.condition))]);
+  const view = pool.view;
+  if (!view) return [title, el("p", "None of its replicas answers this node. Run: tidewell status")];
+  const outdated = pool.condition === "no_data";
+  const notices = overview.notices.filter((notice) => notice.pool === name);
+  return [
+    el("div.summary", [title, outdated ? el("p", `These figures are ${age(view.age_ms)} old.`) : figures(name, view)]),
+    el(`div.columns.${outdated ? "outdated" : ""}`, [
+      el("div.stack", [history(feed.history(name), view.sold_watts), reserve(view)]),
+      el("aside", [makersPanel([view]), replicas(view), noticesPanel(notices, MAX_NOTICES)]),
+    ]),
+  ];
+}
+
+/**
+ * @param {string} name
+ * @param {PoolView} view
+ */
+function figures(name, view) {
+  return facts([
+    ["Target", power(view.target_watts, view.sold_watts)],
+    ["Delivery", power(view.figures.delivered_watts, view.sold_watts)],
+    ["Held by silent units", power(view.figures.held_watts, view.sold_watts)],
+    ["Baseline", power(view.figures.baseline_watts, view.sold_watts)],
+    [`Answering, of ${count(view.figures.units)}`, count(view.figures.answering)],
+    ["Epoch", view.epoch ? link(String(view.epoch), "epoch", name, view.epoch) : "–"],
+  ]);
+}
+
+/**
+ * @param {Point[]} points
+ * @param {number} soldWatts
+ */
+function history(points, soldWatts) {
+  const range = fullRange(points, soldWatts);
+  return panel(
+    "Target and delivery",
+    el("div.plot", [
+      el("div.scale", [range.high, 0, range.low].map((watts) => el("span", power(watts, soldWatts)))),
+      powerChart(points, HISTORY_MILLIS, range),
+      el("div.times", ["5 min ago", "4", "3", "2", "1", "now"].map((label) => el("span", label))),
+    ]),
+    legend(),
+  );
+}
+
+/** @param {PoolView} view */
+function reserve({ figures: { up, down }, sold_watts }) {
+  /** @type {(label: string, watts: (side: Direction) => number, unit?: string) => string[]} */
+  const row = (label, watts, unit = "") => [label, ...[up, down].map((side) => power(watts(side), sold_watts) + unit)];
+  const cover = [up, down].map((side) => (side.covered ? "Yes" : el("span.badge.warning", "No")));
+  return panel(
+    "Reserve",
+    table(["", ">Upward", ">Downward"], [
+      row("Sold", () => sold_watts),
+      row("Usable now", (side) => side.usable_watts),
+      row("Firm: after losing the worst maker or shard", (side) => side.firm_watts),
+      row("Reserve beyond the target", (side) => side.reserve_watts),
+      ["The reserve covers that loss", ...cover],
+      row("Energy", (side) => side.energy_watt_hours, "h"),
+      row("Safe to sell for 15 minutes", (side) => side.sellable_quarter_hour_watts),
+      row("Safe to sell for 4 hours", (side) => side.sellable_four_hours_watts),
+    ]),
+  );
+}
+
+/** @param {PoolView} view */
+function replicas(view) {
+  return panel(
+    "Replicas",
+    facts([
+      ["Coordinator", view.coordinator < 0 ? "none" : `node ${view.coordinator}`],
+      ["Nodes", view.replicas.join(", ")],
+      ["Token", String(view.token)],
+    ]),
+  );
+}

@@ -1,0 +1,140 @@
+// From a unit or an epoch down to the settlement record. These views are read once, and do not refresh.
+
+import { el, facts, link, panel, table } from "./dom.js";
+import { Elsewhere, get } from "./feed.js";
+import { count, power, utc } from "./format.js";
+import { badge } from "./panels.js";
+
+/** @import {Overview} from "./types.js" */
+
+/** @typedef {{revision: number, token: number, node: number, proposed: string, allocated_kw: number, held_kw: number, short_kw: number}} Revision */
+/** @typedef {{unit: string, revision: number, setpoint_w: number, hold_ms: number, outcome: string, delivered_w?: number, in_force_ms?: number}} Command */
+/** @typedef {{kind: string, kw: number, cause: string, raised: string}} RecordedNotice */
+/** @typedef {{seq: number, target_kw: number, due: string, revisions: Revision[], notices: RecordedNotice[], commands: Command[], outcomes: Record<string, number>}} Epoch */
+/** @typedef {{pool: string, maker: string, link: string, discharge_kw: number, charge_kw: number, capacity_kwh: number, owner: string, standing: string}} Unit */
+
+const MAX_COMMANDS = 100;
+const RECENT_MILLIS = 300_000;
+const PATIENCE_MILLIS = 30_000;
+const COMMAND_HEADINGS = [">Revision", ">Setpoint, W", ">Delivered, W", ">In force, ms", ">Hold, ms", "Outcome"];
+
+/**
+ * @param {Overview} overview
+ * @param {string} pool
+ * @param {number} epoch
+ * @param {string} [unit] shows only this unit's commands
+ */
+export async function epochPage(overview, pool, epoch, unit) {
+  const query = new URLSearchParams({ limit: String(MAX_COMMANDS), ...(unit && { unit }) });
+  const steps = [epoch - 1, epoch + 1].filter((other) => other > 0);
+  const title = el("div.headline", [
+    el("h1", `Epoch ${epoch} of ${pool}`),
+    el("p", [link(`Pool ${pool}`, "pool", pool), ...steps.map((other) => link(`Epoch ${other}`, "epoch", pool, other))]),
+  ]);
+  return [title, ...(await fromReplica(overview, pool, `epochs/${epoch}?${query}`, async (answer) => epochRecord(await answer.json())))];
+}
+
+/** @param {Epoch} record */
+function epochRecord(record) {
+  const revisions = record.revisions.map((revision) => [
+    ...[revision.revision, revision.token, revision.node].map(String),
+    ...[revision.allocated_kw, revision.held_kw, revision.short_kw].map((kw) => power(kw * 1000, 0)),
+    utc(revision.proposed),
+  ]);
+  const notices = record.notices.map((notice) => [badge(notice.kind), power(notice.kw * 1000), notice.cause, utc(notice.raised)]);
+  const commands = record.commands.map((command) => [link(command.unit, "unit", command.unit), ...commandCells(command)]);
+  return [
+    facts([["Target", power(record.target_kw * 1000, 0)], ["Due", utc(record.due)], ["Operator's seq", String(record.seq)]]),
+    panel("Revisions", table([">Revision", ">Token", ">Node", ">Allocated", ">Held", ">Short", "Proposed"], revisions)),
+    panel("Notices", table(["Kind", ">Power", "Cause", "Raised"], notices)),
+    panel(
+      "Commands",
+      facts(Object.entries(record.outcomes).map(([outcome, number]) => [outcome, count(number)])),
+      table(["Unit", ...COMMAND_HEADINGS], commands),
+      el("p.quiet", `At most ${MAX_COMMANDS} are shown. To see one unit's, search for the pool, the epoch and the unit.`),
+    ),
+  ];
+}
+
+/**
+ * @param {Overview} overview
+ * @param {string} name
+ */
+export async function unitPage(overview, name) {
+  const answer = await get(`/v1/units/${encodeURIComponent(name)}`);
+  /** @type {Unit} */
+  const unit = (await answer.json()).units[0];
+  // The node's clock stamped the record, and this browser's may be far from it.
+  const from = new Date(Date.parse(answer.headers.get("Date") ?? "") - RECENT_MILLIS).toISOString();
+  const path = `settlement.csv?${new URLSearchParams({ unit: name, from })}`;
+  return [
+    el("div.headline", el("h1", `Unit ${name}`)),
+    facts([
+      ["Pool", link(unit.pool, "pool", unit.pool)],
+      ["Maker", unit.maker],
+      ["Owner", unit.owner || name],
+      ["Link", unit.link],
+      ["Standing", unit.standing],
+      ["Discharge", power(unit.discharge_kw * 1000)],
+      ["Charge", power(unit.charge_kw * 1000)],
+      ["Capacity", `${power(unit.capacity_kwh * 1000)}h`],
+    ]),
+    ...(await fromReplica(overview, unit.pool, path, async (csv) => [unitRecord(unit.pool, name, await csv.text())])),
+  ];
+}
+
+/**
+ * @param {string} pool
+ * @param {string} unit
+ * @param {string} csv
+ */
+function unitRecord(pool, unit, csv) {
+  const rows = parseCsv(csv)
+    .sort((a, b) => Number(b.proposed_us) - Number(a.proposed_us))
+    .map((row) => [utc(Number(row.proposed_us) / 1000), link(row.epoch, "epoch", pool, row.epoch, unit), ...commandCells(row)]);
+  const whole = `/v1/pools/${encodeURIComponent(pool)}/settlement.csv?${new URLSearchParams({ unit })}`;
+  return panel(
+    "Commands and deliveries, last 5 minutes",
+    el("p", el("a", "Download its whole record", { href: whole, download: "settlement.csv" })),
+    table(["Proposed", ">Epoch", ...COMMAND_HEADINGS], rows),
+  );
+}
+
+/** @param {Command | Record<string, string>} command */
+function commandCells({ revision, setpoint_w, delivered_w, in_force_ms, hold_ms, outcome }) {
+  const numbers = [revision, setpoint_w, delivered_w, in_force_ms, hold_ms];
+  return [...numbers.map((value) => ((value ?? "") === "" ? "–" : count(Number(value)))), outcome];
+}
+
+/**
+ * Reads from the pool's record, or points to the dashboards of the nodes that hold it.
+ * @param {Overview} overview
+ * @param {string} pool
+ * @param {string} path
+ * @param {(answer: Response) => Promise<Element[]>} show
+ */
+async function fromReplica(overview, pool, path, show) {
+  try {
+    return await show(await get(`/v1/pools/${encodeURIComponent(pool)}/${path}`, PATIENCE_MILLIS));
+  } catch (error) {
+    if (!(error instanceof Elsewhere)) throw error;
+    const replicas = overview.pools.find((each) => each.name === pool)?.view?.replicas ?? [];
+    const links = overview.nodes
+      .filter((node) => node.answering && replicas.includes(node.id))
+      .map((node) => el("li", el("a", `Open it on node ${node.id}`, { href: new URL(location.hash, node.address).href })));
+    return [panel("This node does not hold the record", el("ul", links))];
+  }
+}
+
+/**
+ * Names hold no line breaks, so a row is a line.
+ * @param {string} text
+ * @returns {Record<string, string>[]}
+ */
+function parseCsv(text) {
+  const [header, ...rows] = text
+    .trimEnd()
+    .split("\n")
+    .map((line) => [...`${line},`.matchAll(/("(?:[^"]|"")*"|[^,]*),/g)].map((cell) => cell[1]));
+  return rows.map((cells) => Object.fromEntries(header.map((column, i) => [column, cells[i]])));
+}

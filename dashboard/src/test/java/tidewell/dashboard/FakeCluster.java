@@ -1,0 +1,92 @@
+package tidewell.dashboard;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
+import tidewell.dispatch.PoolStatus;
+import tidewell.planner.Figures;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Notice;
+
+/** Node 0 of three, in a cluster with the pools a and b. Its peers do not answer. */
+final class FakeCluster implements Site {
+    static final String MAKER = "<img src=x>";
+
+    final List<Seen> replicas = new CopyOnWriteArrayList<>();
+    final List<Heard> notices = new CopyOnWriteArrayList<>();
+
+    private final Runnable onPoll;
+
+    /** The action runs once for each overview. */
+    FakeCluster(Runnable onPoll) {
+        this.onPoll = onPoll;
+    }
+
+    /** In epoch 7, with a target of 1.5 MW. */
+    static Seen seen(String pool, int coordinator, long token, boolean covered, long ageMillis) {
+        var side = new Figures.Direction(4_000_000, 3_000_000, 2_500_000, covered, 5_000_000, 2_900_000, 1_100_000);
+        var figures = new Figures(100, 90, 1_480_000, 0, 0, side, side, List.of(new Figures.Maker(MAKER, 90, 10, 2)));
+        var status = new PoolStatus(
+                Pools.defaults(pool, 2_000_000),
+                1,
+                List.of(0, 1, 2),
+                coordinator,
+                token,
+                coordinator >= 0,
+                7,
+                0,
+                7,
+                1_500_000,
+                0,
+                0,
+                figures);
+        return new Seen(status, ageMillis);
+    }
+
+    static Heard notice(String pool, Notice.Kind kind, long epoch, long ageMillis) {
+        return new Heard(
+                pool,
+                Notice.newBuilder()
+                        .setKind(kind)
+                        .setEpoch(epoch)
+                        .setWatts(300_000)
+                        .setCause("units are silent")
+                        .build(),
+                ageMillis);
+    }
+
+    @Override
+    public int self() {
+        return 0;
+    }
+
+    @Override
+    public Map<Integer, URI> nodes() {
+        URI address = URI.create("http://localhost/");
+        return Map.of(0, address, 1, address, 2, address);
+    }
+
+    @Override
+    public List<String> pools() {
+        onPoll.run();
+        return List.of("b", "a");
+    }
+
+    @Override
+    public List<Seen> replicas() {
+        return replicas;
+    }
+
+    @Override
+    public List<Heard> notices(int most) {
+        return notices;
+    }
+
+    @Override
+    public CompletableFuture<NodeView> ask(int node, int historySeconds) {
+        return CompletableFuture.failedFuture(new TimeoutException());
+    }
+}

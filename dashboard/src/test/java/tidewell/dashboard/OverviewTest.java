@@ -1,0 +1,85 @@
+package tidewell.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidewell.dashboard.FakeCluster.notice;
+import static tidewell.dashboard.FakeCluster.seen;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.log.Notice.Kind;
+
+class OverviewTest {
+    private final FakeCluster cluster = new FakeCluster(() -> {});
+
+    @Test
+    void aDeposedCoordinatorIsNotBelieved() {
+        Overview overview = Overview.of(
+                cluster, List.of(view(0, seen("a", 0, 1, true, 0)), view(2, seen("a", 1, 2, true, 900))), _ -> true);
+
+        assertThat(overview.nodes())
+                .extracting(Overview.Node::coordinates)
+                .containsExactly(List.of(), List.of("a"), List.of());
+        assertThat(overview.nodes()).extracting(Overview.Node::answering).containsExactly(true, false, true);
+        assertThat(overview.pools()).extracting(Overview.Pool::condition).containsExactly("normal", "no_data");
+    }
+
+    @Test
+    void theWorstConditionIsShownWhileItLasts() {
+        Site.Seen healthy = seen("a", 0, 1, true, 0);
+
+        assertThat(condition(seen("a", 0, 1, true, 5_001))).isEqualTo("no_data");
+        assertThat(condition(seen("a", -1, 1, true, 0), notice("a", Kind.SHORT, 7, 0)))
+                .isEqualTo("no_coordinator");
+        assertThat(condition(healthy, notice("a", Kind.UNCONFIRMED, 7, 0), notice("a", Kind.SHORT, 6, 2_000)))
+                .isEqualTo("short");
+        assertThat(condition(healthy, notice("a", Kind.SHORT, 2, 10_000), notice("b", Kind.SHORT, 7, 0)))
+                .isEqualTo("normal");
+        assertThat(condition(healthy, notice("a", Kind.OPERATOR_SILENT, 7, 600_000)))
+                .isEqualTo("operator_silent");
+        assertThat(condition(healthy, notice("a", Kind.OPERATOR_SILENT, 6, 100)))
+                .isEqualTo("normal");
+        assertThat(condition(seen("a", 0, 1, false, 0))).isEqualTo("uncovered");
+    }
+
+    @Test
+    void anOperatorSeesOnlyItsOwnPoolsAndEachNoticeOnce() {
+        Site.Heard[] notices = {notice("a", Kind.SHORT, 7, 0), notice("b", Kind.SHORT, 7, 0)};
+        Overview overview = Overview.of(
+                cluster,
+                List.of(view(0, seen("a", 0, 1, true, 0), notices), view(1, seen("b", 1, 1, true, 0), notices)),
+                "b"::equals);
+
+        assertThat(overview.pools()).extracting(Overview.Pool::name).containsExactly("b");
+        assertThat(overview.notices()).extracting(NoticeView::pool).containsExactly("b");
+        assertThat(overview.nodes()).flatExtracting(Overview.Node::coordinates).containsExactly("b");
+    }
+
+    @Test
+    void historyIsBoundedAndHasAGapWhereAReplicaWasStuck() {
+        Recorder recorder = new Recorder();
+        for (long second = 0; second <= 1_000; second++) {
+            long stuckMillis = Math.max(0, second - 997) * 1000;
+            recorder.record(List.of(seen("a", 0, 1, true, stuckMillis)), second * 1000);
+        }
+
+        assertThat(recorder.last("a", 5, 1_000_000))
+                .extracting(PoolView.Sample::ageMs)
+                .containsExactly(5_000L, 4_000L, 3_000L);
+        assertThat(recorder.last("a", 1_000, 1_000_000)).hasSize(298).allMatch(sample -> sample.bandWatts() == 45_000);
+    }
+
+    private String condition(Site.Seen pool, Site.Heard... notices) {
+        return Overview.of(cluster, List.of(view(0, pool, notices)), _ -> true)
+                .pools()
+                .getFirst()
+                .condition();
+    }
+
+    private static NodeView view(int node, Site.Seen pool, Site.Heard... notices) {
+        return new NodeView(
+                node,
+                List.of(PoolView.of(node, pool, List.of())),
+                Stream.of(notices).map(NoticeView::of).toList());
+    }
+}

@@ -1,0 +1,192 @@
+package tidewell.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static tidewell.dashboard.FakeCluster.notice;
+import static tidewell.dashboard.FakeCluster.seen;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.protocol.Clock;
+import tidewell.protocol.log.Notice.Kind;
+import tidewell.web.Access;
+import tidewell.web.HttpException;
+import tidewell.web.Response;
+import tidewell.web.Router;
+import tidewell.web.WebServer;
+
+/** Loads the page in Chromium, where one is on the PATH, and reads what it shows. */
+class PageTest {
+    private static final Clock CLOCK = new Clock() {
+        @Override
+        public long nowMillis() {
+            return 0;
+        }
+
+        @Override
+        public long wallMicros() {
+            return 0;
+        }
+    };
+
+    private final AtomicInteger pollsLeft = new AtomicInteger(Integer.MAX_VALUE);
+    private final FakeCluster cluster = new FakeCluster(() -> {
+        if (pollsLeft.decrementAndGet() < 0) {
+            throw HttpException.unavailable("the node is stopping");
+        }
+    });
+    private final Dashboard dashboard = new Dashboard(cluster, CLOCK);
+    private final WebServer server;
+
+    @TempDir
+    Path folder;
+
+    PageTest() throws IOException {
+        cluster.replicas.add(seen("a", 0, 1, true, 0));
+        cluster.notices.add(notice("a", Kind.SHORT, 7, 0));
+        var unit = Map.of(
+                "pool",
+                "a",
+                "maker",
+                FakeCluster.MAKER,
+                "link",
+                "cloud",
+                "standing",
+                "active",
+                "discharge_kw",
+                5,
+                "charge_kw",
+                5,
+                "capacity_kwh",
+                9);
+        Router router = new Router()
+                .get("/v1/units/{unit}", Access.READ, _ -> Response.json(Map.of("units", List.of(unit))))
+                .get("/v1/pools/a/settlement.csv", Access.READ, _ -> Response.text(Response.CSV, """
+                        epoch,revision,unit,setpoint_w,delivered_w,in_force_ms,outcome,hold_ms,proposed_us
+                        7,0,"u,""1",4321,,,unheard,4000,1800000000000000
+                        """))
+                .get("/v1/pools/b/epochs/7", Access.READ, _ -> Response.redirect(URI.create("/elsewhere")));
+        dashboard.start(router);
+        server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
+                .serve(router);
+    }
+
+    @AfterEach
+    void stop() {
+        dashboard.close();
+        server.close();
+    }
+
+    @Test
+    void onlyThePagesOwnFilesAreServed() throws Exception {
+        assertThat(get("/").headers().firstValue("Content-Security-Policy"))
+                .get()
+                .asString()
+                .contains("default-src 'self'");
+        assertThat(get("/dashboard/main.js").headers().firstValue("Content-Type"))
+                .contains("text/javascript; charset=utf-8");
+        for (String other : List.of("Dashboard.class", "..%2Fdashboard%2Fmain.js", "missing.js")) {
+            assertThat(get("/dashboard/" + other).statusCode()).isEqualTo(404);
+        }
+    }
+
+    @Test
+    void theOverviewSaysWhatIsWrongAndKeepsNamesAsText() throws Exception {
+        assertThat(page("/", 3))
+                .contains(
+                        "Attention: 2 of 2 pools",
+                        "1 of 3 nodes answering",
+                        "cover only 1 of 2 pools",
+                        "1.48 MW",
+                        "units are silent")
+                .contains("Live from node 0", "&lt;img src=x&gt;")
+                .doesNotContain("<img src=\"x\"", "undefined", "NaN");
+    }
+
+    @Test
+    void staleDataLooksStale() throws Exception {
+        pollsLeft.set(2);
+        assertThat(page("/#/pool/a", 10))
+                .contains(
+                        "Safe to sell for 4 hours",
+                        "1.10 MW",
+                        "Stale for",
+                        "the node is stopping",
+                        "id=\"page\" class=\"outdated\"");
+    }
+
+    @Test
+    void aUnitLeadsToItsRecordAndARecordElsewhereToItsNode() throws Exception {
+        assertThat(page("/#/unit/u%2C%221", 3))
+                .contains("Unit u,\"1", "4,321", "unheard", "2027-01-15 08:00:00", "#/epoch/a/7/u%2C%221");
+        assertThat(page("/#/epoch/b/7", 3)).contains("This node does not hold the record");
+    }
+
+    private HttpResponse<String> get(String path) throws Exception {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(
+                    HttpRequest.newBuilder(URI.create(address(path))).build(), HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private String address(String path) {
+        return "http://localhost:" + server.port() + path;
+    }
+
+    /** The document after this long on the browser's virtual clock, which waits for the network. */
+    private String page(String path, int seconds) throws Exception {
+        Optional<Path> chromium = Stream.of(
+                        System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
+                .map(directory -> Path.of(directory, "chromium"))
+                .filter(Files::isExecutable)
+                .findFirst();
+        assumeTrue(chromium.isPresent(), "chromium is not on the PATH");
+        List<String> command = new ArrayList<>(List.of(
+                chromium.orElseThrow().toString(),
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + Files.createTempDirectory(folder, "profile"),
+                "--virtual-time-budget=" + seconds * 1000,
+                "--dump-dom",
+                address(path)));
+        if (System.getProperty("user.name").equals("root")) {
+            command.add("--no-sandbox");
+        }
+        Path document = folder.resolve("page.html");
+        Process browser = new ProcessBuilder(command)
+                .redirectOutput(document.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            assertThat(browser.waitFor(2, TimeUnit.MINUTES))
+                    .as("the browser finished")
+                    .isTrue();
+        } finally {
+            browser.destroyForcibly();
+        }
+        return Files.readString(document);
+    }
+}
