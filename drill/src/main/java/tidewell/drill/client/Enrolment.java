@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import tidewell.input.FleetRow;
@@ -28,12 +28,13 @@ import tools.jackson.databind.JsonNode;
 public final class Enrolment {
     private static final List<String> POOL_COLUMNS = List.of("pool", "sold_kw", "period_ms", "keep_target_ms");
     private static final int UNITS_PER_REQUEST = 100_000;
-    private static final long USUAL_PERIOD_MILLIS = 2_000;
-    private static final long USUAL_KEEP_MILLIS = 10_000;
+    private static final Pace USUAL = new Pace(2_000, 10_000);
     private static final long MIN_PERIOD_MILLIS = 500;
     private static final long MAX_PERIOD_MILLIS = 60_000;
-    /** A target is kept for the longest gap, and this long again in case the next is late. */
-    private static final long KEEP_MARGIN_MILLIS = 4_000;
+    private static final long MAX_KEEP_MILLIS = 86_400_000;
+
+    /** How often targets come, and how long one is followed when no new one does. */
+    private record Pace(long periodMillis, long keepMillis) {}
 
     private final Scenario scenario;
     private final NodeClient node;
@@ -58,7 +59,7 @@ public final class Enrolment {
     }
 
     public void enrol() {
-        postPools(scenario.pools(), this::keepMillis);
+        postPools(scenario.pools(), this::paceOf);
         scenario.fleet().stream()
                 .map(SimUnit::nameplate)
                 .gather(Gatherers.windowFixed(UNITS_PER_REQUEST))
@@ -67,17 +68,17 @@ public final class Enrolment {
 
     /** Sets how long every pool follows a target when no new one comes. */
     public void keepTargetsFor(Duration time) {
-        postPools(scenario.pools(), _ -> time.toMillis());
+        postPools(scenario.pools(), _ -> new Pace(USUAL.periodMillis, time.toMillis()));
     }
 
     /** Lets go of the last target in pools that would keep it too long for the drill's end. Says why if it cannot. */
     public Optional<String> standDown() {
         List<PoolRow> patient = scenario.pools().stream()
-                .filter(pool -> keepMillis(pool) > USUAL_KEEP_MILLIS)
+                .filter(pool -> paceOf(pool).keepMillis > USUAL.keepMillis)
                 .toList();
         try {
             if (!patient.isEmpty()) {
-                postPools(patient, pool -> Math.max(USUAL_KEEP_MILLIS, periodMillis(pool)));
+                postPools(patient, _ -> USUAL);
             }
             return Optional.empty();
         } catch (InputException refusal) {
@@ -85,29 +86,24 @@ public final class Enrolment {
         }
     }
 
-    private long periodMillis(PoolRow pool) {
-        List<Long> gaps = gapsOf(pool);
-        return Math.clamp(gaps.get(gaps.size() / 2), MIN_PERIOD_MILLIS, MAX_PERIOD_MILLIS);
-    }
-
-    private long keepMillis(PoolRow pool) {
-        return Math.max(USUAL_KEEP_MILLIS, gapsOf(pool).getLast() + KEEP_MARGIN_MILLIS);
-    }
-
-    private List<Long> gapsOf(PoolRow pool) {
+    /** A target is kept for twice the longest gap, in case the next is late. */
+    private Pace paceOf(PoolRow pool) {
         List<Long> gaps = sortedGapsMillis.getOrDefault(pool.name(), List.of());
-        return gaps.isEmpty() ? List.of(USUAL_PERIOD_MILLIS) : gaps;
+        return gaps.isEmpty()
+                ? USUAL
+                : new Pace(
+                        Math.clamp(gaps.get(gaps.size() / 2), MIN_PERIOD_MILLIS, MAX_PERIOD_MILLIS),
+                        Math.clamp(2 * gaps.getLast(), USUAL.keepMillis, MAX_KEEP_MILLIS));
     }
 
-    private void postPools(List<PoolRow> pools, ToLongFunction<PoolRow> keepMillis) {
-        post(
-                "/v1/pools",
-                POOL_COLUMNS,
-                pools,
-                (pool, table) -> table.text(pool.name())
-                        .number(pool.soldWatts() / 1e3)
-                        .whole(periodMillis(pool))
-                        .whole(keepMillis.applyAsLong(pool)));
+    private void postPools(List<PoolRow> pools, Function<PoolRow, Pace> paces) {
+        post("/v1/pools", POOL_COLUMNS, pools, (pool, table) -> {
+            Pace pace = paces.apply(pool);
+            table.text(pool.name())
+                    .number(pool.soldWatts() / 1e3)
+                    .whole(pace.periodMillis)
+                    .whole(pace.keepMillis);
+        });
     }
 
     private <T> void post(String path, List<String> columns, List<T> rows, BiConsumer<T, TableWriter> cells) {

@@ -1,0 +1,150 @@
+package tidewell.drill.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.drill.support.DrillFailure;
+import tidewell.drill.support.WallClock;
+import tidewell.input.Table;
+import tidewell.scenario.Target;
+import tidewell.web.Access;
+import tidewell.web.NodeClient;
+import tidewell.web.Response;
+import tidewell.web.Router;
+import tidewell.web.WebServer;
+
+/** The operator against scripted nodes, which all name node 0 as the coordinator. */
+@Timeout(60)
+class OperatorTest {
+    private static final Response ACCEPTED = Response.json(Map.of("answer", "accepted", "epoch", 7));
+    private static final Response UNAVAILABLE = Response.json(503, Map.of("answer", "refused", "reason", "cut off"));
+    private static final String STATUS = """
+            {"pools": [{"pool": "p", "replicas": [0, 1], "coordinator": 0, "ready": true}]}""";
+    private static final String NOTICES = """
+            id: 5
+            data: {"pool": "p", "epoch": 7, "kind": "short", "kw": 12.5}
+
+            data: {"pool": "p", "epoch": 7, "kind": "operator_silent", "kw": 0}
+
+            """;
+
+    record Offer(long seq, double targetKw, long ageMs) {}
+
+    private interface Script {
+        Response answer() throws InterruptedException;
+    }
+
+    @TempDir
+    Path history;
+
+    private final List<WebServer> servers = new ArrayList<>();
+    private final List<NodeClient> clients = new ArrayList<>();
+    private final Queue<Offer> offers = new ConcurrentLinkedQueue<>();
+    private final CountDownLatch resumedStreams = new CountDownLatch(2);
+
+    @AfterEach
+    void stop() {
+        clients.forEach(NodeClient::close);
+        servers.forEach(WebServer::close);
+    }
+
+    private void node(Script script) throws IOException {
+        Router router = new Router()
+                .get("/v1/status", Access.ANYONE, _ -> Response.text(Response.JSON, STATUS))
+                .get("/v1/notices", Access.ANYONE, request -> {
+                    if (request.header("Last-Event-ID").equals(Optional.of("5"))) {
+                        resumedStreams.countDown();
+                    }
+                    return Response.bytes("text/event-stream", NOTICES.getBytes(UTF_8));
+                })
+                .post("/v1/pools/p/targets", Access.ANYONE, request -> {
+                    offers.add(request.json(Offer.class));
+                    return script.answer();
+                });
+        var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+        servers.add(WebServer.bind(address, null).serve(router));
+        clients.add(new NodeClient(
+                URI.create("http://127.0.0.1:" + servers.getLast().port()), null));
+    }
+
+    /** Sends one target, and returns the node and answer of each attempt. */
+    private List<String> send(List<Set<Integer>> cutOff) throws IOException, InterruptedException {
+        try (var watch = new ClusterWatch(clients);
+                var operator = new Operator(clients, watch, () -> cutOff)) {
+            DrillFailure.unlessSupplied(Duration.ofSeconds(20), watch::lackOfNodes);
+            resumedStreams.await();
+            operator.send(List.of(new Target(0, "p", 100)), WallClock.nowMicros());
+            operator.writeHistory(history);
+        }
+        return rows("operator.csv", "node", "answer");
+    }
+
+    private List<String> rows(String file, String first, String second) {
+        List<String> rows = new ArrayList<>();
+        Table.read(history.resolve(file), List.of(first), row -> rows.add(row.text(first) + " " + row.text(second)));
+        return rows;
+    }
+
+    @Test
+    void aNodeThatHangsIsHedgedAndItsAttemptIsUnknown() throws Exception {
+        var hedged = new CountDownLatch(1);
+        node(() -> hedged.await(20, TimeUnit.SECONDS) ? Response.error(500, "woke too late") : ACCEPTED);
+        node(() -> {
+            hedged.countDown();
+            return ACCEPTED;
+        });
+        assertThat(send(List.of())).startsWith("0 unknown", "1 accepted");
+        assertThat(offers).anyMatch(offer -> offer.ageMs >= 150).allMatch(offer -> offer.seq == 1);
+    }
+
+    @Test
+    void aRefusalIsRetriedElsewhere() throws Exception {
+        node(() -> UNAVAILABLE);
+        node(() -> ACCEPTED);
+        assertThat(send(List.of())).startsWith("0 refused", "1 accepted");
+    }
+
+    @Test
+    void aCutOffNodeIsOfferedTheTargetToo() throws Exception {
+        node(() -> ACCEPTED);
+        node(() -> UNAVAILABLE);
+        assertThat(send(List.of(Set.of(1)))).contains("0 accepted", "1 refused");
+    }
+
+    @Test
+    void aNoticeFromEveryNodeAndEveryReconnectIsLoggedOnce() throws Exception {
+        node(() -> ACCEPTED);
+        node(() -> ACCEPTED);
+        send(List.of());
+        assertThat(rows("notices.csv", "kind", "kw")).containsExactly("short 12.5");
+    }
+
+    @Test
+    void eachPoolsTargetsAreNumberedAndRetriedUntilItsNext() {
+        var targets = List.of(new Target(0, "a", 1), new Target(1, "b", 2), new Target(2.5, "a", 3));
+        assertThat(DueTarget.schedule(targets, 10))
+                .containsExactly(
+                        new DueTarget("a", 1, 1, 10, 2_500_010),
+                        new DueTarget("b", 1, 2, 1_000_010, 3_000_010),
+                        new DueTarget("a", 2, 3, 2_500_010, 4_500_010));
+    }
+}

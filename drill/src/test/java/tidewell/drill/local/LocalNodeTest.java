@@ -1,0 +1,119 @@
+package tidewell.drill.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.drill.support.WallClock;
+
+/** Any program will do as the node here. Its state is read from the system, as a letter: S runs, T is stopped. */
+@EnabledOnOs(OS.LINUX)
+class LocalNodeTest {
+    private static final String GONE = "ZX";
+
+    @TempDir
+    Path folder;
+
+    @AutoClose
+    private final Children children = new Children();
+
+    /** A drill that has paused a node, and waits to be killed. */
+    static final class DoomedDrill {
+        static void main(String[] args) throws IOException, InterruptedException {
+            LocalNode node = node(new Children(), Path.of(args[0]), "exec sleep 600");
+            node.pause();
+            System.out.println(node.pid());
+            Thread.sleep(Duration.ofMinutes(1));
+        }
+
+        private DoomedDrill() {}
+    }
+
+    private static LocalNode node(Children children, Path folder, String script) throws IOException {
+        return new LocalNode(
+                0, children, new ProcessBuilder("sh", "-c", script), folder.resolve("data"), folder.resolve("log"));
+    }
+
+    private static char state(long pid) {
+        try {
+            String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+            return stat.charAt(stat.lastIndexOf(')') + 2);
+        } catch (IOException gone) {
+            return gone instanceof NoSuchFileException ? 'X' : '?';
+        }
+    }
+
+    private static void assertBecomes(long pid, String states) throws InterruptedException {
+        Optional<String> otherState = WallClock.awaitNone(
+                WallClock.after(Duration.ofSeconds(20)),
+                () -> Optional.of("" + state(pid)).filter(state -> !states.contains(state)));
+        assertThat(otherState).isEmpty();
+    }
+
+    @Test
+    void aPausedNodeDiesWithADrillThatIsKilled() throws Exception {
+        Process drill = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        DoomedDrill.class.getName(),
+                        folder.toString())
+                .start();
+        long pid = Long.parseLong(drill.inputReader(UTF_8).readLine());
+        assertBecomes(pid, "T");
+        drill.destroyForcibly();
+        assertBecomes(pid, GONE);
+    }
+
+    @Test
+    void aNodeRunsOnlyWhenTheLastOfItsOverlappingFaultsHasEnded() throws Exception {
+        LocalNode node = node(children, folder, "exec sleep 600");
+        long first = node.pid();
+        node.pause();
+        node.kill();
+        node.kill();
+        node.restart();
+        assertBecomes(first, GONE);
+        assertThat(node.pid()).isEqualTo(first);
+        assertThat(node.crash()).isEmpty();
+
+        node.restart();
+        assertBecomes(node.pid(), "T");
+        node.resume();
+        assertBecomes(node.pid(), "S");
+        children.close();
+        assertBecomes(node.pid(), GONE);
+    }
+
+    @Test
+    void copyingADiskNeitherStopsARunningNodeNorWakesAPausedOne() throws Exception {
+        Files.writeString(Files.createDirectories(folder.resolve("data/pool")).resolve("log"), "entries");
+        LocalNode node = node(children, folder, "exec sleep 600");
+        node.copyDisk(folder.resolve("running"));
+        assertBecomes(node.pid(), "S");
+        node.pause();
+        node.copyDisk(folder.resolve("paused"));
+        assertBecomes(node.pid(), "T");
+        assertThat(folder.resolve("running/pool/log")).hasContent("entries");
+        assertThat(folder.resolve("paused/pool/log")).hasContent("entries");
+    }
+
+    @Test
+    void aNodeThatEndsByItselfIsReportedWithItsLastWords() throws Exception {
+        LocalNode node = node(children, folder, "echo the disk is on fire; exit 3");
+        WallClock.awaitNone(
+                WallClock.after(Duration.ofSeconds(20)),
+                () -> node.crash().isPresent() ? Optional.empty() : Optional.of("it runs"));
+        assertThat(node.crash().orElseThrow()).contains("node 0", "status 3", "the disk is on fire");
+    }
+}
