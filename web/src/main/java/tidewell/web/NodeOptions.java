@@ -24,6 +24,11 @@ public final class NodeOptions {
     private @Nullable Path tls;
 
     public NodeClient client() {
+        return client(node, tls);
+    }
+
+    /** {@code node} is a URL, or just host:port. */
+    public static NodeClient client(String node, @Nullable Path tls) {
         String url = node.contains("://") ? node : (tls == null ? "http://" : "https://") + node;
         try {
             URI address = new URI(url);

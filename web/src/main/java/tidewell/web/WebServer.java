@@ -127,7 +127,7 @@ public final class WebServer implements AutoCloseable {
     private static Response explain(HttpExchange exchange, Exception problem) {
         String message = Objects.requireNonNullElse(problem.getMessage(), problem.toString());
         return switch (problem) {
-            case HttpException refusal -> Response.error(refusal.status(), message);
+            case HttpException refusal -> refusal.response();
             case InputException _ -> Response.error(400, message);
             case InterruptedException _ -> Response.error(503, "this node is stopping: try another");
             case IOException _, UncheckedIOException _ -> Response.error(503, "reading or writing failed: " + message);

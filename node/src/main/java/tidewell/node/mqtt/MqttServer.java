@@ -1,10 +1,12 @@
 package tidewell.node.mqtt;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,7 @@ import tidewell.web.Identity;
  * publishes reaches another.
  */
 public final class MqttServer {
+    private static final int SPARE_DESCRIPTORS = 3_000;
     private static final int ADMITTED_PER_SECOND = 10_000;
     private static final int ADMITTED_PER_SECOND_WITH_TLS = 500;
     /** A link with more unsent bytes than the higher mark is congested until it is down to the lower. */
@@ -31,16 +34,15 @@ public final class MqttServer {
     record ClientId(Identity identity, String id) {}
 
     final Sockets sockets;
-    final Uplink uplink;
     final Clock clock;
     final Tally tally;
     final QuietLog log;
     final Map<ClientId, Session> sessions = new ConcurrentHashMap<>();
     private @Nullable Channel listener;
+    private volatile @Nullable Uplink uplink;
 
-    public MqttServer(Sockets sockets, Uplink uplink, Clock clock, Tally tally) {
+    public MqttServer(Sockets sockets, Clock clock, Tally tally) {
         this.sockets = sockets;
-        this.uplink = uplink;
         this.clock = clock;
         this.tally = tally;
         this.log = new QuietLog(MqttServer.class, clock);
@@ -49,20 +51,36 @@ public final class MqttServer {
     /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
     public int bind(InetSocketAddress address, int maxLinks) throws IOException {
         int perSecond = sockets.secure() ? ADMITTED_PER_SECOND_WITH_TLS : ADMITTED_PER_SECOND;
-        listener = sockets.bind(address, new Doorman(sockets, maxLinks, perSecond, clock), channel -> {
-            channel.config().setWriteBufferWaterMark(CONGESTION);
-            var decoder = new MqttDecoder(Allowance.MAX_CONNECT_BYTES);
-            channel.pipeline().addLast(MqttEncoder.INSTANCE, decoder, new Handshake(this, decoder));
-        });
+        listener = sockets.bind(
+                address, new Doorman(sockets, Math.min(maxLinks, linksThatFit()), perSecond, clock), channel -> {
+                    channel.config().setWriteBufferWaterMark(CONGESTION);
+                    var decoder = new MqttDecoder(Allowance.MAX_CONNECT_BYTES);
+                    channel.pipeline().addLast(MqttEncoder.INSTANCE, decoder, new Handshake(this, decoder));
+                });
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
-    public void serve() {
+    /** Clients must never use up the descriptors that the log needs to take a target. */
+    private static int linksThatFit() {
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+            long limit = system.getMaxFileDescriptorCount();
+            return Math.clamp(
+                    limit - SPARE_DESCRIPTORS, (int) Math.min(limit / 2, SPARE_DESCRIPTORS), Integer.MAX_VALUE);
+        }
+        return Integer.MAX_VALUE;
+    }
+
+    public void serve(Uplink pools) {
+        uplink = pools;
         Objects.requireNonNull(listener).config().setAutoRead(true);
     }
 
     public int links() {
         return sessions.size();
+    }
+
+    Uplink uplink() {
+        return Objects.requireNonNull(uplink);
     }
 
     void rejected(Channel channel, String reason) {

@@ -137,13 +137,13 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
             hello(route.link(), payload);
         } else {
             server.tally.add(Count.REPORT_MESSAGES);
-            server.uplink.reports(route.link(), UnsafeByteOperations.unsafeWrap(payload), readMillis);
+            server.uplink().reports(route.link(), UnsafeByteOperations.unsafeWrap(payload), readMillis);
         }
     }
 
     private void hello(Link link, byte[] payload) {
         try {
-            server.uplink.hello(link, Hello.parseFrom(payload));
+            server.uplink().hello(link, Hello.parseFrom(payload));
         } catch (InvalidProtocolBufferException malformed) {
             reject(Disconnect.PAYLOAD_FORMAT_INVALID, "the payload is not a Hello of unit.proto");
         }
@@ -248,6 +248,6 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         server.sessions.remove(client, this);
-        linksByPool.values().forEach(server.uplink::closed);
+        linksByPool.values().forEach(server.uplink()::closed);
     }
 }

@@ -3,6 +3,7 @@ package tidewell.node.peer;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,6 +11,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidewell.web.Json;
 
 /** Questions from one node to another. A payload is the call's 8-byte id, then JSON. */
@@ -32,6 +35,18 @@ public final class Calls {
                 call.complete(reply.payload());
             }
         });
+    }
+
+    public int self() {
+        return peers.self;
+    }
+
+    /** These nodes, with those last that could not be reached when last tried. */
+    public List<Integer> nearestFirst(List<Integer> nodes) {
+        var byAbsence = nodes.stream().collect(Collectors.partitioningBy(peers::absent));
+        return Stream.of(false, true)
+                .flatMap(absent -> byAbsence.getOrDefault(absent, List.of()).stream())
+                .toList();
     }
 
     /** The handler runs on an I/O thread, so it must not wait. */

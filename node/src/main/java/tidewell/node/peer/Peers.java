@@ -44,12 +44,12 @@ public final class Peers {
 
     private record Absence(long sinceMillis, boolean logged) {}
 
+    final int self;
     final Sockets sockets;
     final Clock clock;
     final Tally tally;
     final QuietLog log;
     private final int cluster;
-    private final int self;
     private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
     private final Map<Route, Outbound> lanes = new ConcurrentHashMap<>();
     private final Map<Integer, Absence> absences = new ConcurrentHashMap<>();

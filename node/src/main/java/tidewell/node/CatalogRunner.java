@@ -1,0 +1,54 @@
+package tidewell.node;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.catalog.Catalog;
+import tidewell.node.peer.Part;
+import tidewell.node.pool.HostedPools;
+import tidewell.node.pool.Premises;
+import tidewell.node.runtime.ThreadLoop;
+
+/** The node's part in the catalog, on its own thread. If that fails, the pools go on with what they were last told. */
+final class CatalogRunner implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogRunner.class);
+
+    private final ThreadLoop loop = new ThreadLoop("catalog", this::failed);
+    private final Catalog catalog;
+    private volatile @Nullable String failure;
+
+    CatalogRunner(NodeConfig config, Premises premises, HostedPools pools) {
+        var settings = new Catalog.Config(
+                premises.node(),
+                config.founders(),
+                config.replicas(),
+                config.data().resolve("catalog"));
+        catalog =
+                Catalog.start(settings, premises.clock(), loop, premises.peers().wire(Part.CATALOG, ""), pools);
+        premises.peers()
+                .on(
+                        Part.CATALOG,
+                        (from, message) ->
+                                loop.offer(message.payload().size(), () -> catalog.receive(from, message.payload())));
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    Optional<String> failure() {
+        return Optional.ofNullable(failure);
+    }
+
+    private void failed(Throwable cause) {
+        failure = cause.toString();
+        LOG.error("this node no longer follows the catalog; its pools dispatch on, but it needs a restart", cause);
+    }
+
+    @Override
+    public void close() {
+        catalog.close();
+        loop.stop(() -> {});
+    }
+}

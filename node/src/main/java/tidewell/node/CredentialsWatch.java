@@ -1,0 +1,48 @@
+package tidewell.node;
+
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.node.runtime.Sockets;
+import tidewell.web.Credentials;
+
+/** Takes up replaced TLS files, and ends the connections of certificates that no longer hold. */
+final class CredentialsWatch implements AutoCloseable {
+    private static final long FILES_EVERY_SECONDS = 1;
+    private static final long EXPIRY_EVERY_SECONDS = 60;
+    private static final Logger LOG = LoggerFactory.getLogger(CredentialsWatch.class);
+
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("credentials").daemon().factory());
+
+    CredentialsWatch(Credentials credentials, List<Sockets> ports) {
+        Runnable sweep = () -> ports.forEach(Sockets::closeUntrusted);
+        every(EXPIRY_EVERY_SECONDS, sweep);
+        every(FILES_EVERY_SECONDS, () -> {
+            if (credentials.refresh()) {
+                LOG.info("new TLS files are in use");
+                sweep.run();
+            }
+        });
+    }
+
+    private void every(long seconds, Runnable task) {
+        Runnable guarded = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException problem) {
+                // An exception would end the schedule, and with it all later revocations.
+                LOG.error("checking the TLS files failed", problem);
+            }
+        };
+        var _ = timer.scheduleWithFixedDelay(guarded, seconds, seconds, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+}

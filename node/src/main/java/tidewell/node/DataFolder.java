@@ -1,0 +1,115 @@
+package tidewell.node;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import tidewell.input.InputException;
+import tidewell.input.TextFiles;
+import tidewell.input.Yaml;
+import tidewell.web.Json;
+
+/** A node's folder, held for as long as the process lives. Its label says whose it is, and in which format. */
+final class DataFolder implements AutoCloseable {
+    private static final int FORMAT = 1;
+    private static final String LABEL = "label.yaml";
+    /** Closing any descriptor of a file drops the process's lock on it, so a second one is never opened. */
+    private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
+
+    private record Label(int format, String cluster, int node) {}
+
+    private final Path path;
+    private final FileChannel lock;
+
+    private DataFolder(Path path, FileChannel lock) {
+        this.path = path;
+        this.lock = lock;
+    }
+
+    static DataFolder hold(NodeConfig config) {
+        try {
+            DataFolder folder = lock(Files.createDirectories(config.data()).toRealPath(), config);
+            try {
+                folder.checkLabel(config);
+                return folder;
+            } catch (InputException wrong) {
+                folder.close();
+                throw wrong;
+            }
+        } catch (IOException problem) {
+            throw TextFiles.unwritable(config.data(), problem);
+        }
+    }
+
+    private static DataFolder lock(Path path, NodeConfig config) throws IOException {
+        if (!HELD_HERE.contains(path)) {
+            var channel = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (channel.tryLock() != null) {
+                HELD_HERE.add(path);
+                return new DataFolder(path, channel);
+            }
+            channel.close();
+        }
+        throw refusal(config, "is held by another node that is running. Stop that one, or give this its own folder.");
+    }
+
+    private void checkLabel(NodeConfig config) {
+        if (!Files.exists(path.resolve(LABEL))) {
+            return;
+        }
+        Yaml yaml = Yaml.read(path.resolve(LABEL));
+        long format = yaml.get("format").whole(1, Integer.MAX_VALUE);
+        if (format != FORMAT) {
+            throw refusal(
+                    config, "has format " + format + ", and this release reads " + FORMAT + ". Run a newer release.");
+        }
+        Label label = yaml.as(Label.class);
+        if (label.node() != config.self().id() || !label.cluster().equals(config.cluster())) {
+            throw refusal(
+                    config,
+                    "belongs to node " + label.node() + " of the cluster " + label.cluster()
+                            + ". Correct node and cluster, or give this node its own folder.");
+        }
+    }
+
+    /** Labels a new folder. It is left until the start can no longer be refused, so that a refused one claims none. */
+    void claim(NodeConfig config) {
+        if (Files.exists(path.resolve(LABEL))) {
+            return;
+        }
+        Path draft = path.resolve(LABEL + ".new");
+        try {
+            // JSON is YAML too.
+            Files.write(
+                    draft,
+                    Json.MAPPER.writeValueAsBytes(
+                            new Label(FORMAT, config.cluster(), config.self().id())));
+            sync(draft);
+            Files.move(draft, path.resolve(LABEL), StandardCopyOption.ATOMIC_MOVE);
+            sync(path);
+            sync(path.resolve(".."));
+        } catch (IOException problem) {
+            throw TextFiles.unwritable(draft, problem);
+        }
+    }
+
+    private static void sync(Path file) throws IOException {
+        try (var channel = FileChannel.open(file)) {
+            channel.force(true);
+        }
+    }
+
+    private static InputException refusal(NodeConfig config, String problem) {
+        return new InputException(config.file() + ", data: the folder " + config.data() + " " + problem);
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+        HELD_HERE.remove(path);
+    }
+}

@@ -1,0 +1,167 @@
+package tidewell.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.catalog.Catalog;
+import tidewell.catalog.desk.CatalogApi;
+import tidewell.input.InputException;
+import tidewell.node.api.NoticeRoute;
+import tidewell.node.api.TargetRoute;
+import tidewell.node.api.Targets;
+import tidewell.node.api.Whereabouts;
+import tidewell.node.mqtt.MqttServer;
+import tidewell.node.oncall.Metrics;
+import tidewell.node.oncall.OnCallRoutes;
+import tidewell.node.oncall.SelfCheck;
+import tidewell.node.peer.Calls;
+import tidewell.node.peer.Peers;
+import tidewell.node.pool.HostedPools;
+import tidewell.node.pool.NoticeBoard;
+import tidewell.node.pool.Premises;
+import tidewell.node.pool.Switchboard;
+import tidewell.node.runtime.ProcessClock;
+import tidewell.node.runtime.Sockets;
+import tidewell.node.runtime.Tally;
+import tidewell.protocol.Clock;
+import tidewell.settlement.Archive;
+import tidewell.settlement.SettlementRoutes;
+import tidewell.web.Credentials;
+import tidewell.web.Identity;
+import tidewell.web.Router;
+import tidewell.web.WebServer;
+
+/**
+ * One dispatch process, put together. All that can be refused (identity, folder, ports) is taken before any replica
+ * starts, and a refusal gives back what was taken.
+ */
+public final class Node implements AutoCloseable {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private interface Binder<T> {
+        T bind(InetSocketAddress address) throws IOException;
+    }
+
+    private final NodeConfig config;
+    private final Clock clock = new ProcessClock();
+    private final Tally tally = new Tally();
+    private final Metrics metrics = new Metrics(tally);
+    private final Router router = new Router();
+    private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+
+    private Node(NodeConfig config) {
+        this.config = config;
+    }
+
+    public static Node start(NodeConfig config) {
+        var node = new Node(config);
+        try {
+            node.open();
+            return node;
+        } catch (RuntimeException refused) {
+            node.close();
+            throw refused;
+        }
+    }
+
+    List<Router.Route> routes() {
+        return router.routes();
+    }
+
+    private void open() {
+        int self = config.self().id();
+        Optional<Credentials> credentials = config.tls().map(this::credentials);
+        DataFolder folder = own(DataFolder.hold(config));
+        Sockets peerSockets = own(new Sockets("peer", Math.clamp(CORES / 4, 1, 2), credentials.orElse(null)));
+        Sockets mqttSockets = own(new Sockets("mqtt", Math.clamp(CORES / 4, 1, 2), credentials.orElse(null)));
+        var peers = new Peers(config.cluster(), self, peerSockets, clock, tally);
+        var mqtt = new MqttServer(mqttSockets, clock, tally);
+        bind("peer_port", config.self().peerPort(), peers::bind);
+        bind("mqtt_port", config.self().mqttPort(), address -> mqtt.bind(address, config.maxLinks()));
+        WebServer web = own(bind(
+                "http_port", config.self().httpPort(), address -> WebServer.bind(address, credentials.orElse(null))));
+        folder.claim(config);
+
+        Archive archive =
+                own(new Archive(config.data().resolve("archive"), self, new Archive.Settings(config.retentionDays())));
+        var notices = new NoticeBoard(clock, metrics::noticed);
+        var premises = new Premises(self, config.data().resolve("pools"), clock, peers, archive, notices, tally);
+        HostedPools pools = own(new HostedPools(premises, node -> peers.locate(node.id(), config.peerAddress(node))));
+        CatalogRunner runner = own(new CatalogRunner(config, premises, pools));
+        Catalog catalog = runner.catalog();
+        peers.serve();
+        mqtt.serve(new Switchboard(pools, pool -> catalog.directory().pool(pool), tally));
+        mount(new SelfCheck.Subject(
+                premises, config.data(), pools, catalog, runner::failure, credentials, mqtt::links));
+        web.serve(router);
+        credentials.ifPresent(inUse -> own(new CredentialsWatch(inUse, List.of(peerSockets, mqttSockets))));
+    }
+
+    private void mount(SelfCheck.Subject parts) {
+        Catalog catalog = parts.catalog();
+        Premises premises = parts.premises();
+        var calls = new Calls(premises.peers());
+        var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
+        var selfCheck = new SelfCheck(parts);
+        new TargetRoute(whereabouts, new Targets(parts.pools(), calls, clock, metrics::answered)).mount(router);
+        new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool)).mount(router);
+        new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
+        metrics.mount(router, selfCheck);
+        CatalogApi.mount(router, catalog);
+        SettlementRoutes.mount(
+                router,
+                request -> premises.archive()
+                        .find(request.path("pool"))
+                        .orElseThrow(() -> whereabouts.elsewhere(request)));
+    }
+
+    private Credentials credentials(Path folder) {
+        Credentials credentials = Credentials.load(folder);
+        Identity wanted = Identity.node(config.self().id());
+        String found = credentials
+                .own()
+                .map(identity -> "that of " + identity)
+                .orElse("revoked, expired or from another authority");
+        if (!credentials.own().equals(Optional.of(wanted))) {
+            throw new InputException(config.file() + ", tls: the certificate in " + folder + " is " + found
+                    + ". Use the folder that `tidewell pki` made for " + wanted + ".");
+        }
+        return credentials;
+    }
+
+    private <T> T bind(String key, int port, Binder<T> binder) {
+        try {
+            return binder.bind(new InetSocketAddress(config.listen(), port));
+        } catch (IOException refused) {
+            throw new InputException(
+                    config.file() + ", " + key + ": cannot listen on "
+                            + config.listen().getHostAddress() + ":" + port + " ("
+                            + refused.getMessage() + "). If the port is in use, stop what holds it or choose another."
+                            + " If the address is not this machine's, correct host or set listen.",
+                    refused);
+        }
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        opened.push(part);
+        return part;
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!opened.isEmpty()) {
+            try {
+                opened.pop().close();
+            } catch (Exception problem) {
+                LOG.warn("a part of the node did not stop cleanly", problem);
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package tidewell.node;
+
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tidewell.input.Subcommand;
+
+/** {@code tidewell node}. */
+@Command(name = "node", description = "Runs one node of a cluster until it is stopped.")
+public final class NodeCommand implements Subcommand, Callable<Integer> {
+    @Parameters(paramLabel = "CONFIG.yaml", description = "The node's config file.")
+    private Path file;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        NodeConfig config = NodeConfig.read(file);
+        WarmUp.start();
+        Node node = Node.start(config);
+        var stopped = new CountDownLatch(1);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            node.close();
+            stopped.countDown();
+        }));
+        LoggerFactory.getLogger(Node.class)
+                .info(
+                        "node {} is up: operators at {}, units at {}",
+                        config.self().id(),
+                        config.httpAddress(config.self()),
+                        config.self().mqtt());
+        stopped.await();
+        return 0;
+    }
+}

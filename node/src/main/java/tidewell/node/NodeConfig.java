@@ -1,0 +1,183 @@
+package tidewell.node;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.NodeAddress;
+import tidewell.input.Default;
+import tidewell.input.Range;
+import tidewell.input.Yaml;
+
+/**
+ * A node's config file, checked.
+ *
+ * @param founders the nodes that the cluster began with
+ * @param listen the address that its three ports are bound to
+ * @param routes peers that are dialled at another address than their own
+ */
+public record NodeConfig(
+        Path file,
+        String cluster,
+        NodeAddress self,
+        List<NodeAddress> founders,
+        InetAddress listen,
+        Map<Integer, InetSocketAddress> routes,
+        Path data,
+        Optional<Path> tls,
+        int replicas,
+        int retentionDays,
+        int maxLinks) {
+
+    private static final int MAX_PORT = 65_535;
+
+    private record Keys(
+            @Range(max = 9_999) int node,
+            String data,
+            Yaml nodes,
+            @Nullable Yaml joins,
+            @Default("tidewell") String cluster,
+            @Nullable @Range(min = 1, max = 7) Integer replicas,
+            @Nullable String listen,
+            @Default("{}") Map<Integer, Yaml> routes,
+            @Nullable String tls,
+            @Default("0") @Range(max = 36_500) int retentionDays,
+
+            @Default("100000") @Range(min = 1, max = 10_000_000)
+            int maxLinks) {}
+
+    private record Ports(
+            String host,
+            @Range(min = 1, max = MAX_PORT) int peerPort,
+            @Range(min = 1, max = MAX_PORT) int httpPort,
+            @Range(min = 1, max = MAX_PORT) int mqttPort) {}
+
+    public static NodeConfig read(Path file) {
+        Yaml yaml = Yaml.read(file);
+        Keys keys = yaml.as(Keys.class);
+        var taken = new HashSet<String>();
+        List<NodeAddress> founders = founders(keys, taken);
+        NodeAddress self = self(yaml, keys, founders, taken);
+        Yaml listenKey = yaml.find("listen").orElse(keys.joins() == null ? keys.nodes() : keys.joins());
+        InetAddress listen = resolve(listenKey, keys.listen() == null ? self.host() : keys.listen(), keys);
+        var routes = new HashMap<Integer, InetSocketAddress>();
+        keys.routes().forEach((node, route) -> routes.put(node, route(route, keys)));
+        Path place = file.toAbsolutePath();
+        return new NodeConfig(
+                file,
+                keys.cluster(),
+                self,
+                founders,
+                listen,
+                Map.copyOf(routes),
+                place.resolveSibling(keys.data()).normalize(),
+                Optional.ofNullable(keys.tls()).map(tls -> place.resolveSibling(tls).normalize()),
+                replicas(yaml, keys, founders.size()),
+                keys.retentionDays(),
+                keys.maxLinks());
+    }
+
+    public InetSocketAddress peerAddress(NodeAddress node) {
+        return routes.getOrDefault(node.id(), InetSocketAddress.createUnresolved(node.host(), node.peerPort()));
+    }
+
+    public URI httpAddress(NodeAddress node) {
+        return URI.create((tls.isPresent() ? "https://" : "http://") + node.http());
+    }
+
+    private static List<NodeAddress> founders(Keys keys, Set<String> taken) {
+        var founders = new ArrayList<NodeAddress>();
+        for (Yaml item : keys.nodes().items()) {
+            int id = (int) item.get("id").whole(0, 9_999);
+            if (founders.stream().anyMatch(other -> other.id() == id)) {
+                throw item.error("two nodes have the id " + id + ". Give each its own.");
+            }
+            founders.add(address(id, item.as(Ports.class, "id"), item, keys, taken));
+        }
+        if (founders.isEmpty()) {
+            throw keys.nodes().error("the list is empty. Name the nodes that the cluster begins with.");
+        }
+        return List.copyOf(founders);
+    }
+
+    private static NodeAddress self(Yaml yaml, Keys keys, List<NodeAddress> founders, Set<String> taken) {
+        Optional<NodeAddress> founder =
+                founders.stream().filter(node -> node.id() == keys.node()).findAny();
+        Yaml joins = keys.joins();
+        if (joins == null) {
+            return founder.orElseThrow(() -> yaml.get("node")
+                    .error(keys.node() + " is not among the ids under nodes. Correct it, or for a node that is added"
+                            + " to a running cluster, give its host and ports under joins."));
+        }
+        if (founder.isPresent()) {
+            throw joins.error("node " + keys.node() + " is a founding node. Remove joins, or use a new number.");
+        }
+        return address(keys.node(), joins.as(Ports.class), joins, keys, taken);
+    }
+
+    private static NodeAddress address(int id, Ports ports, Yaml place, Keys keys, Set<String> taken) {
+        var address = new NodeAddress(id, ports.host(), ports.peerPort(), ports.httpPort(), ports.mqttPort());
+        hostAndPort(place, address.peer(), keys);
+        for (String endpoint : List.of(address.peer(), address.http(), address.mqtt())) {
+            if (!taken.add(endpoint)) {
+                throw place.error(endpoint + " is used twice. Give each port of each node its own number.");
+            }
+        }
+        return address;
+    }
+
+    private static InetSocketAddress route(Yaml route, Keys keys) {
+        return hostAndPort(route, route.text(), keys);
+    }
+
+    private static InetSocketAddress hostAndPort(Yaml place, String text, Keys keys) {
+        URI address;
+        try {
+            address = new URI("tcp://" + text).parseServerAuthority();
+            if (address.getPort() < 1 || address.getPort() > MAX_PORT || !text.equals(address.getAuthority())) {
+                throw new URISyntaxException(text, "no port");
+            }
+        } catch (URISyntaxException wrong) {
+            throw place.error("'" + text + "' is not a host and a port. Write them like 10.0.0.5 and 7100.");
+        }
+        // With TLS, another node's name need not resolve yet: its machine may be down.
+        if (keys.tls() == null) {
+            resolve(place, address.getHost(), keys);
+        }
+        return InetSocketAddress.createUnresolved(address.getHost(), address.getPort());
+    }
+
+    private static InetAddress resolve(Yaml place, String host, Keys keys) {
+        try {
+            InetAddress address = InetAddress.getByName(host);
+            if (keys.tls() == null && !address.isLoopbackAddress()) {
+                throw place.error(host + " is not a loopback address, so this node needs TLS. Make identities with"
+                        + " `tidewell pki init`, and name this node's folder under tls.");
+            }
+            return address;
+        } catch (UnknownHostException unknown) {
+            throw place.error("no address is known for the host " + host + ". Check its spelling.");
+        }
+    }
+
+    private static int replicas(Yaml yaml, Keys keys, int nodes) {
+        Integer wanted = keys.replicas();
+        if (wanted == null) {
+            return nodes >= 3 ? 3 : 1;
+        }
+        if (wanted > nodes) {
+            throw yaml.get("replicas").error(wanted + " replicas need as many nodes, and nodes lists " + nodes + ".");
+        }
+        return wanted;
+    }
+}

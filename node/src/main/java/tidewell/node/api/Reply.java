@@ -1,0 +1,54 @@
+package tidewell.node.api;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.Answer;
+import tidewell.input.Words;
+import tidewell.web.Response;
+
+/**
+ * An {@link Answer} as JSON, for the operator and for a node that forwarded the target.
+ *
+ * @param cause of a refusal: invalid, conflict or unavailable
+ */
+record Reply(
+        String answer,
+        @Nullable Long epoch,
+        @Nullable String cause,
+        @Nullable String reason) {
+    static Reply of(Answer answer) {
+        return switch (answer) {
+            case Answer.Accepted(long epoch) -> new Reply("accepted", epoch, null, null);
+            case Answer.Refused(Answer.Cause cause, String reason) ->
+                new Reply("refused", null, Words.of(cause), reason);
+            case Answer.Unknown(String reason) -> new Reply("unknown", null, null, reason);
+        };
+    }
+
+    static Response response(Answer answer) {
+        int status = switch (answer) {
+            case Answer.Accepted _ -> 200;
+            case Answer.Unknown _ -> 504;
+            case Answer.Refused refused ->
+                switch (refused.cause()) {
+                    case CONFLICT -> 409;
+                    case INVALID -> 422;
+                    case UNAVAILABLE -> 503;
+                };
+        };
+        return Response.json(status, of(answer));
+    }
+
+    Answer toAnswer() {
+        if (epoch != null) {
+            return new Answer.Accepted(epoch);
+        }
+        String why = Objects.requireNonNullElse(reason, "");
+        for (Answer.Cause known : Answer.Cause.values()) {
+            if (Words.of(known).equals(cause)) {
+                return new Answer.Refused(known, why);
+            }
+        }
+        return new Answer.Unknown(why);
+    }
+}

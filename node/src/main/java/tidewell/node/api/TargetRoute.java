@@ -1,0 +1,52 @@
+package tidewell.node.api;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.Placement;
+import tidewell.dispatch.Offer;
+import tidewell.input.InputException;
+import tidewell.web.Access;
+import tidewell.web.Request;
+import tidewell.web.Response;
+import tidewell.web.Router;
+
+/** {@code POST /v1/pools/{pool}/targets}. */
+public final class TargetRoute {
+    private static final long MAX_AGE_MILLIS = 86_400_000;
+
+    /** In the operator's own sign convention. */
+    private record Target(
+            @Nullable Long seq,
+            @Nullable Double targetKw,
+            @Nullable Double ageMs) {}
+
+    private final Whereabouts whereabouts;
+    private final Targets targets;
+
+    public TargetRoute(Whereabouts whereabouts, Targets targets) {
+        this.whereabouts = whereabouts;
+        this.targets = targets;
+    }
+
+    public void mount(Router router) {
+        router.post("/v1/pools/{pool}/targets", Access.OPERATE, this::post);
+    }
+
+    private Response post(Request request) throws IOException, InterruptedException {
+        Target target = request.json(Target.class);
+        if (target.seq() == null || target.seq() < 0) {
+            throw new InputException("field seq must be a whole number from 0 up, higher for each new target");
+        }
+        if (target.targetKw() == null || !Double.isFinite(target.targetKw())) {
+            throw new InputException("field target_kw must be a number, in kilowatts");
+        }
+        double ageMillis = target.ageMs() == null ? 0 : target.ageMs();
+        if (ageMillis < 0 || ageMillis > MAX_AGE_MILLIS) {
+            throw new InputException(
+                    "field age_ms must be from 0 to " + MAX_AGE_MILLIS + ": how long ago the target was due");
+        }
+        Placement placement = whereabouts.of(request);
+        long watts = OperatorSign.of(placement.settings()).toWatts(target.targetKw());
+        return Reply.response(targets.offer(placement, new Offer(target.seq(), watts, Math.round(ageMillis))));
+    }
+}

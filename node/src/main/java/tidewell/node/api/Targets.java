@@ -1,0 +1,105 @@
+package tidewell.node.api;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tidewell.catalog.Placement;
+import tidewell.dispatch.Answer;
+import tidewell.dispatch.Offer;
+import tidewell.node.peer.Calls;
+import tidewell.node.pool.HostedPool;
+import tidewell.node.pool.HostedPools;
+import tidewell.node.runtime.RateLimit;
+import tidewell.protocol.Clock;
+
+/** Takes a target for any pool, whichever interface it came by, and has an answer within about 3 s. */
+public final class Targets {
+    public static final int PER_POOL_AND_SECOND = 50;
+    public static final int BURST = 200;
+
+    /** A little longer than a replica may hold a target during a failover. */
+    private static final Duration REPLICA_PATIENCE = Duration.ofMillis(2_500);
+
+    private static final Duration FORWARD_PATIENCE = REPLICA_PATIENCE.plusMillis(250);
+
+    private record Forwarded(String pool, Offer offer) {}
+
+    private static final Calls.Kind<Forwarded, Reply> FORWARD =
+            new Calls.Kind<>("target", Forwarded.class, Reply.class);
+
+    /** Told of each answer, and of how long it took. */
+    public record Answered(String pool, Answer answer, long tookMillis) {}
+
+    private final HostedPools pools;
+    private final Calls calls;
+    private final Clock clock;
+    private final Consumer<Answered> observer;
+    private final Map<String, RateLimit> rates = new ConcurrentHashMap<>();
+
+    public Targets(HostedPools pools, Calls calls, Clock clock, Consumer<Answered> observer) {
+        this.pools = pools;
+        this.calls = calls;
+        this.clock = clock;
+        this.observer = observer;
+        calls.answer(
+                FORWARD,
+                forwarded -> offerHere(forwarded.pool(), forwarded.offer()).thenApply(Reply::of));
+    }
+
+    /** It blocks. The offer is positive for upward regulation, whatever the operator's convention. */
+    public Answer offer(Placement placement, Offer offer) throws InterruptedException {
+        long arrivedMillis = clock.nowMillis();
+        String pool = placement.pool();
+        Answer answer;
+        if (!withinRate(pool, arrivedMillis)) {
+            answer =
+                    unavailable("more than " + PER_POOL_AND_SECOND + " targets a second came for this pool: slow down");
+        } else if (holds(placement)) {
+            answer = offerHere(pool, offer).join();
+        } else {
+            answer = Forwarding.ask(calls.nearestFirst(placement.replicas()), node -> {
+                long ageMillis = offer.ageMillis() + clock.nowMillis() - arrivedMillis;
+                return forward(node, new Forwarded(pool, new Offer(offer.seq(), offer.targetWatts(), ageMillis)));
+            });
+        }
+        observer.accept(new Answered(pool, answer, clock.nowMillis() - arrivedMillis));
+        return answer;
+    }
+
+    /** A replica that is starting, or still on its way into the pool, leaves targets to the others. */
+    private boolean holds(Placement placement) {
+        return placement.replicas().contains(calls.self())
+                && pools.find(placement.pool()).flatMap(HostedPool::sighting).isPresent();
+    }
+
+    private boolean withinRate(String pool, long nowMillis) {
+        RateLimit rate = rates.computeIfAbsent(pool, _ -> new RateLimit(PER_POOL_AND_SECOND, BURST, nowMillis));
+        synchronized (rate) {
+            return rate.allows(clock.nowMillis());
+        }
+    }
+
+    private CompletableFuture<Answer> offerHere(String pool, Offer offer) {
+        return pools.find(pool)
+                .map(hosted -> hosted.offer(offer))
+                .orElseGet(() -> CompletableFuture.completedFuture(
+                        unavailable("node " + calls.self() + " does not host the pool")))
+                .completeOnTimeout(
+                        new Answer.Unknown("the pool's replica did not answer in time"),
+                        REPLICA_PATIENCE.toMillis(),
+                        TimeUnit.MILLISECONDS);
+    }
+
+    private CompletableFuture<Answer> forward(int node, Forwarded target) {
+        return calls.ask(node, FORWARD, target, FORWARD_PATIENCE)
+                .thenApply(Reply::toAnswer)
+                .exceptionally(_ -> new Answer.Unknown("node " + node + " was sent the target and has not answered"));
+    }
+
+    private static Answer unavailable(String reason) {
+        return new Answer.Refused(Answer.Cause.UNAVAILABLE, reason);
+    }
+}

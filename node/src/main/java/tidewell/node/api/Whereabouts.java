@@ -1,0 +1,46 @@
+package tidewell.node.api;
+
+import java.net.URI;
+import java.util.function.Function;
+import tidewell.catalog.Catalog;
+import tidewell.catalog.NodeAddress;
+import tidewell.catalog.Placement;
+import tidewell.input.TextFiles;
+import tidewell.node.peer.Calls;
+import tidewell.web.HttpException;
+import tidewell.web.Request;
+
+/** Finds the pool that a request names. */
+public final class Whereabouts {
+    private final Catalog catalog;
+    private final Calls calls;
+    private final Function<NodeAddress, URI> httpAddress;
+
+    public Whereabouts(Catalog catalog, Calls calls, Function<NodeAddress, URI> httpAddress) {
+        this.catalog = catalog;
+        this.calls = calls;
+        this.httpAddress = httpAddress;
+    }
+
+    Placement of(Request request) {
+        String pool = request.path("pool");
+        return catalog.directory()
+                .pool(pool)
+                .orElseThrow(() -> catalog.informed()
+                        ? HttpException.notFound(
+                                "there is no pool " + TextFiles.quote(pool) + ": GET /v1/pools lists them")
+                        : HttpException.unavailable("this node has not heard from the cluster yet: try another"));
+    }
+
+    /** The answer to a read of a pool that this node cannot serve: a redirect to another replica. */
+    public HttpException elsewhere(Request request) {
+        Placement placement = of(request);
+        if (placement.replicas().contains(calls.self())) {
+            // Two replicas that are both starting would otherwise send a client to and fro.
+            return HttpException.unavailable("this node's replica of the pool is starting: try again, or another node");
+        }
+        int node = calls.nearestFirst(placement.replicas()).getFirst();
+        return HttpException.redirect(
+                request.at(httpAddress.apply(catalog.directory().node(node).orElseThrow())));
+    }
+}

@@ -1,0 +1,160 @@
+package tidewell.node.oncall;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tidewell.catalog.NodeAddress;
+import tidewell.catalog.Placement;
+import tidewell.planner.Figures;
+import tidewell.protocol.log.PoolSettings;
+
+/** Works out from the nodes' own words what is wrong with the cluster. */
+final class Diagnosis {
+    /** Some units are always silent. A maker with this share of them silent has an outage. */
+    private static final double OUTAGE_SHARE = 0.25;
+    /** With fewer silent units than this, a share says little. */
+    private static final int OUTAGE_UNITS = 5;
+
+    private record Seen(int node, PoolView view) {}
+
+    private final List<Finding> found = new ArrayList<>();
+    private final Map<String, List<Seen>> seenByPool = new TreeMap<>();
+
+    private Diagnosis(Collection<NodeStatus> answers) {
+        answers.forEach(status -> status.pools()
+                .forEach(view -> seenByPool
+                        .computeIfAbsent(view.pool(), _ -> new ArrayList<>())
+                        .add(new Seen(status.node(), view))));
+    }
+
+    /** {@code answers} holds the nodes that answered, {@code asker} among them. */
+    static Overview of(
+            NodeStatus asker,
+            boolean catalogUp,
+            List<NodeAddress> nodes,
+            List<Placement> pools,
+            Map<Integer, NodeStatus> answers) {
+        var diagnosis = new Diagnosis(answers.values());
+        List<PoolView> views = pools.stream()
+                .flatMap(pool -> diagnosis.checkPool(pool).stream())
+                .toList();
+        diagnosis.checkMakers(views);
+        var members = new ArrayList<Overview.Member>();
+        for (NodeAddress node : nodes) {
+            members.add(diagnosis.checkNode(node, Optional.ofNullable(answers.get(node.id())), pools, views));
+        }
+        if (!catalogUp) {
+            diagnosis.found.add(Finding.warning(
+                    "the catalog has no leader, so units, pools and nodes cannot be changed",
+                    "Dispatch does not depend on it. Bring back the nodes that are down."));
+        }
+        return new Overview(asker.node(), asker.wallUs(), Finding.merge(diagnosis.found.stream()), members, views);
+    }
+
+    private Overview.Member checkNode(
+            NodeAddress node, Optional<NodeStatus> status, List<Placement> pools, List<PoolView> views) {
+        status.ifPresentOrElse(
+                answer -> found.addAll(answer.findings()),
+                () -> found.add(Finding.warning(
+                        "node " + node.id() + " (" + node.peer() + ") does not answer",
+                        "Start it, or mend the network to it. If its machine is lost, replace it.")));
+        return new Overview.Member(
+                node.id(),
+                node.http(),
+                (int) pools.stream()
+                        .filter(pool -> pool.replicas().contains(node.id()))
+                        .count(),
+                (int) views.stream()
+                        .filter(view -> view.ready() && view.coordinator() == node.id())
+                        .count(),
+                status.map(answer -> answer.with(List.of(), List.of())).orElse(null));
+    }
+
+    private Optional<PoolView> checkPool(Placement pool) {
+        List<Seen> seen = seenByPool.getOrDefault(pool.pool(), List.of());
+        Optional<PoolView> best = seen.stream()
+                .max(Comparator.comparing((Seen it) -> it.view().ready())
+                        .thenComparing(it -> it.view().token())
+                        .thenComparing(it -> it.view().coordinator() == it.node())
+                        .thenComparing(it -> it.view().epoch()))
+                .map(Seen::view);
+        long ready = seen.stream().filter(it -> it.view().ready()).count();
+        if (ready == 0) {
+            found.add(Finding.critical(
+                    "no coordinator, so targets are refused",
+                    "A failover takes 2 s. If this lasts, a majority of the replicas is down or cut off: bring them back.",
+                    pool.pool()));
+            return best;
+        }
+        if (ready < pool.replicas().size() && ready <= pool.replicas().size() / 2 + 1) {
+            found.add(Finding.warning(
+                    "one more failed replica would stop dispatch",
+                    "Restart no other node until the missing replica is back.",
+                    pool.pool()));
+        }
+        best.ifPresent(view -> checkDelivery(pool.settings(), view));
+        return best;
+    }
+
+    private void checkDelivery(PoolSettings settings, PoolView view) {
+        if (view.units() == 0) {
+            return;
+        }
+        double reachKw = (view.targetKw() < 0 ? view.down() : view.up()).usableKw() + Math.abs(view.heldKw());
+        boolean inForce = view.epoch() > 0 && view.targetAgeMs() <= settings.getKeepTargetMs();
+        if (inForce && Math.abs(view.targetKw()) > reachKw + view.bandKw()) {
+            found.add(Finding.critical(
+                    "the target is more than the answering units can deliver",
+                    "The operator gets notices. Bring silent units back, or have the sold power lowered.",
+                    view.pool()));
+        } else if (inForce && !view.covered()) {
+            found.add(Finding.warning(
+                    "the reserve would not cover the loss of the largest maker",
+                    "Check charge and silent units. If it lasts, enrol more units or sell less.",
+                    view.pool()));
+        }
+        if (view.epoch() > 0 && !inForce) {
+            found.add(Finding.warning(
+                    "the operator has fallen silent, and power is ramped to zero",
+                    "Check the operator's connection, unless no activation is expected.",
+                    view.pool()));
+        }
+    }
+
+    private void checkMakers(List<PoolView> views) {
+        Map<String, Figures.Maker> makers = new TreeMap<>();
+        Stream<Figures.Maker> shares = views.stream().filter(PoolView::ready).flatMap(view -> view.makers().stream());
+        shares.forEach(share -> makers.merge(share.name(), share, Diagnosis::sum));
+        for (Figures.Maker maker : makers.values()) {
+            int units = maker.answering() + maker.silent() + maker.setAside();
+            String ofAll = " of the " + units + " units of maker " + maker.name();
+            if (many(maker.silent(), units)) {
+                found.add(Finding.warning(
+                        maker.silent() + ofAll + " are silent",
+                        "Call the maker. Other units stand in, and these are taken back as they return."));
+            }
+            if (many(maker.setAside(), units)) {
+                found.add(Finding.warning(
+                        maker.setAside() + ofAll + " answer, but are given no load",
+                        "If they have just returned, wait. Otherwise have the maker check their readings."));
+            }
+        }
+    }
+
+    private static boolean many(int some, int all) {
+        return some >= Math.min(OUTAGE_UNITS, all) && some > OUTAGE_SHARE * all;
+    }
+
+    private static Figures.Maker sum(Figures.Maker one, Figures.Maker other) {
+        return new Figures.Maker(
+                one.name(),
+                one.answering() + other.answering(),
+                one.silent() + other.silent(),
+                one.setAside() + other.setAside());
+    }
+}

@@ -1,0 +1,53 @@
+package tidewell.node.oncall;
+
+import java.util.List;
+import tidewell.web.Identity;
+
+/**
+ * One node, in its own words.
+ *
+ * @param processId differs after every start
+ * @param ready every pool that it hosts is ready and whole
+ * @param links the MQTT clients that are connected
+ */
+public record NodeStatus(
+        int node,
+        String processId,
+        boolean ready,
+        long wallUs,
+        long uptimeS,
+        double cpuS,
+        long peakRssMb,
+        long diskBytes,
+        long diskFreeBytes,
+        int links,
+        List<PoolView> pools,
+        List<Finding> findings) {
+
+    /** An operator sees its own pools, and nothing of the cluster's troubles. */
+    NodeStatus seenBy(Identity reader) {
+        return reader.readsAllPools()
+                ? this
+                : with(
+                        pools.stream()
+                                .filter(view -> reader.mayRead(view.pool()))
+                                .toList(),
+                        List.of());
+    }
+
+    NodeStatus with(List<PoolView> somePools, List<Finding> someFindings) {
+        return new NodeStatus(
+                node,
+                processId,
+                ready,
+                wallUs,
+                uptimeS,
+                cpuS,
+                peakRssMb,
+                diskBytes,
+                diskFreeBytes,
+                links,
+                somePools,
+                someFindings);
+    }
+}

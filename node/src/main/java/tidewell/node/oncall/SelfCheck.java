@@ -1,0 +1,164 @@
+package tidewell.node.oncall;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import tidewell.catalog.Catalog;
+import tidewell.node.pool.HostedPool;
+import tidewell.node.pool.HostedPools;
+import tidewell.node.pool.Premises;
+import tidewell.node.pool.Sighting;
+import tidewell.replication.ReplicaStatus;
+import tidewell.web.Credentials;
+
+/** Looks this node over. */
+public final class SelfCheck {
+    private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
+
+    /**
+     * What there is to look at.
+     *
+     * @param catalogFailure what stopped this node's part in the catalog, if anything has
+     */
+    public record Subject(
+            Premises premises,
+            Path data,
+            HostedPools pools,
+            Catalog catalog,
+            Supplier<Optional<String>> catalogFailure,
+            Optional<Credentials> credentials,
+            IntSupplier links) {}
+
+    private final Subject subject;
+    private final Premises premises;
+    private final Usage usage;
+    private final String self;
+    private final String processId =
+            HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    private final long startedMillis;
+
+    public SelfCheck(Subject subject) {
+        this.subject = subject;
+        this.premises = subject.premises();
+        this.usage = new Usage(subject.data(), premises.clock());
+        this.self = "node " + premises.node();
+        this.startedMillis = premises.clock().nowMillis();
+    }
+
+    /** It blocks for a moment, while the pools' threads say how they stand. */
+    public NodeStatus status() {
+        subject.pools().refresh().join();
+        long nowMillis = premises.clock().nowMillis();
+        List<PoolView> views = subject.pools().all().stream()
+                .map(pool -> PoolView.of(pool, nowMillis))
+                .toList();
+        boolean knowsItsPools = subject.catalog().informed() || !views.isEmpty();
+        List<Finding> findings = findings(nowMillis);
+        long folderBytes = usage.folderBytes();
+        return new NodeStatus(
+                premises.node(),
+                processId,
+                knowsItsPools && views.stream().allMatch(view -> view.ready() && view.whole()),
+                premises.clock().wallMicros(),
+                (nowMillis - startedMillis) / 1_000,
+                usage.cpuSeconds(),
+                usage.peakResidentBytes() >> 20,
+                folderBytes,
+                usage.freeBytes(),
+                subject.links().getAsInt(),
+                views,
+                findings);
+    }
+
+    /** Why a restart of the process would help, if it would. */
+    Optional<String> needsRestart() {
+        long nowMillis = premises.clock().nowMillis();
+        return subject.catalogFailure()
+                .get()
+                .map(cause -> "its part in the catalog failed: " + cause)
+                .or(() -> subject.pools().all().stream()
+                        .filter(pool -> stuck(pool, nowMillis))
+                        .map(pool -> "the thread of " + pool.placement().pool() + " is stuck")
+                        .findAny());
+    }
+
+    private static boolean stuck(HostedPool pool, long nowMillis) {
+        return pool.sighting()
+                .filter(seen -> nowMillis - seen.takenMillis() > Sighting.STALE_MILLIS)
+                .isPresent();
+    }
+
+    private List<Finding> findings(long nowMillis) {
+        var found = new ArrayList<Finding>();
+        subject.pools().all().forEach(pool -> checkPool(pool, nowMillis, found));
+        subject.catalog().seatStatus().ifPresent(seat -> checkLog("the catalog", seat, found));
+        subject.catalogFailure()
+                .get()
+                .ifPresent(cause -> found.add(Finding.warning(
+                        self + " no longer follows the catalog: " + cause,
+                        "Its pools dispatch on. Keep its log for a bug report, and restart it.")));
+        premises.archive()
+                .warnings()
+                .forEach(warning -> found.add(Finding.warning(
+                        self + ": " + warning, "Check the disk: free space, enlarge it, or lower retention_days.")));
+        subject.credentials().ifPresent(credentials -> checkCredentials(credentials, found));
+        return Finding.merge(found.stream());
+    }
+
+    private void checkPool(HostedPool pool, long nowMillis, List<Finding> found) {
+        String name = pool.placement().pool();
+        pool.recentFailure()
+                .ifPresent(cause -> found.add(Finding.warning(
+                        "a replica on " + self + " failed lately: " + cause,
+                        "It starts afresh by itself. Keep the node's log for a bug report.",
+                        name)));
+        if (stuck(pool, nowMillis)) {
+            found.add(Finding.critical(
+                    "a replica on " + self + " is stuck",
+                    "Check the machine's CPU and memory, then restart the node.",
+                    name));
+        }
+        pool.sighting().ifPresent(seen -> {
+            checkLog("its pools", seen.log(), found, name);
+            if (seen.log().phase() == ReplicaStatus.Phase.CATCHING_UP || !seen.whole()) {
+                found.add(Finding.warning(
+                        self + " is still catching up", "Wait. Stop no other replica of these pools meanwhile.", name));
+            }
+        });
+    }
+
+    private void checkLog(String of, ReplicaStatus log, List<Finding> found, String... pools) {
+        log.diskProblem()
+                .ifPresent(problem -> found.add(Finding.critical(
+                        self + " has trouble with its disk: " + problem, "Free space, or replace the disk.", pools)));
+        if (log.phase() == ReplicaStatus.Phase.ASKING && !log.waitingFor().isEmpty()) {
+            found.add(Finding.warning(
+                    self + " has restarted, and takes no part in " + of + " until it hears from node"
+                            + (log.waitingFor().size() > 1 ? "s " : " ") + Text.list(log.waitingFor()),
+                    "Bring them back. If that cannot be, and this node's disk was neither replaced nor restored, run"
+                            + " `tidewell vouch " + premises.node() + "`.",
+                    pools));
+        }
+    }
+
+    private void checkCredentials(Credentials credentials, List<Finding> found) {
+        String renew = "Run `tidewell pki issue`, and copy the new folder over its tls folder.";
+        credentials
+                .problem()
+                .ifPresent(problem -> found.add(Finding.warning(
+                        self + " keeps its earlier TLS files, because " + problem,
+                        "Put a complete set in its tls folder.")));
+        if (credentials.own().isEmpty()) {
+            found.add(Finding.critical("the certificate of " + self + " is revoked or expired", renew));
+        } else if (credentials.expiry().isBefore(Instant.now().plus(EXPIRY_WARNING))) {
+            found.add(Finding.warning("the certificate of " + self + " expires at " + credentials.expiry(), renew));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package tidewell.node.oncall;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** An {@link Overview} as text. Where a list is too long for one screen, those in trouble are the ones shown. */
+final class StatusScreen {
+    private static final int MAX_FINDINGS = 6;
+    private static final int MAX_NODES = 6;
+    private static final int MAX_POOLS = 12;
+    private static final String NODE_ROW = "%4s  %-22s %-9s %8s %11s %7s %9s";
+    private static final String POOL_ROW = "%-12s %11s %8s %10s %12s %17s  %s";
+
+    private final Overview overview;
+    private final boolean all;
+    private final List<String> lines = new ArrayList<>();
+
+    StatusScreen(Overview overview, boolean all) {
+        this.overview = overview;
+        this.all = all;
+    }
+
+    List<String> lines() {
+        lines.add(headline());
+        add(overview.findings(), MAX_FINDINGS, "findings", StatusScreen::finding);
+        lines.add("");
+        lines.add(format(NODE_ROW, "node", "address", "state", "replicas", "coordinates", "links", "disk free"));
+        var unreadyFirst = Comparator.comparing(
+                (Overview.Member node) -> node.status() != null && node.status().ready());
+        add(ordered(overview.nodes(), MAX_NODES, unreadyFirst), MAX_NODES, "nodes", StatusScreen::node);
+        if (!overview.pools().isEmpty()) {
+            lines.add("");
+            lines.add(format(
+                    POOL_ROW,
+                    "pool",
+                    "coordinator",
+                    "epoch",
+                    "target kW",
+                    "delivered kW",
+                    "units answering",
+                    "reserve"));
+            Set<String> troubled = overview.findings().stream()
+                    .flatMap(it -> it.pools().stream())
+                    .collect(Collectors.toSet());
+            var troubledFirst =
+                    Comparator.comparing(PoolView::ready).thenComparing(pool -> !troubled.contains(pool.pool()));
+            add(ordered(overview.pools(), MAX_POOLS, troubledFirst), MAX_POOLS, "pools", StatusScreen::pool);
+        }
+        return lines;
+    }
+
+    private String headline() {
+        long critical = overview.findings().stream().filter(Finding::isCritical).count();
+        String verdict = overview.findings().isEmpty()
+                ? "All is well."
+                : "Findings: " + critical + " critical, " + (overview.findings().size() - critical) + " to watch.";
+        return format(
+                "%s Node %d sees %d of %d nodes, and %,d of %,d units answering.",
+                verdict,
+                overview.node(),
+                overview.nodes().stream().filter(node -> node.status() != null).count(),
+                overview.nodes().size(),
+                overview.pools().stream().mapToLong(PoolView::answering).sum(),
+                overview.pools().stream().mapToLong(PoolView::units).sum());
+    }
+
+    private <T> List<T> ordered(List<T> items, int room, Comparator<T> troubleFirst) {
+        return all || items.size() <= room
+                ? items
+                : items.stream().sorted(troubleFirst).toList();
+    }
+
+    private <T> void add(List<T> items, int room, String noun, Function<T, String> row) {
+        int shown = all ? items.size() : Math.min(room, items.size());
+        items.subList(0, shown).forEach(item -> lines.add(row.apply(item)));
+        if (shown < items.size()) {
+            lines.add("... and " + (items.size() - shown) + " more " + noun + " (--all lists them)");
+        }
+    }
+
+    private static String finding(Finding finding) {
+        String pools = finding.pools().isEmpty() ? "" : " (" + Text.list(finding.pools()) + ")";
+        return format(
+                "%-8s  %s%s%n%10s%s",
+                finding.severity().toUpperCase(Locale.ROOT), finding.problem(), pools, "", finding.action());
+    }
+
+    private static String node(Overview.Member node) {
+        NodeStatus status = node.status();
+        if (status == null) {
+            return format(
+                    NODE_ROW, node.node(), node.http(), "no answer", node.replicates(), node.coordinates(), "-", "-");
+        }
+        String free = format("%,.1f GB", status.diskFreeBytes() / 1e9);
+        String state = status.ready() ? "ready" : "not ready";
+        return format(
+                NODE_ROW, node.node(), node.http(), state, node.replicates(), node.coordinates(), status.links(), free);
+    }
+
+    private static String pool(PoolView pool) {
+        return format(
+                POOL_ROW,
+                pool.pool(),
+                pool.ready() ? "node " + pool.coordinator() : "none",
+                pool.epoch(),
+                format("%,.0f", pool.targetKw()),
+                format("%,.0f", pool.deliveredKw()),
+                format("%,d/%,d", pool.answering(), pool.units()),
+                pool.covered() ? "covers" : "thin");
+    }
+
+    private static String format(String pattern, Object... values) {
+        return String.format(Locale.ROOT, pattern, values);
+    }
+}

@@ -1,0 +1,136 @@
+package tidewell.node.pool;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.catalog.Placement;
+import tidewell.dispatch.Answer;
+import tidewell.dispatch.Offer;
+import tidewell.node.runtime.Tally;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+
+/**
+ * This node's part in one pool. A replica that throws is never used again: it is stopped, and after a pause a new one
+ * is started from the disk, just as after a crash of the process. The node's other pools notice nothing.
+ */
+public final class HostedPool {
+    private static final long FIRST_PAUSE_MILLIS = 500;
+    private static final long LONGEST_PAUSE_MILLIS = 60_000;
+    /** A failure after this long a life is taken for a new one, and not for a repeat. */
+    private static final long FORGIVEN_AFTER_MILLIS = 300_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HostedPool.class);
+
+    private record Failure(String cause, long atMillis, long pauseMillis) {}
+
+    private final Premises premises;
+    private volatile Placement placement;
+    private Consumer<Replica> definition = _ -> {};
+    private boolean stopped;
+    private volatile @Nullable Life life;
+    private volatile @Nullable Failure failure;
+
+    HostedPool(Premises premises, Placement placement) {
+        this.premises = premises;
+        this.placement = placement;
+    }
+
+    public Placement placement() {
+        return placement;
+    }
+
+    /** Empty while the replica is starting, or down after a failure. */
+    public Optional<Sighting> sighting() {
+        return life().flatMap(Life::sighting);
+    }
+
+    /** What the replica last failed with, if that was in the last few minutes. */
+    public Optional<String> recentFailure() {
+        return recent().map(Failure::cause);
+    }
+
+    /** It completes on the pool's thread. If that fails or is stuck it never does, so wait with a timeout. */
+    public CompletableFuture<Answer> offer(Offer offer) {
+        if (sighting().isEmpty()) {
+            return CompletableFuture.completedFuture(new Answer.Refused(
+                    Answer.Cause.UNAVAILABLE, "this node's replica of the pool is starting: try another node"));
+        }
+        var answer = new CompletableFuture<Answer>();
+        long queuedMillis = premises.clock().nowMillis();
+        run(replica -> {
+            long ageMillis = offer.ageMillis() + premises.clock().nowMillis() - queuedMillis;
+            replica.dispatch().offer(new Offer(offer.seq(), offer.targetWatts(), ageMillis), answer::complete);
+        });
+        return answer;
+    }
+
+    public void vouch() {
+        run(replica -> replica.log().vouch());
+    }
+
+    Optional<Life> life() {
+        return Optional.ofNullable(life);
+    }
+
+    Path folder() {
+        return premises.logs().resolve(placement.pool());
+    }
+
+    void run(Consumer<Replica> task) {
+        life().ifPresent(current -> current.run(task));
+    }
+
+    synchronized void start() {
+        if (!stopped) {
+            Placement first = placement;
+            life = new Life(
+                    first.pool(),
+                    premises.clock(),
+                    loop -> Replica.start(premises, first, folder(), loop),
+                    this::failed);
+            run(definition);
+        }
+    }
+
+    synchronized void place(Placement next) {
+        placement = next;
+        run(replica -> replica.place(next));
+    }
+
+    synchronized void define(long version, PoolSettings settings, List<Unit> unitsBySlot) {
+        definition = replica -> replica.dispatch().define(version, settings, unitsBySlot);
+        run(definition);
+    }
+
+    void stop() {
+        Optional<Life> last;
+        synchronized (this) {
+            stopped = true;
+            last = life();
+            life = null;
+        }
+        last.ifPresent(Life::stop);
+    }
+
+    private synchronized void failed(Throwable cause) {
+        life = null;
+        long pauseMillis = recent().map(last -> Math.min(2 * last.pauseMillis(), LONGEST_PAUSE_MILLIS))
+                .orElse(FIRST_PAUSE_MILLIS);
+        failure = new Failure(cause.toString(), premises.clock().nowMillis(), pauseMillis);
+        premises.tally().add(Tally.Count.REPLICA_FAILURES);
+        LOG.error("the replica of {} failed, and starts afresh in {} ms", placement.pool(), pauseMillis, cause);
+        CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS).execute(this::start);
+    }
+
+    private Optional<Failure> recent() {
+        return Optional.ofNullable(failure)
+                .filter(last -> premises.clock().nowMillis() - last.atMillis() < FORGIVEN_AFTER_MILLIS);
+    }
+}

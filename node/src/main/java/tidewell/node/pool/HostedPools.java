@@ -1,0 +1,142 @@
+package tidewell.node.pool;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.catalog.NodeAddress;
+import tidewell.catalog.Placement;
+import tidewell.catalog.PoolHost;
+import tidewell.catalog.ReplicaView;
+import tidewell.dispatch.PoolStatus;
+import tidewell.node.peer.Message;
+import tidewell.node.peer.Part;
+import tidewell.node.runtime.Tally;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+
+/** The pools that this node replicates. The catalog starts, changes and drops them. */
+public final class HostedPools implements PoolHost, AutoCloseable {
+    private static final long REFRESH_PATIENCE_MILLIS = 300;
+    private static final Logger LOG = LoggerFactory.getLogger(HostedPools.class);
+
+    private final Premises premises;
+    private final Consumer<NodeAddress> locate;
+    private final Map<String, HostedPool> pools = new ConcurrentHashMap<>();
+
+    /** {@code locate} is told the address of each node of the cluster. */
+    public HostedPools(Premises premises, Consumer<NodeAddress> locate) {
+        this.premises = premises;
+        this.locate = locate;
+        for (Part part : List.of(Part.RAFT, Part.DISPATCH, Part.LEDGER)) {
+            premises.peers().on(part, this::receive);
+        }
+    }
+
+    public Optional<HostedPool> find(String pool) {
+        return Optional.ofNullable(pools.get(pool));
+    }
+
+    /** By name. */
+    public List<HostedPool> all() {
+        return pools.values().stream()
+                .sorted(Comparator.comparing(pool -> pool.placement().pool()))
+                .toList();
+    }
+
+    /** Completes when every pool's sighting is fresh, or after a short wait for one that is busy. */
+    public CompletableFuture<Void> refresh() {
+        var each = pools.values().stream().flatMap(pool -> pool.life().stream()).map(Life::refresh);
+        return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, REFRESH_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void receive(int from, Message message) {
+        Life life = find(message.group()).flatMap(HostedPool::life).orElse(null);
+        if (life != null && !life.receive(from, message)) {
+            premises.tally().add(Tally.Count.PEER_MESSAGES_SHED);
+        }
+    }
+
+    @Override
+    public void nodes(List<NodeAddress> nodes) {
+        nodes.forEach(locate);
+    }
+
+    @Override
+    public void host(Placement placement) {
+        HostedPool running = pools.get(placement.pool());
+        if (running != null) {
+            running.place(placement);
+        } else {
+            var pool = new HostedPool(premises, placement);
+            pool.start();
+            pools.put(placement.pool(), pool);
+        }
+    }
+
+    @Override
+    public void define(long version, PoolSettings settings, List<Unit> unitsBySlot) {
+        find(settings.getName()).ifPresent(pool -> pool.define(version, settings, unitsBySlot));
+    }
+
+    @Override
+    public void drop(String name) {
+        HostedPool pool = pools.remove(name);
+        if (pool == null) {
+            return;
+        }
+        pool.stop();
+        try (Stream<Path> files = Files.walk(pool.folder())) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        } catch (IOException problem) {
+            LOG.warn(
+                    "{} has moved away, and its folder {} could not be deleted: {}",
+                    name,
+                    pool.folder(),
+                    problem.toString());
+        }
+    }
+
+    @Override
+    public void handOver(String pool, int node) {
+        find(pool).ifPresent(hosted -> hosted.run(replica -> replica.dispatch().handOver(node)));
+    }
+
+    @Override
+    public List<ReplicaView> replicas() {
+        return all().stream()
+                .flatMap(pool ->
+                        pool.sighting().map(seen -> view(pool.placement().pool(), seen)).stream())
+                .toList();
+    }
+
+    private ReplicaView view(String pool, Sighting seen) {
+        return new ReplicaView(
+                pool,
+                seen.log().leader(),
+                seen.members(),
+                seen.log().voters(),
+                seen.ready(premises.clock().nowMillis()),
+                seen.whole(),
+                seen.pool().map(PoolStatus::enrolmentVersion).orElse(0L),
+                seen.pool().map(status -> status.figures().answering()).orElse(0));
+    }
+
+    @Override
+    public void close() {
+        pools.values().forEach(HostedPool::stop);
+    }
+}

@@ -1,0 +1,115 @@
+package tidewell.node.pool;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tidewell.node.peer.Message;
+import tidewell.node.runtime.ThreadLoop;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+
+/** A {@link Replica} and its thread, from their start until they stop or fail. Any thread may use it. */
+final class Life {
+    private static final long SIGHT_EVERY_MILLIS = 1_000;
+    /** A sighting walks all units, so those who ask share one that is this fresh. */
+    private static final long FRESH_MILLIS = 200;
+
+    private final Clock clock;
+    private final ThreadLoop loop;
+    private final Inbox inbox;
+    private final AtomicReference<@Nullable CompletableFuture<Void>> nextSighting = new AtomicReference<>();
+    private @Nullable Replica replica;
+    private volatile @Nullable Sighting sighting;
+
+    /** {@code onFailure} is called once the replica has been stopped, and its folder is free. */
+    Life(String pool, Clock clock, Function<Loop, Replica> start, Consumer<Throwable> onFailure) {
+        this.clock = clock;
+        loop = new ThreadLoop("pool-" + pool, failure -> fail(failure, onFailure));
+        inbox = new Inbox(loop, item -> use(running -> running.take(item)));
+        loop.execute(() -> {
+            replica = start.apply(loop);
+            keepSighting();
+        });
+    }
+
+    void run(Consumer<Replica> task) {
+        loop.execute(() -> use(task));
+    }
+
+    /** False if it was dropped. */
+    boolean receive(int from, Message message) {
+        return loop.offer(message.payload().size(), () -> use(running -> running.receive(from, message)));
+    }
+
+    /** False if it was dropped. */
+    boolean take(Inbox.Item item) {
+        return inbox.offer(item);
+    }
+
+    Optional<Sighting> sighting() {
+        return Optional.ofNullable(sighting);
+    }
+
+    /** Completes once {@link #sighting} is fresh, which is never if the thread is stuck. */
+    CompletableFuture<Void> refresh() {
+        if (sighting()
+                .filter(last -> clock.nowMillis() - last.takenMillis() < FRESH_MILLIS)
+                .isPresent()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var asked = new CompletableFuture<Void>();
+        CompletableFuture<Void> earlier = nextSighting.compareAndExchange(null, asked);
+        if (earlier != null) {
+            return earlier;
+        }
+        loop.execute(() -> {
+            sight();
+            nextSighting.set(null);
+            asked.complete(null);
+        });
+        return asked;
+    }
+
+    void stop() {
+        loop.stop(this::end);
+    }
+
+    private void use(Consumer<Replica> task) {
+        if (replica != null) {
+            task.accept(replica);
+        }
+    }
+
+    private void keepSighting() {
+        sight();
+        boolean ready =
+                sighting().filter(last -> last.ready(last.takenMillis())).isPresent();
+        loop.schedule(this::keepSighting, ready ? SIGHT_EVERY_MILLIS : FRESH_MILLIS);
+    }
+
+    private void sight() {
+        use(running -> sighting = running.sight(clock.nowMillis()));
+    }
+
+    private void end() {
+        Replica ended = replica;
+        replica = null;
+        sighting = null;
+        if (ended != null) {
+            ended.stop();
+        }
+    }
+
+    private void fail(Throwable failure, Consumer<Throwable> onFailure) {
+        try {
+            end();
+        } catch (RuntimeException another) {
+            failure.addSuppressed(another);
+        }
+        onFailure.accept(failure);
+        inbox.discard();
+    }
+}

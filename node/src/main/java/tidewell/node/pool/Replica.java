@@ -1,0 +1,83 @@
+package tidewell.node.pool;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import tidewell.catalog.Placement;
+import tidewell.dispatch.PoolReplica;
+import tidewell.dispatch.Surroundings;
+import tidewell.node.peer.Message;
+import tidewell.node.peer.Part;
+import tidewell.planner.Planner;
+import tidewell.protocol.Loop;
+import tidewell.protocol.log.Notice;
+import tidewell.replication.FileDisk;
+import tidewell.replication.RaftLog;
+import tidewell.settlement.ledger.PoolLedger;
+
+/** A pool's log, dispatcher and ledger, wired together. It is made and used on the pool's loop. */
+record Replica(RaftLog log, PoolReplica dispatch, PoolLedger ledger) {
+    private static final SecureRandom SEEDS = new SecureRandom();
+
+    static Replica start(Premises premises, Placement placement, Path folder, Loop loop) {
+        String pool = placement.pool();
+        var peers = premises.peers();
+        Consumer<Notice> notices = notice -> premises.notices().post(pool, notice);
+        // Each life of a replica has its own id, so that it sends no command that was meant for an earlier one.
+        var world = new Surroundings(
+                premises.node(), SEEDS.nextLong(), premises.clock(), loop, peers.wire(Part.DISPATCH, pool), notices);
+        PoolLedger ledger = premises.archive().ledger(pool, premises.clock(), loop, peers.wire(Part.LEDGER, pool));
+        var dispatch = new PoolReplica(world, Planner.create(), ledger);
+        RaftLog log = RaftLog.open(
+                new RaftLog.Group(pool, premises.node(), placement.founders(), placement.joined(premises.node())),
+                new FileDisk(folder),
+                premises.clock(),
+                loop,
+                peers.wire(Part.RAFT, pool),
+                dispatch,
+                new SplittableRandom(SEEDS.nextLong()));
+        ledger.start(log);
+        dispatch.start(log);
+        var replica = new Replica(log, dispatch, ledger);
+        replica.place(placement);
+        return replica;
+    }
+
+    void place(Placement placement) {
+        dispatch.layout(placement.layout());
+        log.reconcileMembers(placement.members());
+    }
+
+    void receive(int from, Message message) {
+        switch (message.part()) {
+            case RAFT -> log.receive(from, message.payload());
+            case DISPATCH -> dispatch.receive(from, message.payload());
+            case LEDGER -> ledger.receive(from, message.payload());
+            case CATALOG, CALL, REPLY -> throw new IllegalArgumentException(message.part() + " is not for a pool");
+        }
+    }
+
+    void take(Inbox.Item item) {
+        switch (item) {
+            case Inbox.Greeted(var link, var hello) -> dispatch.hello(link, hello);
+            case Inbox.Reported(var link, var payload, long readMillis) -> dispatch.reports(link, payload, readMillis);
+            case Inbox.Closed(var link) -> dispatch.closed(link);
+        }
+    }
+
+    Sighting sight(long nowMillis) {
+        return new Sighting(dispatch.status(), log.status(), log.members(), ledger.whole(), nowMillis);
+    }
+
+    /** The log is closed whatever else fails, since its folder may be opened again. */
+    void stop() {
+        try (log) {
+            try {
+                dispatch.stop();
+            } finally {
+                ledger.stop();
+            }
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package tidewell.node.pool;
+
+import java.util.List;
+import java.util.Optional;
+import tidewell.dispatch.PoolStatus;
+import tidewell.replication.ReplicaStatus;
+
+/**
+ * A replica's state, copied on its thread for other threads to read.
+ *
+ * @param pool empty until the log has defined the pool
+ * @param whole it holds every sealed segment
+ */
+public record Sighting(
+        Optional<PoolStatus> pool, ReplicaStatus log, List<Integer> members, boolean whole, long takenMillis) {
+    /** A replica that has not been seen for this long is stuck. */
+    public static final long STALE_MILLIS = 5_000;
+
+    public boolean ready(long nowMillis) {
+        return pool.filter(PoolStatus::ready).isPresent() && nowMillis - takenMillis < STALE_MILLIS;
+    }
+}
