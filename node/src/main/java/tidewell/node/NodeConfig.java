@@ -81,7 +81,8 @@ public record NodeConfig(
                 listen,
                 Map.copyOf(routes),
                 place.resolveSibling(keys.data()).normalize(),
-                Optional.ofNullable(keys.tls()).map(tls -> place.resolveSibling(tls).normalize()),
+                Optional.ofNullable(keys.tls())
+                        .map(tls -> place.resolveSibling(tls).normalize()),
                 replicas(yaml, keys, founders.size()),
                 keys.retentionDays(),
                 keys.maxLinks());

@@ -79,9 +79,9 @@ final class Diagnosis {
         List<Seen> seen = seenByPool.getOrDefault(pool.pool(), List.of());
         Optional<PoolView> best = seen.stream()
                 .max(Comparator.comparing((Seen it) -> it.view().ready())
-                        .thenComparing(it -> it.view().token())
+                        .thenComparingLong(it -> it.view().token())
                         .thenComparing(it -> it.view().coordinator() == it.node())
-                        .thenComparing(it -> it.view().epoch()))
+                        .thenComparingLong(it -> it.view().epoch()))
                 .map(Seen::view);
         long ready = seen.stream().filter(it -> it.view().ready()).count();
         if (ready == 0) {

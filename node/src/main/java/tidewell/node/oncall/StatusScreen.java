@@ -114,6 +114,7 @@ final class StatusScreen {
                 pool.covered() ? "covers" : "thin");
     }
 
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for this one line.
     private static String format(String pattern, Object... values) {
         return String.format(Locale.ROOT, pattern, values);
     }
