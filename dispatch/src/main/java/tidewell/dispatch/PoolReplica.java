@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,17 @@ public final class PoolReplica implements StateMachine {
         } else {
             term.coordinator().offer(attempt);
         }
+    }
+
+    /** The newest accepted seq (0 before the first), for protocols that have none. Empty if this node cannot tell. */
+    public void currentSeq(Consumer<OptionalLong> then) {
+        if (running == null) {
+            then.accept(OptionalLong.empty());
+            return;
+        }
+        running.log()
+                .whenCurrent(current ->
+                        then.accept(current ? OptionalLong.of(state.last().getSeq()) : OptionalLong.empty()));
     }
 
     /** Empty until the log has defined the pool. It walks all units, so ask about once a second. */
