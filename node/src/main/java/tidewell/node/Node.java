@@ -115,6 +115,8 @@ public final class Node implements AutoCloseable {
         new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
         metrics.mount(router, selfCheck);
         CatalogApi.mount(router, catalog);
+        own(new DashboardSite(parts.pools(), premises.notices(), catalog, calls, clock, config::httpAddress)
+                .mount(router));
         SettlementRoutes.mount(
                 router,
                 request -> premises.archive()

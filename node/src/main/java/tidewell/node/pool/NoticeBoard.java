@@ -39,6 +39,11 @@ public final class NoticeBoard {
         return last;
     }
 
+    /** At most this many, newest first. */
+    public synchronized List<Posted> newest(int most) {
+        return kept.reversed().stream().limit(most).toList();
+    }
+
     /** The number after which all notices are younger than this. */
     public synchronized long numberBefore(Duration age) {
         long sinceMillis = clock.nowMillis() - age.toMillis();

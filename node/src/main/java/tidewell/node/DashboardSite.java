@@ -1,0 +1,79 @@
+package tidewell.node;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tidewell.catalog.Catalog;
+import tidewell.catalog.NodeAddress;
+import tidewell.catalog.Placement;
+import tidewell.dashboard.Dashboard;
+import tidewell.dashboard.NodeView;
+import tidewell.dashboard.Site;
+import tidewell.node.peer.Calls;
+import tidewell.node.pool.HostedPools;
+import tidewell.node.pool.NoticeBoard;
+import tidewell.protocol.Clock;
+import tidewell.web.Router;
+
+/** This node, as the dashboard sees it. It reads only copies, so a viewer never makes a pool's thread work. */
+record DashboardSite(
+        HostedPools hosted,
+        NoticeBoard board,
+        Catalog catalog,
+        Calls calls,
+        Clock clock,
+        Function<NodeAddress, URI> httpAddress)
+        implements Site {
+    private static final Calls.Kind<Integer, NodeView> VIEW =
+            new Calls.Kind<>("dashboard", Integer.class, NodeView.class);
+    private static final Duration PATIENCE = Duration.ofMillis(900);
+
+    Dashboard mount(Router router) {
+        var dashboard = new Dashboard(this, clock);
+        calls.answer(
+                VIEW,
+                seconds -> CompletableFuture.supplyAsync(() -> dashboard.view(seconds), Thread::startVirtualThread));
+        dashboard.start(router);
+        return dashboard;
+    }
+
+    @Override
+    public int self() {
+        return calls.self();
+    }
+
+    @Override
+    public Map<Integer, URI> nodes() {
+        return catalog.directory().nodes().stream().collect(Collectors.toMap(NodeAddress::id, httpAddress));
+    }
+
+    @Override
+    public List<String> pools() {
+        return catalog.directory().pools().stream().map(Placement::pool).toList();
+    }
+
+    @Override
+    public List<Seen> replicas() {
+        return hosted.all().stream()
+                .flatMap(pool -> pool.sighting().stream())
+                .flatMap(seen ->
+                        seen.pool().map(status -> new Seen(status, clock.nowMillis() - seen.takenMillis())).stream())
+                .toList();
+    }
+
+    @Override
+    public List<Heard> notices(int most) {
+        return board.newest(most).stream()
+                .map(posted -> new Heard(posted.pool(), posted.notice(), clock.nowMillis() - posted.postedMillis()))
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<NodeView> ask(int node, int historySeconds) {
+        return calls.ask(node, VIEW, historySeconds, PATIENCE);
+    }
+}
