@@ -7,6 +7,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.segment.DamageException;
@@ -20,25 +21,28 @@ final class Readers {
     private static final int MAX_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
     private static final Duration TURN_WAIT = Duration.ofSeconds(60);
     private static final Duration VIEW_WAIT = Duration.ofSeconds(5);
-    private static final Duration SEAL_WAIT = Duration.ofSeconds(30);
-    private static final Duration SEAL_POLL = Duration.ofMillis(250);
+    private static final Duration LOG_WAIT = Duration.ofSeconds(30);
+    private static final Duration LOG_POLL = Duration.ofMillis(250);
 
-    interface Query<T> {
-        T read(LedgerView view) throws IOException;
+    interface Query {
+        void read(LedgerView view) throws IOException;
     }
 
     private final Semaphore turns = new Semaphore(MAX_AT_ONCE, true);
 
     /** The view is taken when the query's turn comes, so those that wait hold no memory. */
-    <T> T run(PoolLedger ledger, Query<T> query) throws IOException, InterruptedException {
+    void run(PoolLedger ledger, Query query) throws IOException, InterruptedException {
         if (!turns.tryAcquire(TURN_WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
             throw HttpException.unavailable(
                     "this node is busy with " + MAX_AT_ONCE + " other queries: try again, or ask another node");
         }
-        var task = new FutureTask<>(() -> read(ledger, query));
+        var task = new FutureTask<>(() -> {
+            read(ledger, query);
+            return true;
+        });
         try {
             Thread.ofPlatform().name("archive-query").daemon().start(task);
-            return task.get();
+            task.get();
         } catch (ExecutionException failure) {
             switch (failure.getCause()) {
                 case IOException cause -> throw cause;
@@ -54,20 +58,25 @@ final class Readers {
     /** Has everything that was committed before the call sealed. */
     static void sealAll(PoolLedger ledger) throws InterruptedException {
         LedgerView asked = view(ledger);
-        for (long polls = SEAL_WAIT.dividedBy(SEAL_POLL); !view(ledger).hasSealed(asked); polls--) {
+        insist(ledger, () -> ledger.hurry(asked), view -> view.hasSealed(asked));
+    }
+
+    /** Repeats a request to the coordinator until the log shows its effect. */
+    static void insist(PoolLedger ledger, Runnable request, Predicate<LedgerView> done) throws InterruptedException {
+        for (long polls = LOG_WAIT.dividedBy(LOG_POLL); !done.test(view(ledger)); polls--) {
             if (polls == 0) {
                 throw HttpException.unavailable(
-                        "a majority of the pool's replicas has not stored the newest segment: see their warnings");
+                        "a majority of the pool's replicas has not stored this yet: see their warnings");
             }
-            ledger.hurry(asked);
-            Thread.sleep(SEAL_POLL);
+            request.run();
+            Thread.sleep(LOG_POLL);
         }
     }
 
-    private static <T> T read(PoolLedger ledger, Query<T> query) throws IOException, InterruptedException {
+    private static void read(PoolLedger ledger, Query query) throws IOException, InterruptedException {
         LedgerView view = view(ledger);
         try {
-            return query.read(view);
+            query.read(view);
         } catch (DamageException damage) {
             view.report(damage);
             throw HttpException.unavailable(
@@ -75,7 +84,7 @@ final class Readers {
         }
     }
 
-    private static LedgerView view(PoolLedger ledger) throws InterruptedException {
+    static LedgerView view(PoolLedger ledger) throws InterruptedException {
         var unsure = HttpException.unavailable(
                 "this node cannot tell whether its record is complete: try again, or ask another node");
         try {

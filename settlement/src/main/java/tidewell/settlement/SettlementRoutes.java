@@ -1,85 +1,116 @@
 package tidewell.settlement;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.EnumSet;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.function.Function;
 import tidewell.input.InputException;
 import tidewell.settlement.export.CsvExport;
-import tidewell.settlement.export.EpochRecord;
+import tidewell.settlement.export.SegmentBundle;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
-import tidewell.settlement.query.Outcome;
+import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.proof.UnitProof;
 import tidewell.settlement.query.Scan;
-import tidewell.settlement.query.Selection;
-import tidewell.settlement.query.Times;
+import tidewell.settlement.segment.Chain;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
+import tidewell.web.Json;
 import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
 
 /** The record over HTTP. An answer holds all that was committed before its request, or it is a 503. */
 public final class SettlementRoutes {
-    private static final String POOL = "/v1/pools/{pool}/";
+    static final String POOL = "/v1/pools/{pool}/";
 
-    private interface Export {
-        void write(Scan scan, OutputStream out) throws IOException;
+    private interface Answer {
+        void write(LedgerView view, Question question, OutputStream out) throws IOException;
     }
 
+    private final Router router;
     private final Function<Request, PoolLedger> ledgers;
     private final Readers readers = new Readers();
 
-    private SettlementRoutes(Function<Request, PoolLedger> ledgers) {
+    private SettlementRoutes(Router router, Function<Request, PoolLedger> ledgers) {
+        this.router = router;
         this.ledgers = ledgers;
     }
 
     /** {@code ledgers} throws the redirect or the refusal for a pool that this node does not replicate. */
     public static void mount(Router router, Function<Request, PoolLedger> ledgers) {
-        var routes = new SettlementRoutes(ledgers);
-        router.get(POOL + "epochs/{epoch}", Access.READ, routes::epoch);
-        router.get(POOL + "revisions.csv", Access.READ, routes.csv(CsvExport::revisions));
-        router.get(POOL + "notices.csv", Access.READ, routes.csv(CsvExport::notices));
-        router.get(
-                POOL + "settlement.csv",
-                Access.READ,
-                routes.csv((scan, out) -> CsvExport.commands(scan, EnumSet.allOf(Outcome.class), out)));
-        router.get(
-                POOL + "unreported.csv",
-                Access.READ,
-                routes.csv((scan, out) -> CsvExport.commands(scan, EnumSet.of(Outcome.UNHEARD), out)));
-    }
-
-    private Response epoch(Request request) throws IOException, InterruptedException {
-        long epoch = request.pathLong("epoch");
-        if (epoch < 1 || epoch > Selection.MAX_EPOCH) {
-            throw new InputException("epoch " + epoch + " is out of range: epochs count from 1");
+        var routes = new SettlementRoutes(router, ledgers);
+        for (Document document : Document.values()) {
+            routes.get(
+                    document.path(),
+                    document.contentType(),
+                    (view, question, out) -> write(document, view, question, out));
         }
-        return readers.run(
-                ledgers.apply(request),
-                view -> Response.json(EpochRecord.read(scan(view, Selection.ALL.inEpoch(epoch)))
-                        .orElseThrow(() ->
-                                HttpException.notFound("pool " + request.path("pool") + " has no epoch " + epoch))));
+        routes.get(
+                Checkpoint.FILE,
+                "text/plain",
+                (view, question, out) ->
+                        out.write(checkpoint(view, question.cut(view)).text().getBytes(US_ASCII)));
+        routes.get("proof.json", Response.JSON, SettlementRoutes::proof);
+        routes.get("segments.zip", "application/zip", SettlementRoutes::segments);
+        routes.get(
+                "roster.csv",
+                Response.CSV,
+                (view, _, out) ->
+                        CsvExport.units(view.head().pool(), view.tail().units(), out));
+        new RestoreRoutes(ledgers).mount(router);
     }
 
-    private Router.Handler csv(Export export) {
-        return request -> {
+    private void get(String path, String contentType, Answer answer) {
+        router.get(POOL + path, Access.READ, request -> {
             PoolLedger ledger = ledgers.apply(request);
-            Selection period = Selection.period(
-                    request.query("from").map(text -> Times.parse("from", text)).orElse(Long.MIN_VALUE),
-                    request.query("to").map(text -> Times.parse("to", text)).orElse(Long.MAX_VALUE));
-            Selection selection = request.query("unit").map(period::ofUnit).orElse(period);
+            var parameters = new TreeMap<String, String>();
+            Question.NAMES.forEach(name -> request.query(name).ifPresent(value -> parameters.put(name, value)));
+            if (path.equals(Document.EPOCH.path())) {
+                parameters.put("epoch", request.path("epoch"));
+            }
+            if (request.flag("seal")) {
+                Readers.sealAll(ledger);
+            }
             return Response.stream(
-                    Response.CSV,
-                    out -> readers.run(ledger, view -> {
-                        export.write(scan(view, selection), out);
-                        return view;
-                    }));
-        };
+                    contentType, out -> readers.run(ledger, view -> answer.write(view, new Question(parameters), out)));
+        });
     }
 
-    private static Scan scan(LedgerView view, Selection selection) throws IOException {
-        return new Scan(view, Optional.of(view.tail()), selection);
+    private static void write(Document document, LedgerView view, Question question, OutputStream out)
+            throws IOException {
+        Chain chain = question.cut(view);
+        Optional<Tail> tail = question.text("as_of").isPresent() ? Optional.empty() : Optional.of(view.tail());
+        document.write(selection -> new Scan(chain, tail, selection), question, out);
+    }
+
+    private static Checkpoint checkpoint(LedgerView view, Chain chain) throws IOException {
+        return Checkpoint.sign(
+                chain, view.key().orElseThrow(() -> HttpException.unavailable("the pool has no key yet: try again")));
+    }
+
+    private static void proof(LedgerView view, Question question, OutputStream out) throws IOException {
+        String unit = question.text("unit").orElseThrow(() -> new InputException("a proof is of one unit: name it"));
+        Chain chain = question.cut(view);
+        var scan = new Scan(chain, Optional.empty(), question.selection());
+        out.write(Json.MAPPER.writeValueAsBytes(UnitProof.of(unit, chain, scan, checkpoint(view, chain))));
+    }
+
+    /** Every segment after a number, for a backup; or else the evidence for a selection. */
+    private static void segments(LedgerView view, Question question, OutputStream out) throws IOException {
+        Chain chain = question.cut(view);
+        Optional<Long> after = question.number("after", 0, chain.head().number());
+        if (after.isPresent()) {
+            SegmentBundle.write(chain, after.get() + 1, _ -> true, out);
+        } else {
+            var scan = new Scan(chain, Optional.empty(), question.selection());
+            SortedSet<Long> needed = scan.segments();
+            SegmentBundle.write(chain, scan.lowestConsulted(), needed::contains, out);
+        }
     }
 }

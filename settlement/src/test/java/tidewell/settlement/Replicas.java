@@ -95,7 +95,7 @@ final class Replicas implements Clock, Loop {
         return out.toString(UTF_8).lines().skip(1).toList();
     }
 
-    void commit(Entry entry) {
+    synchronized void commit(Entry entry) {
         ledgers.forEach(ledger -> ledger.record(entry));
     }
 
@@ -116,7 +116,7 @@ final class Replicas implements Clock, Loop {
         restart(node);
     }
 
-    void pass(long millis) {
+    synchronized void pass(long millis) {
         long endMillis = nowMillis + millis;
         while (!tasks.isEmpty() && tasks.element().dueMillis() <= endMillis) {
             Task task = tasks.remove();
@@ -127,12 +127,12 @@ final class Replicas implements Clock, Loop {
     }
 
     @Override
-    public long nowMillis() {
+    public synchronized long nowMillis() {
         return nowMillis;
     }
 
     @Override
-    public long wallMicros() {
+    public synchronized long wallMicros() {
         return startMicros + nowMillis * 1_000;
     }
 
@@ -142,7 +142,7 @@ final class Replicas implements Clock, Loop {
     }
 
     @Override
-    public void schedule(Runnable task, long delayMillis) {
+    public synchronized void schedule(Runnable task, long delayMillis) {
         tasks.add(new Task(nowMillis + delayMillis, order++, task));
     }
 

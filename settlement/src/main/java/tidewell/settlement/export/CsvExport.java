@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Set;
 import tidewell.input.TableWriter;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Unit;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.segment.Block;
@@ -77,6 +78,27 @@ public final class CsvExport {
             table.number(kilo(notice.getWatts())).text(notice.getCause());
             table.whole(notice.getNode()).whole(notice.getRaisedUs()).endRow();
         });
+        table.flush();
+    }
+
+    /** The fleet as a table that enrols each unit in the slot that it has now. */
+    public static void units(String pool, List<Unit> bySlot, OutputStream out) {
+        var table = table(out, "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing");
+        for (Unit unit : bySlot) {
+            // The name of a retired slot may be in service in another, and a table can hold a name only once.
+            boolean retired = unit.getStanding() == Unit.Standing.RETIRED;
+            table.text(
+                    retired
+                            ? "retired-" + Integer.toHexString(pool.hashCode()) + "-" + unit.getSlot()
+                            : unit.getName());
+            table.text(pool).text(unit.getMaker()).text(unit.getDirect() ? "direct" : "cloud");
+            table.number(kilo(unit.getDischargeW()))
+                    .number(kilo(unit.getChargeW()))
+                    .number(kilo(unit.getCapacityWh()));
+            table.text(unit.getOwner())
+                    .text(unit.getStanding().name().toLowerCase(Locale.ROOT))
+                    .endRow();
+        }
         table.flush();
     }
 

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
@@ -28,6 +30,7 @@ public record EpochRecord(
         boolean outdated,
         List<RevisionLine> revisions,
         List<NoticeLine> notices,
+        Map<String, Long> outcomes,
         List<CommandLine> commands) {
 
     public record RevisionLine(
@@ -51,8 +54,8 @@ public record EpochRecord(
             @Nullable Integer deliveredW,
             @Nullable Integer inForceMs) {}
 
-    /** Empty if no target has this epoch. The scan selects one epoch. */
-    public static Optional<EpochRecord> read(Scan scan) throws IOException {
+    /** Empty if no target has this epoch. The scan selects one epoch. Commands past the limit are only counted. */
+    public static Optional<EpochRecord> read(Scan scan, long maxCommands) throws IOException {
         var revisions = new ArrayList<Revision>();
         scan.revisions(revisions::add);
         if (revisions.isEmpty()) {
@@ -61,7 +64,13 @@ public record EpochRecord(
         var notices = new ArrayList<NoticeLine>();
         scan.notices(notice -> notices.add(line(notice)));
         var commands = new ArrayList<CommandLine>();
-        scan.rows((slice, unit, row, outcome) -> commands.add(line(slice, unit, row, outcome)));
+        var outcomes = new TreeMap<String, Long>();
+        scan.rows((slice, unit, row, outcome) -> {
+            outcomes.merge(outcome.word(), 1L, Long::sum);
+            if (commands.size() < maxCommands) {
+                commands.add(line(slice, unit, row, outcome));
+            }
+        });
         Allocation target = revisions.getFirst().getAllocation();
         return Optional.of(new EpochRecord(
                 scan.pool(),
@@ -72,6 +81,7 @@ public record EpochRecord(
                 target.getOutdated(),
                 revisions.stream().map(EpochRecord::line).toList(),
                 notices,
+                outcomes,
                 commands));
     }
 

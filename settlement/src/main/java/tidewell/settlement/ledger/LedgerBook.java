@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.settlement.segment.Link;
@@ -13,6 +14,7 @@ import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.wire.Bookkeeping;
 import tidewell.settlement.wire.Cut;
 import tidewell.settlement.wire.LedgerState;
+import tidewell.settlement.wire.Restoration;
 import tidewell.settlement.wire.Seal;
 import tidewell.settlement.wire.SigningKey;
 import tidewell.settlement.wire.UnsealedEntry;
@@ -36,6 +38,7 @@ final class LedgerBook {
     private @Nullable Pending pending;
     private Link head;
     private Seal headSeal = Seal.getDefaultInstance();
+    private Restoration restoration = Restoration.getDefaultInstance();
     private long headPosition;
     private long position;
     private long lastStamp;
@@ -74,6 +77,11 @@ final class LedgerBook {
             key = step.getKey();
         } else if (step.hasCut() && pending == null && step.getCut().getNumber() == head.number() + 1) {
             pending = new Pending(step.getCut(), position, roster);
+        } else if (step.hasRestoration() && isBlank()) {
+            restoration = step.getRestoration();
+            headSeal = Seal.newBuilder().setLink(restoration.getLink()).build();
+            head = Link.parse(headSeal.getLink());
+            lastStamp = head.throughStamp();
         } else if (step.hasSeal() && pending != null) {
             Link link = Link.parse(step.getSeal().getLink());
             if (link.number() == pending.cut().getNumber()) {
@@ -85,6 +93,15 @@ final class LedgerBook {
                         && entry.place().getHorizonStamp() <= head.throughStamp());
             }
         }
+    }
+
+    /** The pool has no record of its own yet, so it can take over that of a backup. */
+    boolean isBlank() {
+        return lastStamp == Stamp.NONE && head.number() == 0 && pending == null;
+    }
+
+    Restoration restoration() {
+        return restoration;
     }
 
     Link head() {
@@ -109,18 +126,19 @@ final class LedgerBook {
     }
 
     Tail tail() {
-        return new Tail(head, headSeal, headPosition, roster, List.copyOf(entries));
+        return new Tail(head, headSeal, headPosition, restoration.getTokenBase(), roster, List.copyOf(entries));
     }
 
     Tail tailAt(Pending cut) {
         var before = entries.stream().takeWhile(entry -> entry.place().getPosition() < cut.position());
-        return new Tail(head, headSeal, headPosition, cut.roster(), before.toList());
+        return new Tail(head, headSeal, headPosition, restoration.getTokenBase(), cut.roster(), before.toList());
     }
 
     List<ByteString> snapshot() {
         var state = LedgerState.newBuilder()
                 .setFormat(FORMAT)
                 .setHead(headSeal)
+                .setRestoration(restoration)
                 .setHeadPosition(headPosition)
                 .setPosition(position)
                 .setLastStamp(lastStamp);
@@ -144,6 +162,7 @@ final class LedgerBook {
             throw new InvalidProtocolBufferException("it is in format " + state.getFormat() + ", not " + FORMAT);
         }
         key = state.hasKey() ? state.getKey() : null;
+        restoration = state.getRestoration();
         headSeal = state.getHead();
         head = headSeal.getLink().isEmpty() ? Link.origin(pool) : Link.parse(headSeal.getLink());
         headPosition = state.getHeadPosition();

@@ -13,6 +13,7 @@ import tidewell.settlement.wire.SigningKey;
 public final class LedgerView implements Chain {
     private final Tail tail;
     private final Optional<SigningKey> key;
+    private final boolean blank;
     private final long position;
     private final long sealedBelow;
     private final SegmentFolder folder;
@@ -22,6 +23,7 @@ public final class LedgerView implements Chain {
     LedgerView(LedgerBook book, SegmentFolder folder, LongConsumer inspect) {
         this.tail = book.tail();
         this.key = book.key();
+        this.blank = book.isBlank();
         this.position = book.position();
         this.sealedBelow = book.sealedBelow();
         this.folder = folder;
@@ -35,6 +37,11 @@ public final class LedgerView implements Chain {
 
     public Optional<SigningKey> key() {
         return key;
+    }
+
+    /** The pool has no record yet. */
+    public boolean isBlank() {
+        return blank;
     }
 
     /** All that the earlier view holds is sealed in this one. */

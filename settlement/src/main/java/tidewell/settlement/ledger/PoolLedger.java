@@ -29,6 +29,7 @@ import tidewell.settlement.wire.Bookkeeping;
 import tidewell.settlement.wire.Cut;
 import tidewell.settlement.wire.Holding;
 import tidewell.settlement.wire.LedgerMessage;
+import tidewell.settlement.wire.Restoration;
 import tidewell.settlement.wire.SigningKey;
 
 /**
@@ -67,6 +68,7 @@ public final class PoolLedger implements Ledger {
 
     private @Nullable ReplicatedLog log;
     private @Nullable Heard said;
+    private @Nullable Restoration wantedRestoration;
     private long urgentBelow;
     private volatile boolean whole;
     private volatile boolean stopped;
@@ -115,10 +117,17 @@ public final class PoolLedger implements Ledger {
 
     @Override
     public Optional<ByteString> proposal() {
-        Optional<Bookkeeping.Builder> step = book.key().isEmpty()
-                ? Optional.of(Bookkeeping.newBuilder().setKey(newKey()))
-                : book.pending().isPresent() ? seal() : cut();
-        return step.map(builder -> builder.build().toByteString());
+        return nextStep().map(step -> step.build().toByteString());
+    }
+
+    @Override
+    public long tokenBase() {
+        return book.restoration().getTokenBase();
+    }
+
+    @Override
+    public long epochBase() {
+        return book.restoration().getEpochBase();
     }
 
     @Override
@@ -138,17 +147,20 @@ public final class PoolLedger implements Ledger {
 
     public void receive(int node, ByteString bytes) {
         try {
-            var message = LedgerMessage.parseFrom(bytes);
-            switch (message.getKindCase()) {
-                case HOLDING ->
-                    heard.put(
-                            node, new Heard(message.getHolding(), around.clock().nowMillis()));
-                case WANT, PIECE -> keeper.receive(node, message);
-                case SEAL_BELOW -> urgentBelow = Math.max(urgentBelow, message.getSealBelow());
-                case KIND_NOT_SET -> LOG.debug("node {} sent a message of a newer version", node);
-            }
+            receive(node, LedgerMessage.parseFrom(bytes));
         } catch (InvalidProtocolBufferException problem) {
             LOG.warn("pool {}: node {} sent an unreadable ledger message", around.pool(), node, problem);
+        }
+    }
+
+    private void receive(int node, LedgerMessage message) {
+        switch (message.getKindCase()) {
+            case HOLDING ->
+                heard.put(node, new Heard(message.getHolding(), around.clock().nowMillis()));
+            case WANT, PIECE -> keeper.receive(node, message);
+            case SEAL_BELOW -> urgentBelow = Math.max(urgentBelow, message.getSealBelow());
+            case RESTORATION -> wantedRestoration = message.getRestoration();
+            case KIND_NOT_SET -> LOG.debug("node {} sent a message of a newer version", node);
         }
     }
 
@@ -167,10 +179,17 @@ public final class PoolLedger implements Ledger {
 
     /** From any thread: asks the coordinator to seal all that the view holds. The request may be lost. */
     public void hurry(LedgerView view) {
+        tellAll(LedgerMessage.newBuilder().setSealBelow(view.position()).build());
+    }
+
+    /** From any thread: asks the coordinator to carry on the chain of a backup. The request may be lost. */
+    public void carryOn(Restoration restoration) {
+        tellAll(LedgerMessage.newBuilder().setRestoration(restoration).build());
+    }
+
+    private void tellAll(LedgerMessage request) {
         around.loop().execute(() -> {
-            urgentBelow = Math.max(urgentBelow, view.position());
-            var request =
-                    LedgerMessage.newBuilder().setSealBelow(view.position()).build();
+            receive(around.node(), request);
             peers().forEach(peer -> send(peer, request));
         });
     }
@@ -206,6 +225,16 @@ public final class PoolLedger implements Ledger {
             peers().forEach(peer ->
                     send(peer, LedgerMessage.newBuilder().setHolding(holding).build()));
         }
+    }
+
+    private Optional<Bookkeeping.Builder> nextStep() {
+        if (book.key().isEmpty()) {
+            return Optional.of(Bookkeeping.newBuilder().setKey(newKey()));
+        }
+        if (wantedRestoration != null && book.isBlank()) {
+            return Optional.of(Bookkeeping.newBuilder().setRestoration(wantedRestoration));
+        }
+        return book.pending().isPresent() ? seal() : cut();
     }
 
     private Optional<Bookkeeping.Builder> cut() {

@@ -2,6 +2,7 @@ package tidewell.settlement.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.log.Enrolment;
@@ -35,6 +36,10 @@ final class Roster {
 
     PoolSettings settings() {
         return settings;
+    }
+
+    List<Unit> units() {
+        return Collections.unmodifiableList(bySlot);
     }
 
     int size() {

@@ -76,8 +76,9 @@ final class SegmentBuilder {
         var contents = Contents.newBuilder().setSalt(salt).setSettings(tail.roster.settings());
         for (Entry entry : allocations) {
             var allocation = entry.getAllocation().toBuilder().clearSetpoints().clearEchoes();
-            contents.addRevisions(
-                    Revision.newBuilder().setToken(entry.getToken()).setAllocation(allocation));
+            contents.addRevisions(Revision.newBuilder()
+                    .setToken(tail.tokenBase + entry.getToken())
+                    .setAllocation(allocation));
         }
         Contents built = contents.build();
         var revisions = Revisions.of(built.getRevisionsList());

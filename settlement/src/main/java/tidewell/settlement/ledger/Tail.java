@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.BiPredicate;
+import tidewell.protocol.log.Unit;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
@@ -23,19 +24,26 @@ public final class Tail {
     final Link head;
     final Seal headSeal;
     final long headPosition;
+    final long tokenBase;
     final Roster roster;
     final List<Unsealed> entries;
 
-    Tail(Link head, Seal headSeal, long headPosition, Roster roster, List<Unsealed> entries) {
+    Tail(Link head, Seal headSeal, long headPosition, long tokenBase, Roster roster, List<Unsealed> entries) {
         this.head = head;
         this.headSeal = headSeal;
         this.headPosition = headPosition;
+        this.tokenBase = tokenBase;
         this.roster = roster;
         this.entries = entries;
     }
 
     public Link head() {
         return head;
+    }
+
+    /** By slot. */
+    public List<Unit> units() {
+        return roster.units();
     }
 
     /** The stamps of the unsealed revisions whose stamp and time of proposal pass a test. */
@@ -60,7 +68,7 @@ public final class Tail {
         var hasher = new SegmentHasher(draft);
         var micros = Arrays.stream(draft.revisions().proposedMicros()).summaryStatistics();
         long lastMicros = Math.max(head.lastMicros(), micros.getMax());
-        Hash units = MerkleTree.root(hasher.leaves());
+        Hash units = new MerkleTree(hasher.leaves()).root();
         var link = new Link(
                 head.pool(),
                 cut.getNumber(),

@@ -42,6 +42,7 @@ public final class Scan {
     private final @Nullable Draft unsealed;
     private long first = Long.MAX_VALUE;
     private long last;
+    private long lowestConsulted = 1;
     private DoubleConsumer progress = share -> {};
 
     /** Without a tail, only what is sealed is read. */
@@ -51,6 +52,7 @@ public final class Scan {
         long throughStamp = Stamp.NONE;
         for (long number = chain.head().number(); number > 0; number--) {
             Link link = chain.link(number);
+            lowestConsulted = number;
             if (link.throughStamp() < selection.fromStamp() || link.lastMicros() < selection.fromMicros()) {
                 break;
             }
@@ -84,6 +86,15 @@ public final class Scan {
     public Scan reportingTo(DoubleConsumer listener) {
         progress = listener;
         return this;
+    }
+
+    public Selection selection() {
+        return selection;
+    }
+
+    /** The links from this one on show which segments the selection needs. */
+    public long lowestConsulted() {
+        return lowestConsulted;
     }
 
     /** The sealed segments whose rows or evidence the scan reads. */
@@ -173,7 +184,8 @@ public final class Scan {
         }
     }
 
-    private SegmentFile open(long number) throws IOException {
+    /** One of {@link #segments}. */
+    public SegmentFile open(long number) throws IOException {
         SegmentFile file = chain.open(number);
         if (file.isStub()) {
             throw new InputException("the rows of segment " + number + " of pool " + pool() + ", from before "

@@ -18,4 +18,11 @@ public interface Segment {
     Names names(int block) throws IOException;
 
     Block block(int block) throws IOException;
+
+    /** The number of slots. */
+    default int units() throws IOException {
+        return blocks() == 0
+                ? 0
+                : (blocks() - 1) * Block.MAX_UNITS + names(blocks() - 1).getUnitsCount();
+    }
 }

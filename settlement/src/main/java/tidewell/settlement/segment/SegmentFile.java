@@ -156,7 +156,7 @@ public final class SegmentFile implements Segment {
                     .filter(slot -> slot >= 0 && slot < leaves.size())
                     .sorted()
                     .toList());
-            if (inLeaves && MerkleTree.root(leaves).equals(link.units())) {
+            if (inLeaves && new MerkleTree(leaves).root().equals(link.units())) {
                 return;
             }
         } catch (IndexOutOfBoundsException misfit) {

@@ -1,0 +1,96 @@
+// Checks a unit's proof with nothing but Node.js 18 or newer, and prints the rows that it proves as CSV.
+// It is written from docs/reference/archive-format.md, and shares no code with Tidewell.
+//
+//   node verify-proof.mjs PROOF.json CHECKPOINT.txt
+//
+// CHECKPOINT.txt is any checkpoint of the pool that you trust: the proof's own must be signed by the same key.
+// @ts-check
+import { createHash, createPublicKey, verify } from "node:crypto";
+import { readFileSync } from "node:fs";
+
+/** @typedef {{link: string, segment_path: string[], unit_path: string[], salt: string, owner: string,
+ *             commands: number[][], late: number[][]}} Leaf */
+
+/** @type {(holds: boolean, problem: string) => void} */
+function check(holds, problem) {
+  if (!holds) {
+    console.error(`FAILED: ${problem}`);
+    process.exit(1);
+  }
+}
+
+/** @type {(...parts: Buffer[]) => Buffer} */
+const sha256 = (...parts) => createHash("sha256").update(Buffer.concat(parts)).digest();
+
+/** @type {(text: string) => Record<string, string>} */
+const fields = (text) => Object.fromEntries(text.trim().split(/\r?\n/).map((line) => line.split(" ")));
+
+/** Big-endian, in two's complement. @type {(bytes: number, value: number | bigint) => Buffer} */
+function integer(bytes, value) {
+  check(BigInt.asIntN(8 * bytes, BigInt(value)) === BigInt(value), `${value} does not fit its field`);
+  return Buffer.from(BigInt.asUintN(8 * bytes, BigInt(value)).toString(16).padStart(2 * bytes, "0"), "hex");
+}
+
+/** @type {(text: string) => Buffer} */
+const counted = (text) => Buffer.concat([integer(4, Buffer.byteLength(text)), Buffer.from(text)]);
+
+/** A stamp, and then the row's other values in these widths. @type {(row: number[], widths: number[]) => Buffer} */
+function packed([epoch, revision, ...values], widths) {
+  check(values.length === widths.length && revision >= 0 && revision < 65536, "a row has the wrong shape");
+  const stamp = integer(8, (BigInt(epoch) << 16n) + BigInt(revision));
+  return Buffer.concat([stamp, ...values.map((value, i) => integer(widths[i], value))]);
+}
+
+/** @type {(leaf: Buffer, path: string[]) => string} */
+function root(leaf, path) {
+  let hash = leaf;
+  for (const step of path) {
+    const sibling = Buffer.from(step.slice(1), "hex");
+    hash = step[0] === "L" ? sha256(Buffer.of(1), sibling, hash) : sha256(Buffer.of(1), hash, sibling);
+  }
+  return hash.toString("hex");
+}
+
+check(process.argv.length === 4, "usage: node verify-proof.mjs PROOF.json CHECKPOINT.txt");
+/** @type {{format: string, checkpoint: string, unit: string, leaves: Leaf[]}} */
+const proof = JSON.parse(readFileSync(process.argv[2], "utf8"));
+const trusted = fields(readFileSync(process.argv[3], "utf8"));
+check(proof.format === "tidewell-proof 1", "this is not a proof in format 1");
+
+const [signed, signature] = proof.checkpoint.split(/(?<=\n)signature /);
+const checkpoint = fields(signed);
+const key = createPublicKey({ key: Buffer.from(trusted.key, "base64"), format: "der", type: "spki" });
+check(verify(null, Buffer.from(signed), key, Buffer.from(signature, "base64")), "the trusted key did not sign this");
+check(checkpoint.segments !== trusted.segments || checkpoint.tree === trusted.tree, "the pool signed two histories");
+
+/** @type {Map<string, (number | string)[]>} */
+const rows = new Map();
+for (const leaf of proof.leaves) {
+  const link = fields(leaf.link);
+  const segment = sha256(Buffer.of(0), sha256(Buffer.from(leaf.link)));
+  check(root(segment, leaf.segment_path) === checkpoint.tree, `segment ${link.number} is not in the checkpoint`);
+  check(/^[0-9a-f]{64}$/.test(leaf.salt), "a salt has the wrong shape");
+  const unit = sha256(
+    Buffer.of(0),
+    Buffer.from(leaf.salt, "hex"),
+    counted(proof.unit),
+    counted(leaf.owner),
+    integer(4, leaf.commands.length),
+    Buffer.concat(leaf.commands.map((row) => packed(row, [8, 4, 4, 1, 4, 4]))),
+    Buffer.concat(leaf.late.map((row) => packed(row, [1, 4, 4]))),
+  );
+  check(root(unit, leaf.unit_path) === link.units, `the rows are not those of segment ${link.number}`);
+
+  for (const [epoch, revision, proposed, setpoint, , report, ...record] of leaf.commands) {
+    rows.set(`${epoch},${revision}`, [epoch, revision, proposed, setpoint, ...(report ? record : ["", ""])]);
+  }
+  for (const [epoch, revision, , ...record] of leaf.late) {
+    const row = rows.get(`${epoch},${revision}`);
+    if (row?.[4] === "") row.splice(4, 2, ...record);
+  }
+}
+
+console.log("epoch,revision,proposed_us,setpoint_w,delivered_w,in_force_ms");
+for (const row of rows.values()) console.log(row.join(","));
+const unitName = JSON.stringify(proof.unit);
+console.error(`ok: ${rows.size} commands of ${unitName}, under pool ${checkpoint.pool}'s first ${checkpoint.segments} segments`);

@@ -1,0 +1,67 @@
+package tidewell.settlement;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.EnumSet;
+import tidewell.input.InputException;
+import tidewell.settlement.export.CsvExport;
+import tidewell.settlement.export.EpochRecord;
+import tidewell.settlement.export.ParquetExport;
+import tidewell.settlement.query.Outcome;
+import tidewell.settlement.query.Scanner;
+import tidewell.settlement.statement.OwnerStatement;
+import tidewell.settlement.statement.PoolStatement;
+import tidewell.web.HttpException;
+import tidewell.web.Json;
+import tidewell.web.Response;
+
+/** What can be read from a pool's record. A node and a folder of segments give the same bytes. */
+public enum Document {
+    COMMANDS("settlement.csv", Response.CSV),
+    PARQUET("settlement.parquet", "application/vnd.apache.parquet"),
+    UNREPORTED("unreported.csv", Response.CSV),
+    REVISIONS("revisions.csv", Response.CSV),
+    NOTICES("notices.csv", Response.CSV),
+    STATEMENT("statement.csv", Response.CSV),
+    OWNERS("owners.csv", Response.CSV),
+    EPOCH("epochs/{epoch}", Response.JSON);
+
+    private final String path;
+    private final String contentType;
+
+    Document(String path, String contentType) {
+        this.path = path;
+        this.contentType = contentType;
+    }
+
+    /** Below the pool's URL, and the name of its file. */
+    public String path() {
+        return path;
+    }
+
+    String contentType() {
+        return contentType;
+    }
+
+    public void write(Scanner scanner, Question question, OutputStream out) throws IOException {
+        switch (this) {
+            case COMMANDS -> CsvExport.commands(scanner.scan(question.selection()), EnumSet.allOf(Outcome.class), out);
+            case PARQUET -> ParquetExport.commands(scanner.scan(question.selection()), out);
+            case UNREPORTED -> CsvExport.commands(scanner.scan(question.selection()), EnumSet.of(Outcome.UNHEARD), out);
+            case REVISIONS -> CsvExport.revisions(scanner.scan(question.selection()), out);
+            case NOTICES -> CsvExport.notices(scanner.scan(question.selection()), out);
+            case STATEMENT -> PoolStatement.write(scanner, question.day(), out);
+            case OWNERS -> OwnerStatement.write(scanner, question.day(), question.text("owner"), out);
+            case EPOCH -> out.write(epoch(scanner, question));
+        }
+    }
+
+    private static byte[] epoch(Scanner scanner, Question question) throws IOException {
+        String epoch = question.text("epoch").orElseThrow(() -> new InputException("name the epoch with --epoch"));
+        return Json.MAPPER.writeValueAsBytes(EpochRecord.read(
+                        scanner.scan(question.selection()),
+                        question.number("limit", 0, Integer.MAX_VALUE).orElse(Long.MAX_VALUE))
+                .orElseThrow(() -> HttpException.notFound(
+                        "the pool has no epoch " + epoch + ": revisions.csv lists those that it has")));
+    }
+}

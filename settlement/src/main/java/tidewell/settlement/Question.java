@@ -1,0 +1,107 @@
+package tidewell.settlement;
+
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tidewell.input.InputException;
+import tidewell.settlement.query.Selection;
+import tidewell.settlement.query.Times;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.statement.Quarters;
+import tidewell.web.NodeClient;
+
+/** The parameters of a query, as they stand in a URL. The command line and an export's manifest use the same. */
+public record Question(Map<String, String> parameters) {
+    static final Set<String> NAMES =
+            Set.of("from", "to", "day", "zone", "epoch", "unit", "owner", "as_of", "after", "limit");
+
+    private static final int MAX_YEAR = 9_999;
+
+    /** A null value leaves the parameter out. */
+    public Question with(String name, @Nullable Object value) {
+        var more = new TreeMap<>(parameters);
+        if (value != null) {
+            more.put(name, value.toString());
+        }
+        return new Question(more);
+    }
+
+    public Optional<String> text(String name) {
+        return Optional.ofNullable(parameters.get(name));
+    }
+
+    public String queryString() {
+        return parameters.entrySet().stream()
+                .map(parameter -> parameter.getKey() + "=" + NodeClient.encode(parameter.getValue()))
+                .collect(Collectors.joining("&"));
+    }
+
+    public Selection selection() {
+        Selection period = parameters.containsKey("day") ? wholeDay() : period();
+        Selection epochs =
+                number("epoch", 1, Selection.MAX_EPOCH).map(period::inEpoch).orElse(period);
+        return text("unit").map(epochs::ofUnit).orElse(epochs);
+    }
+
+    public Quarters day() {
+        String day = text("day")
+                .orElseThrow(() -> new InputException("a statement is of one day: give one, such as 2027-03-28"));
+        String zone = text("zone").orElse("UTC");
+        try {
+            var quarters = new Quarters(LocalDate.parse(day), zone(zone));
+            if (quarters.day().getYear() < LocalDate.EPOCH.getYear()
+                    || quarters.day().getYear() > MAX_YEAR) {
+                throw new DateTimeException("out of range");
+            }
+            return quarters;
+        } catch (DateTimeException problem) {
+            throw new InputException("day is '" + day + "': give a date such as 2027-03-28", problem);
+        }
+    }
+
+    /** The chain as of the segment that is asked for, if one is. */
+    public Chain cut(Chain chain) throws IOException {
+        Optional<Long> number = number("as_of", 0, chain.head().number());
+        return number.isPresent() ? chain.asOf(number.get()) : chain;
+    }
+
+    Optional<Long> number(String name, long min, long max) {
+        return text(name).map(text -> {
+            if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
+                throw new InputException(name + " is '" + text + "': give a whole number from " + min + " to " + max);
+            }
+            return Long.parseLong(text);
+        });
+    }
+
+    private Selection wholeDay() {
+        if (parameters.containsKey("from") || parameters.containsKey("to")) {
+            throw new InputException("day cannot go with from or to: give one or the other");
+        }
+        return Selection.period(day().fromMicros(), day().toMicros());
+    }
+
+    private Selection period() {
+        long fromMicros = text("from").map(text -> Times.parse("from", text)).orElse(Long.MIN_VALUE);
+        long toMicros = text("to").map(text -> Times.parse("to", text)).orElse(Long.MAX_VALUE);
+        if (fromMicros >= toMicros) {
+            throw new InputException("from is not before to: swap them");
+        }
+        return Selection.period(fromMicros, toMicros);
+    }
+
+    private static ZoneId zone(String name) {
+        try {
+            return ZoneId.of(name);
+        } catch (DateTimeException problem) {
+            throw new InputException("zone is '" + name + "': give a time zone such as Europe/Berlin", problem);
+        }
+    }
+}

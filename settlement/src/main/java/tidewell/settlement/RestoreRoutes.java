@@ -1,0 +1,118 @@
+package tidewell.settlement;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.function.Function;
+import tidewell.input.InputException;
+import tidewell.protocol.Stamp;
+import tidewell.settlement.ledger.LedgerView;
+import tidewell.settlement.ledger.PoolLedger;
+import tidewell.settlement.query.Times;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.Restoration;
+import tidewell.web.Access;
+import tidewell.web.HttpException;
+import tidewell.web.Request;
+import tidewell.web.Response;
+import tidewell.web.Router;
+
+/** Takes a backup's segments into a pool that has no record yet, and then has the pool carry their chain on. */
+final class RestoreRoutes {
+    private static final int MAX_SEGMENT_BYTES = 256 << 20;
+    /** No pool takes a target, or elects a coordinator, more often than this. */
+    private static final Duration FASTEST_STEP = Duration.ofMillis(10);
+    /** How far the clocks of the old cluster and the new one may disagree. */
+    private static final Duration CLOCK_DOUBT = Duration.ofDays(1);
+
+    private final Function<Request, PoolLedger> ledgers;
+
+    RestoreRoutes(Function<Request, PoolLedger> ledgers) {
+        this.ledgers = ledgers;
+    }
+
+    void mount(Router router) {
+        router.add("PUT", SettlementRoutes.POOL + "segments/{number}", Access.ADMINISTER, this::upload);
+        router.post(SettlementRoutes.POOL + "segments/{number}/restore", Access.ADMINISTER, this::restore);
+    }
+
+    private Response upload(Request request) throws IOException, InterruptedException {
+        long number = request.pathLong("number");
+        SegmentFolder folder = blank(ledgers.apply(request)).folder();
+        Path scratch = folder.scratch("uploading-" + number);
+        try {
+            Files.write(scratch, request.body("application/octet-stream", MAX_SEGMENT_BYTES));
+            var file = new SegmentFile(scratch, number);
+            if (file.link().number() != number || !file.link().pool().equals(request.path("pool"))) {
+                throw new DamageException(number, "is of another pool or number");
+            }
+            file.checkSums();
+            folder.install(scratch, folder.file(number));
+        } catch (DamageException damage) {
+            throw new InputException(damage.getMessage() + ": check the backup with `tidewell verify`", damage);
+        } finally {
+            Files.deleteIfExists(scratch);
+        }
+        return Response.json(Map.of("stored", number));
+    }
+
+    private Response restore(Request request) throws IOException, InterruptedException {
+        PoolLedger ledger = ledgers.apply(request);
+        Restoration restoration;
+        try {
+            restoration = restoration(Chain.in(blank(ledger).folder()), request.pathLong("number"), Instant.now());
+        } catch (DamageException damage) {
+            throw new InputException(damage.getMessage() + " on this node: upload the segments first", damage);
+        }
+        Readers.insist(ledger, () -> ledger.carryOn(restoration), view -> !view.isBlank());
+        LedgerView view = Readers.view(ledger);
+        if (view.head().number() < request.pathLong("number")) {
+            throw hasRecord(view);
+        }
+        return Response.json(
+                Map.of("token_base", restoration.getTokenBase(), "epoch_base", restoration.getEpochBase()));
+    }
+
+    /**
+     * Units remember tokens and epochs from after the backup, which are lost. Both therefore leap further than they
+     * can have counted since. A second restore from the same backup leaps over the first in the same way.
+     */
+    static Restoration restoration(Chain chain, long number, Instant now) throws IOException {
+        Link head = chain.link(number);
+        long lastToken = 0;
+        for (long earlier = number; earlier > 0 && lastToken == 0; earlier--) {
+            var revisions = chain.open(earlier).revisions().all();
+            lastToken = revisions.isEmpty() ? 0 : revisions.getLast().getToken();
+        }
+        Duration since = Duration.between(Times.instant(head.lastMicros()), now);
+        long leap =
+                (since.isNegative() ? Duration.ZERO : since).plus(CLOCK_DOUBT).dividedBy(FASTEST_STEP);
+        return Restoration.newBuilder()
+                .setLink(head.text())
+                .setTokenBase(lastToken + leap)
+                .setEpochBase(Stamp.epoch(head.throughStamp()) + leap)
+                .build();
+    }
+
+    private static LedgerView blank(PoolLedger ledger) throws InterruptedException {
+        LedgerView view = Readers.view(ledger);
+        if (!view.isBlank()) {
+            throw hasRecord(view);
+        }
+        return view;
+    }
+
+    private static HttpException hasRecord(LedgerView view) {
+        return new HttpException(
+                409,
+                "pool " + view.head().pool()
+                        + " has a record already: restore into a new cluster, before the operator sends it a target");
+    }
+}

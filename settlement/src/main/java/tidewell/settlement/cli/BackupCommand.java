@@ -1,0 +1,98 @@
+package tidewell.settlement.cli;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tidewell.input.InputException;
+import tidewell.input.Subcommand;
+import tidewell.settlement.export.CsvExport;
+import tidewell.settlement.proof.AuditFailure;
+import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.SegmentFolder;
+import tidewell.web.NodeClient;
+import tidewell.web.NodeOptions;
+import tools.jackson.databind.JsonNode;
+
+/** {@code tidewell backup}. */
+@Command(
+        name = "backup",
+        description =
+                "Copy every pool's record, settings and units to a folder, or bring an earlier backup up to date.")
+public final class BackupCommand implements Subcommand, Callable<Integer> {
+    static final String SETTINGS = "pool.csv";
+    static final String UNITS = "units.csv";
+
+    /** What the list of pools says of a pool besides its settings. */
+    private static final Set<String> NOT_SETTINGS = Set.of("nodes", "units", "direct_units", "moving_units");
+
+    @Parameters(paramLabel = "DIR", description = "The backup's folder.")
+    private Path folder;
+
+    @Mixin
+    private NodeOptions node;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+        try (NodeClient client = node.client()) {
+            JsonNode pools = client.get("/v1/pools", JsonNode.class).path("pools");
+            if (pools.isEmpty()) {
+                throw new InputException("the cluster has no pools, so there is nothing to back up");
+            }
+            for (JsonNode pool : pools) {
+                backUp(new RemotePool(client, pool.path("pool").asString()), pool);
+            }
+        } catch (DamageException | AuditFailure problem) {
+            throw new InputException(
+                    problem.getMessage() + ": this backup is of another cluster or is damaged, so name a new folder",
+                    problem);
+        }
+        return 0;
+    }
+
+    private void backUp(RemotePool pool, JsonNode settings) throws IOException {
+        var segments = new SegmentFolder(Files.createDirectories(folder.resolve(pool.name())));
+        long held = Math.max(0, segments.numbers().getMax());
+        Checkpoint checkpoint = pool.seal();
+        if (checkpoint.segments() < held) {
+            throw new AuditFailure(
+                    segments.path() + " has " + held + " segments, and the pool only " + checkpoint.segments());
+        }
+        if (checkpoint.segments() > 0) {
+            var progress = new Progress(spec.commandLine().getErr(), "pool " + pool.name());
+            pool.download(
+                    RemotePool.EVERYTHING.with("after", held),
+                    checkpoint,
+                    segments,
+                    number -> progress.accept((double) (number - held) / (checkpoint.segments() - held)));
+        }
+        Outputs.file(segments.path().resolve(SETTINGS), out -> write(settings, out));
+        Outputs.file(segments.path().resolve(UNITS), out -> pool.copy("roster.csv", RemotePool.EVERYTHING, out));
+        spec.commandLine()
+                .getOut()
+                .println("pool " + pool.name() + ": " + checkpoint.segments() + " segments, "
+                        + (checkpoint.segments() - held) + " new");
+    }
+
+    private static void write(JsonNode settings, OutputStream out) {
+        List<String> columns = new ArrayList<>(settings.propertyNames());
+        columns.removeAll(NOT_SETTINGS);
+        var table = CsvExport.table(out, String.join(",", columns));
+        columns.forEach(column -> table.text(settings.path(column).asString()));
+        table.endRow();
+        table.flush();
+    }
+}

@@ -1,0 +1,47 @@
+package tidewell.settlement.cli;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.DoubleConsumer;
+import tidewell.settlement.Document;
+import tidewell.settlement.Question;
+import tidewell.settlement.proof.AuditFailure;
+import tidewell.settlement.query.Scan;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.SegmentFolder;
+import tidewell.web.Json;
+import tools.jackson.core.JacksonException;
+
+/** Says what an export claims to be, so that its tables can be made again from its evidence and compared. */
+record Manifest(int format, Map<String, String> question, List<Document> documents) {
+    static final int FORMAT = 1;
+    static final String FILE = "export.json";
+
+    static SegmentFolder evidence(Path export) {
+        return new SegmentFolder(export.resolve("evidence"));
+    }
+
+    static Manifest read(Path export) throws AuditFailure {
+        try {
+            Manifest manifest = Json.MAPPER.readValue(export.resolve(FILE), Manifest.class);
+            if (manifest.format == FORMAT && manifest.question != null && manifest.documents != null) {
+                return manifest;
+            }
+        } catch (JacksonException problem) {
+            throw new AuditFailure(FILE + " is altered: " + problem.getOriginalMessage());
+        }
+        throw new AuditFailure(FILE + " is altered, or of a newer version than this program");
+    }
+
+    void write(Path export, Document document, DoubleConsumer progress, OutputStream out) throws IOException {
+        Chain chain = Chain.in(evidence(export));
+        document.write(
+                selection -> new Scan(chain, Optional.empty(), selection).reportingTo(progress),
+                new Question(question),
+                out);
+    }
+}

@@ -1,0 +1,48 @@
+package tidewell.settlement.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidewell.input.Subcommand;
+import tidewell.settlement.Question;
+import tidewell.web.NodeClient;
+import tidewell.web.NodeOptions;
+
+/** {@code tidewell prove}. */
+@Command(name = "prove", description = "Prove one unit's rows against a checkpoint, and show no other unit's.")
+public final class ProveCommand implements Subcommand, Callable<Integer> {
+    @Option(names = "--pool", required = true, paramLabel = "NAME", description = "The unit's pool.")
+    private String pool;
+
+    @Option(names = "--unit", required = true, paramLabel = "NAME", description = "The unit.")
+    private String unit;
+
+    @Option(
+            names = "--as-of",
+            paramLabel = "SEGMENT",
+            description = "Prove against the checkpoint of this many segments (default: a new one).")
+    private @Nullable Long asOf;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Where to write the JSON (default: standard output).")
+    private @Nullable Path out;
+
+    @Mixin
+    private PeriodOptions period;
+
+    @Mixin
+    private NodeOptions node;
+
+    @Override
+    public Integer call() throws IOException {
+        Question question =
+                period.question().with("unit", unit).with("as_of", asOf).with("seal", asOf == null);
+        try (NodeClient client = node.client()) {
+            Outputs.file(out, stream -> new RemotePool(client, pool).copy("proof.json", question, stream));
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,51 @@
+package tidewell.settlement.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tidewell.input.Subcommand;
+import tidewell.settlement.Document;
+import tidewell.settlement.Question;
+
+/** {@code tidewell query}. */
+@Command(name = "query", description = "Read a pool's record: an epoch, a unit or a period, or what is unreported.")
+public final class QueryCommand implements Subcommand, Callable<Integer> {
+    @Parameters(
+            paramLabel = "WHAT",
+            description = "epoch, commands, parquet, unreported, revisions, notices, statement or owners.")
+    private Document document;
+
+    @Mixin
+    private SourceOptions source;
+
+    @Mixin
+    private PeriodOptions period;
+
+    @Option(names = "--unit", paramLabel = "NAME", description = "Only this unit's commands.")
+    private @Nullable String unit;
+
+    @Option(names = "--owner", paramLabel = "NAME", description = "Only this owner's statement.")
+    private @Nullable String owner;
+
+    @Option(
+            names = "--as-of",
+            paramLabel = "SEGMENT",
+            description = "Only what was known when this segment was sealed.")
+    private @Nullable Long asOf;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Where to write (default: standard output).")
+    private @Nullable Path out;
+
+    @Override
+    public Integer call() throws IOException {
+        Question question =
+                period.question().with("unit", unit).with("owner", owner).with("as_of", asOf);
+        Outputs.file(out, stream -> source.write(document, question, stream));
+        return 0;
+    }
+}

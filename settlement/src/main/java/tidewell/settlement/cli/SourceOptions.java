@@ -1,0 +1,77 @@
+package tidewell.settlement.cli;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidewell.input.InputException;
+import tidewell.settlement.Document;
+import tidewell.settlement.Question;
+import tidewell.settlement.query.Scan;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.SegmentFolder;
+import tidewell.web.HttpException;
+import tidewell.web.NodeClient;
+import tidewell.web.NodeOptions;
+
+/** Where a command reads a pool's record: from a node, or from segments on this machine. */
+final class SourceOptions {
+    @Option(names = "--pool", required = true, paramLabel = "NAME", description = "The pool.")
+    private String pool;
+
+    @Option(
+            names = "--archive",
+            paramLabel = "DIR",
+            description = "Read a backup, or a node's archive folder, and ask no node.")
+    private @Nullable Path archive;
+
+    @Mixin
+    private NodeOptions node;
+
+    String pool() {
+        return RemotePool.checked(pool);
+    }
+
+    void write(Document document, Question question, OutputStream out) throws IOException {
+        if (archive == null) {
+            try (NodeClient client = node.client()) {
+                String path = document.path().replace("{epoch}", document == Document.EPOCH ? epoch(question) : "");
+                new RemotePool(client, pool).copy(path, question, out);
+            }
+            return;
+        }
+        try {
+            Chain chain = question.cut(chain(archive));
+            document.write(selection -> new Scan(chain, Optional.empty(), selection), question, out);
+        } catch (DamageException | HttpException problem) {
+            throw new InputException(archive.resolve(pool) + ": " + problem.getMessage(), problem);
+        }
+    }
+
+    /** The number of the newest segment, after a node has sealed all that it has. */
+    long seal() throws IOException {
+        if (archive != null) {
+            return chain(archive).head().number();
+        }
+        try (NodeClient client = node.client()) {
+            return new RemotePool(client, pool).seal().segments();
+        }
+    }
+
+    private static String epoch(Question question) {
+        return question.text("epoch").orElseThrow(() -> new InputException("name the epoch with --epoch"));
+    }
+
+    private Chain chain(Path folder) throws IOException {
+        if (!Files.isDirectory(folder.resolve(pool()))) {
+            throw new InputException(folder + " has no folder " + pool
+                    + ": name a backup, or the archive folder of a node that replicates this pool");
+        }
+        return Chain.in(new SegmentFolder(folder.resolve(pool)));
+    }
+}

@@ -1,0 +1,144 @@
+package tidewell.settlement.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tidewell.input.InputException;
+import tidewell.input.Subcommand;
+import tidewell.settlement.Document;
+import tidewell.settlement.proof.AuditFailure;
+import tidewell.settlement.proof.ChainAudit;
+import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.proof.FileAudit;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.SegmentFolder;
+
+/** {@code tidewell verify}. */
+@Command(
+        name = "verify",
+        description = "Check an archive, backup or export offline, and name the first part that is wrong.")
+public final class VerifyCommand implements Subcommand, Callable<Integer> {
+    private static final int MAX_CHECKPOINT_BYTES = 4_096;
+
+    @Parameters(paramLabel = "DIR", description = "An export, a backup, a node's archive folder, or one pool's folder.")
+    private Path folder;
+
+    @Option(names = "--checkpoint", paramLabel = "FILE", description = "A checkpoint that you kept. May be repeated.")
+    private List<Path> kept = new ArrayList<>();
+
+    @Spec
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter out = spec.commandLine().getOut();
+        var trusted = new ArrayList<Checkpoint>();
+        for (Path file : kept) {
+            trusted.add(read(file));
+        }
+        boolean export = Files.exists(folder.resolve(Manifest.FILE));
+        var unused = new ArrayList<>(trusted);
+        for (SegmentFolder pool : export ? List.of(Manifest.evidence(folder)) : pools(folder)) {
+            try {
+                ChainAudit.Result result = audit(pool, trusted, export);
+                if (export) {
+                    checkTables(out);
+                }
+                report(result, trusted, out);
+                unused.removeIf(
+                        checkpoint -> checkpoint.pool().equals(result.head().pool()));
+            } catch (AuditFailure | DamageException | InputException failure) {
+                out.println("FAILED " + (export ? folder : pool.path()) + ": " + failure.getMessage());
+                return 1;
+            }
+        }
+        unused.forEach(checkpoint -> out.println("FAILED " + folder + ": pool " + checkpoint.pool() + " is missing"));
+        return unused.isEmpty() ? 0 : 1;
+    }
+
+    /** The folder itself, or those in it, if they hold segments or a checkpoint of some. */
+    static List<SegmentFolder> pools(Path folder) throws IOException {
+        var pools = new ArrayList<SegmentFolder>();
+        if (Files.isDirectory(folder)) {
+            try (var paths = Files.walk(folder, 1)) {
+                for (Path path : paths.filter(Files::isDirectory).sorted().toList()) {
+                    Path checkpoint = path.resolve(Checkpoint.FILE);
+                    if (new SegmentFolder(path).numbers().getCount() > 0 || Files.exists(checkpoint)) {
+                        pools.add(new SegmentFolder(path));
+                    }
+                }
+            }
+        }
+        if (pools.isEmpty()) {
+            throw new InputException(
+                    folder + " holds no segments: name an export, a backup, or a node's archive folder");
+        }
+        return pools;
+    }
+
+    static ChainAudit.Result audit(SegmentFolder pool, List<Checkpoint> trusted, boolean excerpt) throws IOException {
+        if (!Files.isDirectory(pool.path())) {
+            throw new AuditFailure(pool.path() + " is missing");
+        }
+        var checkpoints = new ArrayList<>(trusted);
+        Path own = pool.path().resolve(Checkpoint.FILE);
+        if (excerpt || Files.exists(own)) {
+            checkpoints.add(read(own));
+        }
+        return ChainAudit.check(pool, checkpoints, excerpt);
+    }
+
+    private void checkTables(PrintWriter out) throws IOException {
+        Manifest manifest = Manifest.read(folder);
+        for (Document document : Document.values()) {
+            Path file = folder.resolve(document.path());
+            // A table that the manifest leaves out must not pass for a checked one.
+            if (manifest.documents().contains(document) || Files.exists(file)) {
+                var progress = new Progress(spec.commandLine().getErr(), "checking " + document.path());
+                FileAudit.check(file, stream -> manifest.write(folder, document, progress, stream));
+                out.println("ok " + document.path() + ": exactly the rows of "
+                        + (manifest.question().isEmpty() ? "the whole record" : manifest.question()));
+            }
+        }
+    }
+
+    private static void report(ChainAudit.Result result, List<Checkpoint> trusted, PrintWriter out) {
+        var head = result.head();
+        out.println("ok pool " + head.pool() + ": segments " + result.first() + " to " + head.number() + ", "
+                + result.rows() + " rows, head " + head.hash());
+        if (result.stubs() > 0) {
+            out.println("   " + result.stubs()
+                    + " segments are stubs: their links are checked, and their rows are not here");
+        }
+        long vouched = trusted.stream()
+                .filter(checkpoint -> checkpoint.pool().equals(head.pool()))
+                .mapToLong(Checkpoint::segments)
+                .max()
+                .orElse(0);
+        out.println(
+                vouched > 0
+                        ? "   your checkpoint vouches for the segments up to " + vouched
+                        : "   this shows only that the folder agrees with itself: add a --checkpoint that you kept");
+    }
+
+    static Checkpoint read(Path file) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new InputException(file + " is missing");
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            return Checkpoint.parse(file.toString(), new String(in.readNBytes(MAX_CHECKPOINT_BYTES), ISO_8859_1));
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package tidewell.settlement.statement;
+
+import tidewell.input.TableWriter;
+
+/** Energy in each direction, summed exactly. Both sums are positive. */
+final class Energy {
+    private static final double WATT_MILLIS_PER_KWH = 3.6e9;
+    private static final double DECIMALS = 1e6;
+
+    private long upWattMillis;
+    private long downWattMillis;
+
+    static double kwh(double wattMillis) {
+        return Math.rint(wattMillis / WATT_MILLIS_PER_KWH * DECIMALS) / DECIMALS;
+    }
+
+    void add(long watts, long millis) {
+        upWattMillis += Math.max(watts, 0) * millis;
+        downWattMillis -= Math.min(watts, 0) * millis;
+    }
+
+    void write(TableWriter table) {
+        table.number(kwh((double) upWattMillis)).number(kwh((double) downWattMillis));
+    }
+}

@@ -1,0 +1,123 @@
+package tidewell.settlement.statement;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidewell.input.TableWriter;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.settlement.export.CsvExport;
+import tidewell.settlement.query.Part;
+import tidewell.settlement.query.Scan;
+import tidewell.settlement.query.Scanner;
+import tidewell.settlement.query.Selection;
+import tidewell.settlement.query.Slice;
+import tidewell.settlement.segment.Block;
+
+/** The owners' statement: a row for each quarter-hour and each owner whose units had a command in it. */
+public final class OwnerStatement {
+    private static final String HEADER = "pool,quarter,start,owner,requested_up_kwh,requested_down_kwh,"
+            + "delivered_up_kwh,delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record";
+
+    /** Times are summed over the owner's units. */
+    private static final class Account {
+        final Energy requested = new Energy();
+        final Energy delivered = new Energy();
+        long requestedMillis;
+        long inBandMillis;
+        double shortWattMillis;
+        long commands;
+        long withoutRecord;
+    }
+
+    private final Map<String, Account> accounts = new HashMap<>();
+    private final Optional<String> onlyOwner;
+
+    private OwnerStatement(Optional<String> onlyOwner) {
+        this.onlyOwner = onlyOwner;
+    }
+
+    /** A quarter-hour is read at a time, so that a pool with many owners does not fill the memory. */
+    public static void write(Scanner scanner, Quarters quarters, Optional<String> onlyOwner, OutputStream out)
+            throws IOException {
+        TableWriter table = CsvExport.table(out, HEADER);
+        for (int quarter = 0; quarter < quarters.count(); quarter++) {
+            long fromMicros = quarters.fromMicros() + quarter * Quarters.MICROS;
+            Scan scan = scanner.scan(Selection.period(fromMicros, fromMicros + Quarters.MICROS));
+            var statement = new OwnerStatement(onlyOwner);
+            scan.parts(part -> statement.read(part, part.selected(scan.selection())));
+            String label = quarters.label(quarter);
+            for (var entry : new TreeMap<>(statement.accounts).entrySet()) {
+                if (entry.getValue().commands > 0) {
+                    write(
+                            entry.getValue(),
+                            table.text(scan.pool())
+                                    .whole(quarter + 1L)
+                                    .text(label)
+                                    .text(entry.getKey()));
+                }
+            }
+        }
+        table.flush();
+    }
+
+    private static void write(Account account, TableWriter table) {
+        account.requested.write(table);
+        account.delivered.write(table);
+        table.number((double) account.requestedMillis / 1_000).number((double) account.inBandMillis / 1_000);
+        table.number(Energy.kwh(account.shortWattMillis))
+                .whole(account.commands)
+                .whole(account.withoutRecord)
+                .endRow();
+    }
+
+    private void read(Part part, boolean[] selected) throws IOException {
+        PoolSettings settings = part.segment().contents().getSettings();
+        double floorWatts =
+                Pools.bandWatts(settings, 0) / Math.max(1, part.segment().units());
+        for (int block = 0; block < part.segment().blocks(); block++) {
+            Slice slice = part.slice(block);
+            for (int unit = 0; unit < slice.block().units(); unit++) {
+                String owner = slice.owner(unit);
+                if (onlyOwner.map(owner::equals).orElse(true)) {
+                    var band = new Band(settings.getBandPct() / 100, floorWatts);
+                    add(accounts.computeIfAbsent(owner, _ -> new Account()), slice.block(), unit, selected, band);
+                }
+            }
+        }
+    }
+
+    /** The pool's band, with its floor shared equally among the units. */
+    private record Band(double share, double floorWatts) {
+        Corridor between(int oneWatts, int otherWatts) {
+            double low = Math.min(oneWatts, otherWatts);
+            double high = Math.max(oneWatts, otherWatts);
+            return new Corridor(
+                    low - Math.max(floorWatts, share * Math.abs(low)),
+                    high + Math.max(floorWatts, share * Math.abs(high)));
+        }
+    }
+
+    private static void add(Account account, Block block, int unit, boolean[] selected, Band band) {
+        int first = block.starts()[unit];
+        for (int row = first; row < block.starts()[unit + 1]; row++) {
+            if (!selected[block.revision()[row]]) {
+                continue;
+            }
+            account.commands++;
+            account.withoutRecord += block.report()[row] == Block.NO_RECORD ? 1 : 0;
+            int watts = block.deliveredWatts()[row];
+            long millis = Integer.toUnsignedLong(block.inForceMillis()[row]);
+            Corridor corridor =
+                    band.between(block.setpointWatts()[Math.max(first, row - 1)], block.setpointWatts()[row]);
+            account.requested.add(block.setpointWatts()[row], millis);
+            account.delivered.add(watts, millis);
+            account.requestedMillis += millis;
+            account.inBandMillis += corridor.contains(watts) ? millis : 0;
+            account.shortWattMillis += corridor.shortWatts(watts) * (double) millis;
+        }
+    }
+}

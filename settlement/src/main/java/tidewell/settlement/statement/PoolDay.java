@@ -1,0 +1,142 @@
+package tidewell.settlement.statement;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.settlement.query.Part;
+import tidewell.settlement.query.Scan;
+import tidewell.settlement.query.Selection;
+import tidewell.settlement.query.Slice;
+import tidewell.settlement.segment.Block;
+import tidewell.settlement.wire.Revision;
+
+/**
+ * What a pool was asked for and delivered over a day, and over a quarter-hour on each side, which the scores look
+ * back and ahead into. Quarters and seconds count from the start of that margin.
+ */
+final class PoolDay {
+    static final int MARGIN_QUARTERS = 1;
+
+    private static final long TICK_MICROS = 100_000;
+    private static final int TICKS_PER_SECOND = 10;
+    /** A record that ends this near to the unit's next command was ended by it, and the rest is network delay. */
+    private static final int HANDOVER_TICKS = 5;
+
+    /** A target, in force from its due time until the next one's, or until the pool stops keeping it. */
+    record Request(long fromMicros, long toMicros, long watts, PoolSettings settings) {}
+
+    final long fromMicros;
+    final int quarters;
+    final List<Request> requests = new ArrayList<>();
+    final List<Energy> delivered;
+    /** By quarter. */
+    final long[] commands;
+
+    final long[] withoutRecord;
+
+    /** By tick: the change of the pool's power. */
+    private final long[] stepWatts;
+    /** By slot: when its last record ended, and its power. */
+    private int[] endTick = {};
+
+    private int[] lastWatts = {};
+
+    PoolDay(Quarters day) {
+        fromMicros = day.fromMicros() - MARGIN_QUARTERS * Quarters.MICROS;
+        quarters = day.count() + 2 * MARGIN_QUARTERS;
+        delivered = Stream.generate(Energy::new).limit(quarters).toList();
+        commands = new long[quarters];
+        withoutRecord = new long[quarters];
+        stepWatts = new long[seconds() * TICKS_PER_SECOND + 1];
+    }
+
+    int seconds() {
+        return quarters * Quarters.SECONDS;
+    }
+
+    Selection selection() {
+        return Selection.period(fromMicros, fromMicros + quarters * Quarters.MICROS);
+    }
+
+    void read(Scan scan) throws IOException {
+        scan.parts(this::read);
+    }
+
+    /** By second, from each record's mean. What a unit did within one command is not known. */
+    double[] meanWatts() {
+        double[] watts = new double[seconds()];
+        long level = 0;
+        for (int tick = 0; tick < stepWatts.length - 1; tick++) {
+            level += stepWatts[tick];
+            watts[tick / TICKS_PER_SECOND] += (double) level / TICKS_PER_SECOND;
+        }
+        return watts;
+    }
+
+    private void read(Part part) throws IOException {
+        var segment = part.segment();
+        boolean[] selected = part.selected(selection());
+        int[] startTick = new int[selected.length];
+        for (int i = 0; i < selected.length; i++) {
+            Revision revision = segment.revisions().all().get(i);
+            startTick[i] =
+                    selected[i] ? (int) ((revision.getAllocation().getProposedUs() - fromMicros) / TICK_MICROS) : -1;
+            if (revision.getAllocation().getRevision() == 0) {
+                request(revision.getAllocation(), segment.contents().getSettings());
+            }
+        }
+        if (endTick.length < segment.blocks() * Block.MAX_UNITS) {
+            endTick = Arrays.copyOf(endTick, segment.blocks() * Block.MAX_UNITS);
+            lastWatts = Arrays.copyOf(lastWatts, endTick.length);
+        }
+        for (int block = 0; block < segment.blocks(); block++) {
+            Slice slice = part.slice(block);
+            for (int unit = 0; unit < slice.block().units(); unit++) {
+                add(slice.block(), unit, slice.slot(unit), startTick);
+            }
+        }
+    }
+
+    private void request(Allocation target, PoolSettings settings) {
+        long dueMicros = target.getDueUs();
+        if (!requests.isEmpty()) {
+            Request last = requests.removeLast();
+            dueMicros = Math.max(dueMicros, last.fromMicros());
+            requests.add(new Request(
+                    last.fromMicros(), Math.min(last.toMicros(), dueMicros), last.watts(), last.settings()));
+        }
+        requests.add(
+                new Request(dueMicros, dueMicros + settings.getKeepTargetMs() * 1_000L, target.getTargetW(), settings));
+    }
+
+    private void add(Block block, int unit, int slot, int[] startTick) {
+        for (int row = block.starts()[unit]; row < block.starts()[unit + 1]; row++) {
+            int start = startTick[block.revision()[row]];
+            if (start < 0) {
+                continue;
+            }
+            int quarter = start / (Quarters.SECONDS * TICKS_PER_SECOND);
+            commands[quarter]++;
+            if (block.report()[row] == Block.NO_RECORD) {
+                withoutRecord[quarter]++;
+                continue;
+            }
+            int watts = block.deliveredWatts()[row];
+            long millis = Integer.toUnsignedLong(block.inForceMillis()[row]);
+            delivered.get(quarter).add(watts, millis);
+            if (endTick[slot] + HANDOVER_TICKS >= start) {
+                stepWatts[endTick[slot]] += lastWatts[slot];
+                stepWatts[start] -= lastWatts[slot];
+            }
+            endTick[slot] =
+                    (int) Math.min(stepWatts.length - 1, start + (millis * 1_000 + TICK_MICROS / 2) / TICK_MICROS);
+            lastWatts[slot] = watts;
+            stepWatts[start] += watts;
+            stepWatts[endTick[slot]] -= watts;
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package tidewell.settlement.statement;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tidewell.input.TableWriter;
+import tidewell.protocol.Pools;
+import tidewell.settlement.export.CsvExport;
+import tidewell.settlement.query.Scan;
+import tidewell.settlement.query.Scanner;
+
+/** A pool's statement: a row for each quarter-hour of a day. */
+public final class PoolStatement {
+    private static final String HEADER = "pool,quarter,start,requested_up_kwh,requested_down_kwh,delivered_up_kwh,"
+            + "delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record,"
+            + "pjm_accuracy,pjm_delay,pjm_precision,pjm_score,"
+            + "de_in_channel_s,de_accepted_up_kwh,de_accepted_down_kwh,de_lacking_up_kwh,de_lacking_down_kwh";
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final int PRODUCT_HOURS = 4;
+    private static final double SCORE_DECIMALS = 1e4;
+
+    private final PoolDay day;
+    private final List<Energy> requested;
+    /** The rest are by second. */
+    private final double[] meanWatts;
+
+    private final double[] targetWatts;
+    private final double[] lowWatts;
+    private final double[] highWatts;
+    /** Zero while no target is in force. */
+    private final double[] soldWatts;
+
+    private PoolStatement(PoolDay day) {
+        this.day = day;
+        requested = Stream.generate(Energy::new).limit(day.quarters).toList();
+        meanWatts = day.meanWatts();
+        targetWatts = new double[day.seconds()];
+        soldWatts = new double[day.seconds()];
+        lowWatts = new double[day.seconds()];
+        highWatts = new double[day.seconds()];
+        Arrays.fill(lowWatts, Double.POSITIVE_INFINITY);
+        Arrays.fill(highWatts, Double.NEGATIVE_INFINITY);
+        day.requests.forEach(this::add);
+    }
+
+    public static void write(Scanner scanner, Quarters quarters, OutputStream out) throws IOException {
+        var day = new PoolDay(quarters);
+        Scan scan = scanner.scan(day.selection());
+        day.read(scan);
+        new PoolStatement(day).write(scan.pool(), quarters, CsvExport.table(out, HEADER));
+    }
+
+    private void add(PoolDay.Request request) {
+        long fromMicros = request.fromMicros() - day.fromMicros;
+        long toMicros = request.toMicros() - day.fromMicros;
+        for (long quarter = Math.max(0, fromMicros / Quarters.MICROS);
+                quarter < day.quarters && quarter * Quarters.MICROS < toMicros;
+                quarter++) {
+            long endMillis = Math.min(toMicros, (quarter + 1) * Quarters.MICROS) / 1_000;
+            requested
+                    .get((int) quarter)
+                    .add(request.watts(), endMillis - Math.max(fromMicros, quarter * Quarters.MICROS) / 1_000);
+        }
+        double bandWatts = Pools.bandWatts(request.settings(), request.watts());
+        long lingersMicros = toMicros + request.settings().getDeadlineMs() * 1_000L;
+        for (long second = Math.max(0, fromMicros / SECOND_MICROS);
+                second < day.seconds() && second * SECOND_MICROS < lingersMicros;
+                second++) {
+            int t = (int) second;
+            lowWatts[t] = Math.min(lowWatts[t], request.watts() - bandWatts);
+            highWatts[t] = Math.max(highWatts[t], request.watts() + bandWatts);
+            long middleMicros = second * SECOND_MICROS + SECOND_MICROS / 2;
+            if (middleMicros >= fromMicros && middleMicros < toMicros) {
+                targetWatts[t] = (double) request.watts();
+                soldWatts[t] = (double) request.settings().getSoldW();
+            }
+        }
+    }
+
+    private void write(String pool, Quarters quarters, TableWriter table) {
+        long[] targetKw = wholeKw(targetWatts);
+        long[] meanKw = wholeKw(meanWatts);
+        IntPredicate productChange = second -> second % Quarters.SECONDS == 0
+                && beginsProduct(quarters, second / Quarters.SECONDS - PoolDay.MARGIN_QUARTERS);
+        var up = AcceptanceChannel.of(targetKw, meanKw, productChange);
+        var down = AcceptanceChannel.of(
+                AcceptanceChannel.turned(targetKw), AcceptanceChannel.turned(meanKw), productChange);
+        for (int ofDay = 0; ofDay < quarters.count(); ofDay++) {
+            int quarter = ofDay + PoolDay.MARGIN_QUARTERS;
+            table.text(pool).whole(ofDay + 1L).text(quarters.label(ofDay));
+            requested.get(quarter).write(table);
+            day.delivered.get(quarter).write(table);
+            table.whole(requestedSeconds(quarter).count());
+            table.whole(requestedSeconds(quarter)
+                    .filter(t -> corridor(t).contains(meanWatts[t]))
+                    .count());
+            table.number(Energy.kwh(1_000
+                    * requestedSeconds(quarter)
+                            .mapToDouble(t -> corridor(t).shortWatts(meanWatts[t]))
+                            .sum()));
+            table.whole(day.commands[quarter]).whole(day.withoutRecord[quarter]);
+            writePjm(quarter, table);
+            table.whole(requestedSeconds(quarter)
+                    .filter(t -> meanKw[t] >= up.lowerKw()[t] && meanKw[t] <= up.upperKw()[t])
+                    .count());
+            for (long[] kw : List.of(up.acceptedKw(), down.acceptedKw(), up.lackingKw(), down.lackingKw())) {
+                table.number(Energy.kwh(
+                        1e6 * (double) seconds(quarter).mapToLong(t -> kw[t]).sum()));
+            }
+            table.endRow();
+        }
+        table.flush();
+    }
+
+    private void writePjm(int quarter, TableWriter table) {
+        double sold = seconds(quarter).mapToDouble(t -> soldWatts[t]).max().orElseThrow();
+        double[] signal = samples(targetWatts, quarter, Math.max(1, sold));
+        double[] response = samples(meanWatts, quarter, Math.max(1, sold));
+        List<PjmScore> scores = IntStream.iterate(
+                        0, from -> from * PjmScore.SAMPLE_SECONDS < Quarters.SECONDS, from -> from + PjmScore.SAMPLES)
+                .mapToObj(from -> PjmScore.of(signal, response, from))
+                .flatMap(score -> score.stream())
+                .toList();
+        List<ToDoubleFunction<PjmScore>> columns =
+                List.of(PjmScore::accuracy, PjmScore::delay, PjmScore::precision, PjmScore::overall);
+        for (var column : columns) {
+            table.number(Math.rint(SCORE_DECIMALS
+                            * scores.stream().mapToDouble(column).average().orElse(Double.NaN))
+                    / SCORE_DECIMALS);
+        }
+    }
+
+    /** Of this quarter and the next. */
+    private static double[] samples(double[] watts, int quarter, double sold) {
+        return IntStream.range(0, 2 * Quarters.SECONDS / PjmScore.SAMPLE_SECONDS)
+                .mapToDouble(i -> watts[quarter * Quarters.SECONDS + i * PjmScore.SAMPLE_SECONDS] / sold)
+                .toArray();
+    }
+
+    private static boolean beginsProduct(Quarters quarters, int quarter) {
+        return quarters.start(quarter).getMinute() == 0
+                && quarters.start(quarter).getHour() % PRODUCT_HOURS == 0;
+    }
+
+    private Corridor corridor(int second) {
+        return new Corridor(lowWatts[second], highWatts[second]);
+    }
+
+    private IntStream requestedSeconds(int quarter) {
+        return seconds(quarter).filter(t -> soldWatts[t] > 0);
+    }
+
+    private static IntStream seconds(int quarter) {
+        return IntStream.range(quarter * Quarters.SECONDS, (quarter + 1) * Quarters.SECONDS);
+    }
+
+    private static long[] wholeKw(double[] watts) {
+        return Arrays.stream(watts)
+                .mapToLong(value -> (long) Math.rint(value / 1_000))
+                .toArray();
+    }
+}

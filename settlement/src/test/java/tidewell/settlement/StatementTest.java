@@ -1,0 +1,175 @@
+package tidewell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.protocol.Pools;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.log.Enrolment;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.settlement.ledger.CutRule;
+import tidewell.settlement.query.Times;
+
+class StatementTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void duckDbReadsTheParquetExportAndItsSumsEqualTheStatements() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        replicas.startMicros += 800_000_000;
+        var pool = new FlakyPool(replicas, 2_100, 1);
+        pool.run(120);
+        try (var desk = new Desk(replicas)) {
+            desk.run("export", "--pool=p01", "--format=parquet", "--out", root.resolve("export"));
+            desk.run("query", "commands", "--pool=p01", "--out", root.resolve("rows.csv"));
+            desk.run("statement", "--pool=p01", "--day=2027-01-15", "--out", root);
+        }
+        String parquet = "'" + root.resolve("export/settlement.parquet") + "'";
+        Path issued = root.resolve("p01/2027-01-15_UTC/statement");
+        String sums = """
+                select (proposed_us // 900000000) %% 96 + 1 as quarter, %s
+                       round(sum(greatest(delivered_w, 0)::bigint * in_force_ms) / 3.6e9, 6),
+                       round(sum(greatest(-delivered_w, 0)::bigint * in_force_ms) / 3.6e9, 6),
+                       count(*), count(*) - count(delivered_w)
+                from %s group by all order by all""";
+        String stated =
+                "select quarter, %s delivered_up_kwh, delivered_down_kwh, commands, without_record from '%s' where commands > 0 order by all";
+
+        assertThat(sql(sums.formatted("", parquet)))
+                .hasSize(2)
+                .isEqualTo(sql(stated.formatted("", issued.resolve("statement.csv"))));
+        assertThat(sql(sums.formatted("owner,", parquet)))
+                .hasSize(6)
+                .isEqualTo(sql(stated.formatted("owner,", issued.resolve("owners.csv"))));
+        assertThat(sql("select count(*) from (from " + parquet + " intersect all from '" + root.resolve("rows.csv")
+                        + "')"))
+                .containsExactly(pool.expected().size() + " ");
+    }
+
+    /** One unit is asked for 100 kW for half an hour, and gives 90 kW in the third five minutes of each quarter. */
+    @ParameterizedTest
+    @CsvSource({
+        "2027-03-28, 2027-03-28T00:45:00Z, 92, 8, 2027-03-28T01:45:00+01:00, 2027-03-28T03:00:00+02:00",
+        "2027-10-31, 2027-10-31T00:45:00Z, 100, 12, 2027-10-31T02:45:00+02:00, 2027-10-31T02:00:00+01:00"
+    })
+    void bothSummerTimeDaysComeOutRight(String day, Instant start, int quarters, int first, String before, String after)
+            throws IOException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        replicas.startMicros = Times.micros(start);
+        enrol(replicas, "=HYPERLINK(\"x\")");
+        for (int epoch = 1; epoch <= 900; epoch++) {
+            command(replicas, epoch);
+            replicas.pass(2_000);
+            report(replicas, epoch, (epoch - 1) % 450 < 300 ? 100_000 : 90_000);
+        }
+        try (var desk = new Desk(replicas)) {
+            desk.run("statement", "--pool=p01", "--day", day, "--zone=Europe/Berlin", "--out", root);
+        }
+
+        Path issued = root.resolve("p01/" + day + "_Europe-Berlin/statement");
+        List<String> lines = Files.readAllLines(issued.resolve("statement.csv"));
+        assertThat(lines).hasSize(1 + quarters);
+        // 25 kWh asked; 10 kW less for 300 s is 0.833 kWh, and 7 kW of it is outside the band.
+        String figures = ",25,0,24.166667,0,900,600,0.583333,450,0,1,1,0.9667,0.9889,600,24.166667,0,";
+        assertThat(lines.get(first)).startsWith("p01," + first + "," + before + figures);
+        assertThat(lines.get(first + 1)).startsWith("p01," + (first + 1) + "," + after + figures);
+        assertThat(Files.readAllLines(issued.resolve("owners.csv")).get(1))
+                .isEqualTo("p01," + first + "," + before
+                        + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0");
+    }
+
+    @Test
+    void lateEvidenceYieldsANumberedCorrectionAndTheFirstStatementIsKept() throws IOException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        enrol(replicas, "");
+        command(replicas, 1);
+        Path issues = root.resolve("p01/2027-01-15_UTC");
+        Object[] issue = {"statement", "--pool=p01", "--day=2027-01-15", "--out", root};
+        try (var desk = new Desk(replicas)) {
+            desk.run(issue);
+            String first = Files.readString(issues.resolve("statement/owners.csv"));
+            assertThat(desk.run(issue).text()).contains("Nothing has changed");
+
+            replicas.startMicros += 3 * 86_400_000_000L;
+            command(replicas, 2);
+            report(replicas, 1, 90_000);
+            assertThat(desk.run(issue).text()).contains("correction-1");
+
+            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1\n");
+            assertThat(issues.resolve("statement/owners.csv")).hasContent(first);
+            assertThat(issues.resolve("correction-1/owners.csv")).content().contains(",u0,0.055556,0,0.05,0,2,0,");
+            String asOf =
+                    Files.readString(issues.resolve("statement/as-of.txt")).strip();
+            desk.run(
+                    "query",
+                    "owners",
+                    "--pool=p01",
+                    "--day=2027-01-15",
+                    "--as-of",
+                    asOf,
+                    "--out",
+                    root.resolve("again.csv"));
+            assertThat(root.resolve("again.csv")).hasContent(first);
+        }
+    }
+
+    private static void enrol(Replicas replicas, String owner) {
+        var enrolment = Enrolment.newBuilder()
+                .setSettings(Pools.defaults(Replicas.POOL, 100_000))
+                .addUnits(Unit.newBuilder().setName("u0").setOwner(owner));
+        replicas.commit(Entry.newBuilder().setEnrolment(enrolment).build());
+    }
+
+    private static void command(Replicas replicas, long epoch) {
+        var allocation = Allocation.newBuilder()
+                .setEpoch(epoch)
+                .setTargetW(100_000)
+                .setDueUs(replicas.wallMicros())
+                .setProposedUs(replicas.wallMicros())
+                .setSetpoints(
+                        Setpoints.newBuilder().addSlots(0).addWatts(100_000).addHoldMs(4_000));
+        replicas.commit(Entry.newBuilder().setAllocation(allocation).build());
+    }
+
+    private static void report(Replicas replicas, long epoch, int watts) {
+        var record = Deliveries.newBuilder()
+                .addSlots(0)
+                .addStamps(Stamp.of(epoch, 0))
+                .addDeliveredW(watts)
+                .addInForceMs(2_000)
+                .addFirstSinceBoot(epoch == 1);
+        replicas.commit(Entry.newBuilder().setDeliveries(record).build());
+    }
+
+    private static List<String> sql(String query) throws SQLException {
+        try (var database = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = database.createStatement();
+                var result = statement.executeQuery(query)) {
+            var rows = new ArrayList<String>();
+            while (result.next()) {
+                var row = new StringBuilder();
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    row.append(result.getString(column)).append(' ');
+                }
+                rows.add(row.toString());
+            }
+            return rows;
+        }
+    }
+}
