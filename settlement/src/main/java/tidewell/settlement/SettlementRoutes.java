@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Function;
 import tidewell.input.InputException;
@@ -109,7 +109,7 @@ public final class SettlementRoutes {
             SegmentBundle.write(chain, after.get() + 1, _ -> true, out);
         } else {
             var scan = new Scan(chain, Optional.empty(), question.selection());
-            SortedSet<Long> needed = scan.segments();
+            NavigableSet<Long> needed = scan.segments();
             SegmentBundle.write(chain, scan.lowestConsulted(), needed::contains, out);
         }
     }

@@ -83,20 +83,16 @@ public final class CsvExport {
 
     /** The fleet as a table that enrols each unit in the slot that it has now. */
     public static void units(String pool, List<Unit> bySlot, OutputStream out) {
-        var table = table(out, "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing");
+        var table = table(out, "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded");
         for (Unit unit : bySlot) {
-            // The name of a retired slot may be in service in another, and a table can hold a name only once.
-            boolean retired = unit.getStanding() == Unit.Standing.RETIRED;
-            table.text(
-                    retired
-                            ? "retired-" + Integer.toHexString(pool.hashCode()) + "-" + unit.getSlot()
-                            : unit.getName());
+            table.text(unit.getName());
             table.text(pool).text(unit.getMaker()).text(unit.getDirect() ? "direct" : "cloud");
             table.number(kilo(unit.getDischargeW()))
                     .number(kilo(unit.getChargeW()))
                     .number(kilo(unit.getCapacityWh()));
-            table.text(unit.getOwner())
-                    .text(unit.getStanding().name().toLowerCase(Locale.ROOT))
+            table.text(unit.getOwner()).text(unit.getStanding().name().toLowerCase(Locale.ROOT));
+            // The name of a retired slot may be in service in another.
+            table.text(Boolean.toString(unit.getStanding() == Unit.Standing.RETIRED))
                     .endRow();
         }
         table.flush();

@@ -7,8 +7,8 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
@@ -98,7 +98,7 @@ public final class Scan {
     }
 
     /** The sealed segments whose rows or evidence the scan reads. */
-    public SortedSet<Long> segments() {
+    public NavigableSet<Long> segments() {
         var numbers = new TreeSet<Long>();
         for (long number = first; number <= last; number++) {
             numbers.add(number);
