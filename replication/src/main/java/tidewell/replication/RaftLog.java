@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +70,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private @Nullable Engine engine;
     private List<Integer> wanted = List.of();
     private boolean vouched;
+    private boolean appliedFloor;
+    private boolean caughtUp;
 
     private RaftLog(
             Group group, Disk disk, Clock clock, Loop loop, Wire wire, StateMachine machine, RandomGenerator random)
@@ -125,6 +126,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     /** Sets the voters to aim for. Tell every replica, since it is whichever leads that makes the changes. */
     public void reconcileMembers(List<Integer> voters) {
         wanted = List.copyOf(voters);
+        rule.expect(wanted);
     }
 
     /**
@@ -138,11 +140,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     public ReplicaStatus status() {
         Phase phase = engine == null ? Phase.ASKING : caughtUp() ? Phase.CURRENT : Phase.CATCHING_UP;
-        boolean held =
-                engine == null || (leader() == NOBODY && !engine.elections().reachesFloor());
+
         return new ReplicaStatus(
                 phase,
-                held ? rule.waitingFor() : List.of(),
+                mustAsk() && leader() == NOBODY ? rule.waitingFor() : List.of(),
                 store.problem().or(() -> damage),
                 term(),
                 leader(),
@@ -177,7 +178,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public boolean caughtUp() {
-        return engine != null && applier.applied().reaches(engine.elections().floor());
+        return caughtUp;
     }
 
     @Override
@@ -218,8 +219,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private void receive(int node, Envelope envelope) {
         heardMillis.put(node, time.runMillis());
         switch (envelope.getKindCase()) {
-            case ASK_WITH_NONCE ->
-                send(node, Envelope.newBuilder().setStanding(standing().setNonce(envelope.getAskWithNonce())));
+            case ASK_WITH_NONCE -> answer(node, envelope.getAskWithNonce());
             case STANDING -> {
                 rule.heard(node, envelope.getStanding());
                 if (rule.complete()) {
@@ -247,6 +247,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             engine.tick();
             reads.askAgain(this::askLeader);
             if (leads()) {
+                // The question shows a newcomer where the group is, and the answer shows that it runs.
+                wanted.stream().filter(node -> !members().contains(node)).forEach(this::ask);
                 engine.reconcile(wanted, heardMillis::containsKey);
             }
         }
@@ -254,20 +256,32 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     /**
      * A replica asks on while it is behind, because the entry that set its floor may have been lost before it was
-     * committed. Asking also shows a leader that a node which it should add is running.
+     * committed.
      */
     private boolean mustAsk() {
-        return engine == null || !engine.elections().reachesFloor() || leader() == NOBODY;
+        return engine == null || !engine.elections().reachesFloor();
     }
 
     private void ask() {
         if (vouched || rule.complete()) {
             finishRound();
         }
-        var others = new ArrayList<>(wanted);
-        others.addAll(heardMillis.keySet());
-        for (int node : rule.toAsk(others)) {
-            send(node, Envelope.newBuilder().setAskWithNonce(rule.nonce()));
+        rule.toAsk(heardMillis.keySet()).forEach(this::ask);
+    }
+
+    private void ask(int node) {
+        send(node, Envelope.newBuilder().setAskWithNonce(rule.nonce()));
+    }
+
+    private void answer(int asker, long nonce) {
+        send(asker, Envelope.newBuilder().setStanding(standing().setNonce(nonce)));
+        if (engine != null && leads() && !voters().contains(asker)) {
+            engine.confirmCommitIndex(_ -> {
+                Standing.Builder own = standing().setNonce(nonce);
+                if (!own.getCommitted().getVotersList().contains(asker) && !voters().contains(asker)) {
+                    send(asker, Envelope.newBuilder().setStanding(own.setAskerHasNoVote(true)));
+                }
+            });
         }
     }
 
@@ -312,7 +326,18 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
         applier.drain();
         reads.answer(applier.applied().index());
-        if (damage.isPresent() && caughtUp()) {
+        if (!appliedFloor
+                && engine != null
+                && applier.applied().reaches(engine.elections().floor())) {
+            appliedFloor = true;
+            store.whenDurable(this::catchUp);
+        }
+    }
+
+    /** Only once the disk has it all, since an operator who sees this may go on to replace the next disk. */
+    private void catchUp() {
+        caughtUp = true;
+        if (damage.isPresent()) {
             LOG.warn("{}: the damage in {} is repaired", group.name, disk);
             damage = Optional.empty();
         }

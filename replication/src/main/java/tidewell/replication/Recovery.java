@@ -85,7 +85,10 @@ final class Recovery {
             if (scan.ending() == Ending.DAMAGED || (scan.ending() == Ending.TORN && !last)) {
                 report(file, "is damaged at byte " + scan.soundBytes());
                 setAside(logs.subList(i + 1, logs.size()));
-                repairs.add(disk -> disk.write(file.name() + SET_ASIDE, 0, bytes));
+                repairs.add(disk -> {
+                    disk.write(file.name() + SET_ASIDE, 0, bytes);
+                    disk.sync(file.name() + SET_ASIDE);
+                });
                 keep(file, scan.soundBytes());
                 return;
             }

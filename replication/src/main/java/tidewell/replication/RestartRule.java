@@ -4,10 +4,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import tidewell.replication.format.Roster;
 import tidewell.replication.format.Standing;
 
@@ -22,7 +21,9 @@ final class RestartRule {
     private final int self;
     private final RandomGenerator random;
     private final Map<Integer, Standing> answers = new TreeMap<>();
+    private List<Integer> wanted = List.of();
     private long nonce;
+    private boolean excused;
 
     RestartRule(int self, RandomGenerator random) {
         this.self = self;
@@ -41,6 +42,7 @@ final class RestartRule {
     /** Forgets all answers. The new nonce keeps out those that were given before now. */
     void begin(Standing own) {
         nonce = random.nextLong();
+        excused = false;
         answers.clear();
         answers.put(self, own);
     }
@@ -52,52 +54,63 @@ final class RestartRule {
     void heard(int node, Standing standing) {
         if (standing.getNonce() == nonce) {
             answers.put(node, standing);
+            excused |= standing.getAskerHasNoVote();
         }
     }
 
-    /** The members that have not answered. */
+    void expect(List<Integer> voters) {
+        wanted = voters;
+    }
+
+    /** Those who have not answered. Founding a group takes the wanted nodes too, in case they know that it exists. */
     List<Integer> waitingFor() {
-        return unanswered(members());
+        return unanswered(noHistory() ? wanted : List.of());
     }
 
     /** Others are asked too, because the members that this replica remembers may all have left. */
     List<Integer> toAsk(Collection<Integer> others) {
-        Set<Integer> nodes = members();
-        nodes.addAll(others);
-        return unanswered(nodes);
+        return unanswered(Stream.concat(wanted.stream(), others.stream()).toList());
     }
 
-    /** Empty logs found a group, unless one of the replicas knows that it was founded before. */
+    /** Nothing rests on a replica with no vote, so it need not wait for the dead member that it is to replace. */
     boolean complete() {
-        boolean historyMissing = outcome().floor().equals(Position.START)
-                && answers.values().stream().anyMatch(Standing::getJoined);
-        return waitingFor().isEmpty() && !historyMissing;
+        boolean historyMissing = noHistory() && answers.values().stream().anyMatch(Standing::getJoined);
+        return excused || (waitingFor().isEmpty() && !historyMissing);
     }
 
+    /** A learner's log sets no floor: nothing was committed by its copy, and it could not stand to spread it. */
     Outcome outcome() {
         int term = answers.values().stream().mapToInt(Standing::getTerm).max().orElseThrow();
-        Position floor = answers.values().stream()
+        Position floor = rosters()
+                .flatMap(roster -> roster.getVotersList().stream())
+                .flatMap(voter -> Stream.ofNullable(answers.get(voter)))
                 .map(answer -> new Position(answer.getLastTerm(), answer.getLastIndex()))
                 .max(Comparator.naturalOrder())
-                .orElseThrow();
+                .orElse(Position.START);
         return new Outcome(term, floor);
     }
 
-    /** Those of the newest roster that anyone knows to be committed, and of every later one that may yet be. */
-    private Set<Integer> members() {
+    private boolean noHistory() {
+        return answers.values().stream().allMatch(answer -> answer.getLastIndex() == 0);
+    }
+
+    /** The newest roster that anyone knows to be committed, and every later one that may yet be. */
+    private Stream<Roster> rosters() {
         Roster committed = answers.values().stream()
                 .map(Standing::getCommitted)
                 .max(Comparator.comparingLong(Roster::getIndex))
                 .orElseThrow();
-        Set<Integer> members = new TreeSet<>(committed.getMembersList());
-        answers.values().stream()
+        Stream<Roster> later = answers.values().stream()
                 .map(Standing::getLatest)
-                .filter(latest -> latest.getIndex() > committed.getIndex())
-                .forEach(latest -> members.addAll(latest.getMembersList()));
-        return members;
+                .filter(latest -> latest.getIndex() > committed.getIndex());
+        return Stream.concat(Stream.of(committed), later);
     }
 
-    private List<Integer> unanswered(Set<Integer> nodes) {
-        return nodes.stream().filter(node -> !answers.containsKey(node)).toList();
+    private List<Integer> unanswered(List<Integer> besidesMembers) {
+        return Stream.concat(rosters().flatMap(roster -> roster.getMembersList().stream()), besidesMembers.stream())
+                .filter(node -> !answers.containsKey(node))
+                .distinct()
+                .sorted()
+                .toList();
     }
 }

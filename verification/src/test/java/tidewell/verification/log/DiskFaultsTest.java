@@ -1,0 +1,148 @@
+package tidewell.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidewell.verification.log.Stage.open;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.verification.world.Cluster.Packet;
+
+class DiskFaultsTest {
+    private final Stage stage = new Stage(3);
+
+    @Test
+    void aLastWriteTornAtAnyByteIsDroppedWithoutAlarm() {
+        stage.commit(2);
+        stage.time.run(100);
+        var image = stage.cluster.volume(2).image();
+        var log = newest(image, ".log");
+        for (int size = 0; size < log.getValue().size(); size++) {
+            image.put(log.getKey(), log.getValue().substring(0, size));
+            stage.restart(2, () -> stage.cluster.volume(2).replaceWith(image));
+
+            assertThat(stage.log(2).status().diskProblem()).isEmpty();
+            stage.await(stage.cluster::settled, 1_000);
+        }
+        stage.assertWell();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".log", ".snapshot"})
+    void anyFlippedByteIsReportedKeptAsideAndRepaired(String kind) {
+        stage.commit(Stage.SNAPSHOT_ENTRIES + 2);
+        stage.time.run(100);
+        var volume = stage.cluster.volume(2);
+        var image = volume.image();
+        var file = newest(image, kind);
+        for (int offset = 0; offset < file.getValue().size(); offset++) {
+            stage.cluster.cutPower(2);
+            volume.replaceWith(image);
+            volume.flipByte(file.getKey(), offset);
+            stage.cluster.start(2);
+
+            assertThat(stage.log(2).status().diskProblem().orElseThrow()).contains(file.getKey(), "is damaged");
+            stage.await(stage.cluster::settled, 1_000);
+            assertThat(stage.log(2).status().diskProblem()).isEmpty();
+            assertThat(volume.image()).containsKey(file.getKey() + ".damaged");
+        }
+        stage.restart(2, () -> {});
+        assertThat(stage.log(2).status().diskProblem()).isEmpty();
+        stage.assertWell();
+    }
+
+    @Test
+    void aDamagedReplicaNeitherVotesNorAnswersUntilItHasCaughtUp() {
+        stage.commit(5);
+        stage.time.run(100);
+        var votes = new ArrayList<Packet>();
+        stage.cluster.filter(packet -> {
+            if (packet.from() == 2
+                    && (open(packet).getPreVoteGranted() || open(packet).getVoteGranted())) {
+                votes.add(packet);
+            }
+            return packet.from() != 0 || open(packet).hasStanding();
+        });
+        var volume = stage.cluster.volume(2);
+        stage.restart(2, () -> volume.flipByte(newest(volume.image(), ".log").getKey(), 40));
+        var answers = new ArrayList<Boolean>();
+        stage.log(2).whenCurrent(answers::add);
+        stage.time.run(5_000);
+
+        assertThat(votes).isEmpty();
+        assertThat(answers).containsExactly(false);
+        stage.cluster.filter(_ -> true);
+        stage.assertWell();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void oneSlowDiskDoesNotSlowACommit(int node) {
+        stage.cluster.volume(node).slow(2_000);
+        long startMillis = stage.time.nowMillis();
+
+        stage.commit(20);
+
+        assertThat(stage.time.nowMillis() - startMillis).isLessThan(20 * 5);
+        assertThat(stage.cluster.chronicle.elections()).isOne();
+    }
+
+    @Test
+    void withEveryDiskSlowerThanTheTimeoutTheLeaderStaysAndCanStillBeReplaced() {
+        stage.cluster.wanted().forEach(node -> stage.cluster.volume(node).slow(1_200));
+        stage.commit(5);
+        assertThat(stage.cluster.chronicle.elections()).isOne();
+
+        stage.cluster.kill(0);
+
+        stage.await(() -> stage.cluster.leader().isPresent(), 60_000);
+        stage.commit(1);
+    }
+
+    @Test
+    void aLeaderWithAFullDiskSaysSoHandsOverAndRecoversWhenThereIsSpace() {
+        stage.cluster.volume(0).full(true);
+        stage.writeFor(10_000);
+
+        assertThat(stage.committed()).isGreaterThan(190);
+        assertThat(stage.log(0).status().diskProblem().orElseThrow()).contains("No space left");
+        assertThat(stage.log(0).leads()).isFalse();
+
+        stage.cluster.volume(0).full(false);
+        stage.assertWell();
+        assertThat(stage.log(0).status().diskProblem()).isEmpty();
+    }
+
+    @Test
+    void withAMajorityOfDisksFullNothingCommitsUntilThereIsSpace() {
+        stage.cluster.volume(1).full(true);
+        stage.cluster.volume(2).full(true);
+        stage.writeFor(3_000);
+        assertThat(stage.committed()).isZero();
+
+        stage.cluster.volume(1).full(false);
+        stage.cluster.volume(2).full(false);
+
+        stage.assertWell();
+    }
+
+    @Test
+    void snapshotsBoundTheFolder() {
+        stage.commit(10 * Stage.SNAPSHOT_ENTRIES + 5);
+        stage.time.run(100);
+
+        var image = stage.cluster.volume(1).image();
+        assertThat(image).hasSize(2);
+        assertThat(newest(image, ".log").getValue().size()).isLessThan(1_000);
+    }
+
+    private static Map.Entry<String, ByteString> newest(Map<String, ByteString> image, String kind) {
+        var files = new TreeMap<>(image);
+        files.keySet().removeIf(file -> !file.endsWith(kind));
+        return files.lastEntry();
+    }
+}

@@ -1,0 +1,25 @@
+package tidewell.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidewell.verification.Seeds;
+import tidewell.verification.world.Check;
+
+class LogSeedsTest {
+    @Test
+    void theLogLosesNothingAndRecoversFromEveryMixOfFaults() {
+        Seeds seeds = Seeds.run("log", LogWorld::run, 200);
+
+        List.of(Check.values()).forEach(seeds::assertKept);
+        List.of("entries", "elections", "reads", "reads refused").forEach(seeds::assertSaw);
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        assertThat(LogWorld.run(7).timeline().fingerprint())
+                .isEqualTo(LogWorld.run(7).timeline().fingerprint())
+                .isNotEqualTo(LogWorld.run(9).timeline().fingerprint());
+    }
+}

@@ -1,0 +1,67 @@
+package tidewell.verification.log;
+
+import java.util.Map;
+import java.util.TreeMap;
+import tidewell.verification.world.Check;
+import tidewell.verification.world.Cluster;
+import tidewell.verification.world.NodeFaults;
+import tidewell.verification.world.Run;
+import tidewell.verification.world.Timeline;
+
+/** The log alone, under faults that come far thicker than a pool could work through. */
+public final class LogWorld {
+    private static final long FAULTS_MILLIS = 20_000;
+    private static final long RECOVERY_MILLIS = 30_000;
+
+    private LogWorld() {}
+
+    static Cluster<Scribe> cluster(Timeline timeline, int replicas, int snapshotEntries) {
+        var cluster = new Cluster<>(
+                timeline,
+                replicas,
+                snapshotEntries,
+                (_, _, _) -> new Scribe(timeline.random().nextLong()));
+        cluster.wanted().forEach(cluster::start);
+        return cluster;
+    }
+
+    public static Run run(long seed) {
+        var timeline = new Timeline(seed);
+        var cluster = cluster(timeline, seed % 2 == 0 ? 3 : 5, (int) timeline.spread(5, 400));
+        var counts = new TreeMap<String, Long>();
+        timeline.every(timeline.spread(30, 500), () -> {
+            cluster.running().forEach(replica -> replica.life.execute(replica.tenant::write));
+            cluster.onLoop(timeline.anyOf(cluster.wanted()), replica -> read(cluster, replica, counts));
+        });
+        var faults = new NodeFaults(cluster);
+        faults.begin(timeline.spread(150, 2_000));
+        timeline.run(FAULTS_MILLIS);
+        faults.end();
+
+        int before = cluster.chronicle.sequence().size();
+        boolean recovered = timeline.runUntil(
+                () -> cluster.chronicle.sequence().size() > before && cluster.settled(), RECOVERY_MILLIS);
+        timeline.require(
+                recovered,
+                Check.RECOVERS,
+                "%s",
+                cluster.running().stream().map(replica -> replica.log.status()).toList());
+        counts.put("entries", (long) cluster.chronicle.sequence().size());
+        counts.put("elections", (long) cluster.chronicle.elections());
+        return new Run(seed, timeline, counts);
+    }
+
+    private static void read(Cluster<Scribe> cluster, Cluster.Replica<Scribe> replica, Map<String, Long> counts) {
+        int committed = cluster.chronicle.sequence().size();
+        replica.log.whenCurrent(current -> {
+            counts.merge(current ? "reads" : "reads refused", 1L, Long::sum);
+            cluster.timeline.require(
+                    !current || replica.position() >= committed,
+                    Check.DURABLE,
+                    "node %d read at entry %d of %d",
+                    replica.node,
+                    replica.position(),
+                    committed);
+        });
+    }
+}

@@ -1,0 +1,67 @@
+package tidewell.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private final Stage stage = new Stage(3);
+
+    @Test
+    void aDeadMemberIsReplacedAndLaterRestartsDoNotWaitForIt() {
+        stage.commit(2 * Stage.SNAPSHOT_ENTRIES);
+        stage.cluster.kill(2);
+
+        move(List.of(0, 1, 3));
+        stage.cluster.wanted().forEach(stage.cluster::cutPower);
+        stage.cluster.wanted().forEach(stage.cluster::start);
+        stage.assertWell();
+        stage.wipe(3);
+
+        stage.assertWell();
+    }
+
+    @Test
+    void aLeaderThatMustLeaveHandsOverFirst() {
+        move(List.of(1, 2, 3));
+
+        assertThat(stage.log(0).leads()).isFalse();
+        assertThat(stage.cluster.chronicle.elections()).isEqualTo(2);
+    }
+
+    @Test
+    void aGroupGrowsMovesWhollyAndTakesBackNodesThatLeft() {
+        move(List.of(0, 1, 2, 3, 4));
+        move(List.of(5, 6, 7));
+        stage.commit(2 * Stage.SNAPSHOT_ENTRIES);
+        move(List.of(0, 1, 5));
+    }
+
+    @Test
+    void aNewcomerThatDoesNotRunIsNotAddedAndNobodyLeavesForIt() {
+        stage.cluster.want(List.of(0, 1, 3));
+        stage.writeFor(3_000);
+
+        assertThat(stage.log(0).members()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void aNewcomerGetsNoVoteUntilItHasTheLog() {
+        stage.commit(20);
+        stage.cluster.volume(3).full(true);
+        stage.cluster.want(List.of(0, 1, 3));
+        stage.cluster.start(3);
+        stage.writeFor(3_000);
+
+        assertThat(stage.log(0).members()).containsExactly(0, 1, 2, 3);
+        assertThat(stage.log(0).voters()).containsExactly(0, 1, 2);
+    }
+
+    private void move(List<Integer> voters) {
+        stage.cluster.want(voters);
+        voters.forEach(stage.cluster::start);
+        stage.writeFor(3_000);
+        stage.assertWell();
+    }
+}

@@ -1,0 +1,112 @@
+package tidewell.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.replication.ReplicaStatus.Phase;
+import tidewell.verification.world.Run;
+
+class RestartRuleTest {
+    static List<Run> stories() {
+        return List.of(
+                RestartStories.onlyHolderIsSilent(),
+                RestartStories.oldAnswerTurnsUp(),
+                RestartStories.laggardStands(),
+                RestartStories.forgetfulStands(),
+                RestartStories.deposedLeaderReturns(),
+                RestartStories.secondCandidateAsks());
+    }
+
+    @ParameterizedTest(name = "story {index}")
+    @MethodSource("stories")
+    void anOldDiskLosesNothing(Run story) {
+        assertThat(story.findings()).isEmpty();
+    }
+
+    @Test
+    void aReplicaSaysWhomItWaitsForAndAPersonCanVouchForIt() {
+        var stage = new Stage(3);
+        stage.commit(3);
+        stage.cluster.kill(1);
+        stage.restart(2, () -> {});
+        stage.writeFor(5_000);
+
+        assertThat(stage.committed()).isEqualTo(3);
+        assertThat(stage.log(2).status().phase()).isEqualTo(Phase.ASKING);
+        assertThat(stage.log(2).status().waitingFor()).containsExactly(1);
+
+        stage.log(2).vouch();
+        stage.commit(1);
+        stage.cluster.start(1);
+        stage.assertWell();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 3 * Stage.SNAPSHOT_ENTRIES})
+    void anEmptyOrOldFollowerCatchesUpInTheSameTermWithNoNewWrites(int entries) {
+        var stage = new Stage(3);
+        stage.commit(2);
+        var backup = stage.cluster.volume(1).image();
+        stage.commit(entries);
+
+        stage.wipe(2);
+        stage.await(stage.cluster::settled, 1_000);
+        stage.restart(1, () -> stage.cluster.volume(1).replaceWith(backup));
+        stage.await(stage.cluster::settled, 1_000);
+
+        assertThat(stage.cluster.chronicle.elections()).isOne();
+        stage.assertWell();
+    }
+
+    @Test
+    void everyDiskIsReplacedInTurnAndThenAllLosePower() {
+        var stage = new Stage(3);
+        for (int node : stage.cluster.wanted()) {
+            stage.commit(40);
+            stage.wipe(node);
+            stage.await(() -> stage.log(node).caughtUp(), 3_000);
+        }
+        stage.cluster.wanted().forEach(stage.cluster::cutPower);
+        stage.cluster.wanted().forEach(stage.cluster::start);
+
+        stage.assertWell();
+        assertThat(stage.cluster.replica(0).position()).isEqualTo(121);
+    }
+
+    @Test
+    void aWipedSoleFounderOfAGroupThatHasGrownDoesNotFoundItAgain() {
+        var stage = new Stage(1);
+        stage.commit(3);
+        stage.cluster.want(List.of(0, 1, 2));
+        List.of(1, 2).forEach(stage.cluster::start);
+        stage.await(stage.cluster::settled, 3_000);
+
+        stage.wipe(0);
+        stage.writeFor(3_000);
+
+        stage.assertWell();
+    }
+
+    @Test
+    void foundersWhoLeftAndComeBackEmptyDoNotFoundTheGroupAgain() {
+        var stage = new Stage(3);
+        List<Integer> founders = stage.cluster.wanted();
+        stage.commit(3);
+        stage.cluster.want(List.of(3, 4, 5));
+        stage.cluster.wanted().forEach(stage.cluster::start);
+        stage.await(stage.cluster::settled, 5_000);
+        founders.forEach(stage.cluster::cutPower);
+        founders.forEach(node -> stage.cluster.volume(node).replaceWith(Map.of()));
+
+        stage.cluster.want(founders);
+        founders.forEach(stage.cluster::start);
+        stage.writeFor(5_000);
+
+        stage.assertWell();
+    }
+}

@@ -1,0 +1,88 @@
+package tidewell.verification.pool;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import tidewell.dispatch.Answer;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.unit.Commands;
+import tidewell.verification.world.Check;
+import tidewell.verification.world.Cluster;
+import tidewell.verification.world.Life;
+
+/** The checkers of one run. They see true time and true power, and share no code with the dispatcher. */
+final class Audit {
+    private record Revision(long token, long stamp) {}
+
+    final Map<String, Long> counts = new TreeMap<>();
+    final FenceChecker fence;
+    final SilenceChecker neverSilent;
+    final RecordChecker recorded;
+
+    private final Cluster<?> cluster;
+    private final Map<Revision, Allocation> proposals = new HashMap<>();
+    private final TargetChecker durable;
+
+    Audit(Cluster<?> cluster, PoolSettings pool) {
+        this.cluster = cluster;
+        var record = new PoolRecord(cluster.chronicle);
+        durable = new TargetChecker(cluster.timeline, record);
+        fence = new FenceChecker(cluster.timeline, this::count);
+        neverSilent = new SilenceChecker(cluster.timeline, record, pool, this::count);
+        recorded = new RecordChecker(cluster.timeline, record, this::count);
+    }
+
+    void count(String what) {
+        counts.merge(what, 1L, Long::sum);
+    }
+
+    void offered(Target target) {
+        durable.offered(target);
+        neverSilent.offered(target);
+    }
+
+    void answered(Target target, int node, long offeredMicros, Answer answer) {
+        count("answers " + answer.getClass().getSimpleName());
+        durable.answered(target, answer);
+        if (answer instanceof Answer.Accepted(long epoch)) {
+            neverSilent.accepted(epoch);
+        }
+        if (cluster.cutOffSince(node, offeredMicros)) {
+            count("answers from a minority");
+            cluster.timeline.require(
+                    !(answer instanceof Answer.Accepted), Check.MINORITY_REFUSES, "node %d accepted %s", node, target);
+        }
+    }
+
+    void appended(Entry entry, Life replica) {
+        if (entry.hasAllocation()) {
+            Allocation proposal = entry.getAllocation();
+            proposals.put(
+                    new Revision(entry.getToken(), Stamp.of(proposal.getEpoch(), proposal.getRevision())), proposal);
+            neverSilent.appended(proposal, replica);
+        }
+    }
+
+    void sent(Commands commands) {
+        recorded.sent(commands);
+        Allocation proposal =
+                proposals.get(new Revision(commands.getToken(), Stamp.of(commands.getEpoch(), commands.getRevision())));
+        boolean proposedWhileCutOff =
+                proposal != null && cluster.cutOffSince(proposal.getNode(), proposal.getProposedUs());
+        cluster.timeline.require(
+                !proposedWhileCutOff,
+                Check.MINORITY_REFUSES,
+                "epoch %d revision %d was proposed on the minority's side and sent",
+                commands.getEpoch(),
+                commands.getRevision());
+    }
+
+    void finish() {
+        durable.finish();
+        neverSilent.finish();
+        recorded.finish();
+    }
+}

@@ -1,0 +1,61 @@
+package tidewell.verification.pool;
+
+import java.util.function.LongConsumer;
+import tidewell.agent.Inverter;
+import tidewell.protocol.unit.Report;
+import tidewell.verification.world.Timeline;
+
+/** A battery with a dead time and an exact meter, and no other physics: the promises do not rest on any. */
+final class Battery implements Inverter {
+    static final int RATED_WATTS = 10_000;
+
+    private static final long DEAD_MILLIS = 200;
+
+    private final Timeline timeline;
+    private final LongConsumer powerChanged;
+    private int watts;
+    private long sinceMicros;
+    private double joules;
+    private int trips;
+
+    Battery(Timeline timeline, LongConsumer powerChanged) {
+        this.timeline = timeline;
+        this.powerChanged = powerChanged;
+    }
+
+    void trip() {
+        trips++;
+        deliver(0);
+    }
+
+    @Override
+    public void steer(int setpointWatts) {
+        int tripsBefore = trips;
+        timeline.after(DEAD_MILLIS, () -> {
+            if (trips == tripsBefore) {
+                deliver(Math.clamp(setpointWatts, -RATED_WATTS, RATED_WATTS));
+            }
+        });
+    }
+
+    @Override
+    public double deliveredJoules() {
+        return joules + watts * ((timeline.nowMicros() - sinceMicros) / 1e6);
+    }
+
+    @Override
+    public void read(Report.Builder report) {
+        report.setDeliveredW(watts)
+                .setBaselineW(0)
+                .setChargePct(50)
+                .setDischargeLimitW(RATED_WATTS)
+                .setChargeLimitW(RATED_WATTS);
+    }
+
+    private void deliver(int nextWatts) {
+        joules = deliveredJoules();
+        sinceMicros = timeline.nowMicros();
+        powerChanged.accept(nextWatts - watts);
+        watts = nextWatts;
+    }
+}

@@ -1,0 +1,47 @@
+package tidewell.verification.pool;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import tidewell.agent.Outcome;
+import tidewell.verification.world.Check;
+import tidewell.verification.world.Timeline;
+
+/** Promise 2. A token is fenced out from the moment any unit handles a higher one. */
+final class FenceChecker {
+    private final Timeline timeline;
+    private final Consumer<String> count;
+    private final Map<Integer, Long> appliedStamps = new HashMap<>();
+    private final Map<Integer, Long> seenTokens = new HashMap<>();
+    private long highestToken;
+
+    FenceChecker(Timeline timeline, Consumer<String> count) {
+        this.timeline = timeline;
+        this.count = count;
+    }
+
+    /** @param clockSound the unit's clock has kept within the drift bound, without which only the token protects it */
+    void handled(int slot, long token, long stamp, Outcome outcome, boolean clockSound) {
+        count.accept("commands " + outcome.name().toLowerCase(Locale.ROOT));
+        highestToken = Math.max(highestToken, token);
+        long seenToken = seenTokens.merge(slot, token, Math::max);
+        if (token < highestToken && token == seenToken) {
+            count.accept("fenced-out commands at units that had not heard the successor");
+        }
+        if (outcome != Outcome.APPLIED) {
+            return;
+        }
+        timeline.require(
+                token == seenToken, Check.TOKEN_KEPT, "unit %d went back from token %d to %d", slot, seenToken, token);
+        timeline.require(
+                token == highestToken || !clockSound,
+                Check.FENCED,
+                "unit %d applied token %d, fenced out by %d",
+                slot,
+                token,
+                highestToken);
+        Long before = appliedStamps.put(slot, stamp);
+        timeline.require(before == null || stamp > before, Check.FENCED, "unit %d applied commands out of order", slot);
+    }
+}

@@ -1,0 +1,125 @@
+package tidewell.verification.pool;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidewell.dispatch.PoolReplica;
+import tidewell.dispatch.Surroundings;
+import tidewell.dispatch.UnitLink;
+import tidewell.planner.Planner;
+import tidewell.protocol.Ledger;
+import tidewell.protocol.Wire;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Downlink;
+import tidewell.replication.RaftLog;
+import tidewell.verification.world.Life;
+import tidewell.verification.world.Tenant;
+
+/** One process's production replica and planner, with its links to the units. */
+final class Host implements Tenant {
+    final PoolReplica replica;
+
+    private final Life life;
+    private final Audit audit;
+    private final Map<Integer, UnitLink> links = new HashMap<>();
+
+    Host(int node, Life life, Wire wire, long processId, Audit audit) {
+        this.life = life;
+        this.audit = audit;
+        var world = new Surroundings(
+                node, processId, life, life, wire, notice -> audit.neverSilent.told(notice, life.trueMicros()));
+        replica = new PoolReplica(world, Planner.create(), new Unkept());
+    }
+
+    void reports(Site site, ByteString payload) {
+        replica.reports(links.computeIfAbsent(site.slot, _ -> new Link(site)), payload, life.nowMillis());
+    }
+
+    void closed(Site site) {
+        Optional.ofNullable(links.remove(site.slot)).ifPresent(replica::closed);
+    }
+
+    @Override
+    public void start(RaftLog log) {
+        replica.start(log);
+    }
+
+    @Override
+    public void receive(int node, ByteString message) {
+        replica.receive(node, message);
+    }
+
+    @Override
+    public void appended(long term, ByteString entry) {
+        audit.appended(PoolRecord.parse(entry), life);
+        replica.appended(term, entry);
+    }
+
+    @Override
+    public void apply(long term, ByteString entry) {
+        replica.apply(term, entry);
+    }
+
+    @Override
+    public List<ByteString> snapshot() {
+        return replica.snapshot();
+    }
+
+    @Override
+    public void restore(List<ByteString> chunks) {
+        replica.restore(chunks);
+    }
+
+    private final class Link implements UnitLink {
+        private final Site site;
+
+        Link(Site site) {
+            this.site = site;
+        }
+
+        @Override
+        public boolean speaksFor(Unit unit) {
+            return unit.getSlot() == site.slot;
+        }
+
+        @Override
+        public boolean congested() {
+            return false;
+        }
+
+        @Override
+        public void send(Downlink message) {
+            if (message.hasCommands()) {
+                audit.sent(message.getCommands());
+            }
+            site.sendDown(message, life.step());
+        }
+
+        @Override
+        public void reject(String reason) {
+            throw new AssertionError("an honest unit was rejected: " + reason);
+        }
+    }
+
+    /** The checkers read the committed entries from the chronicle, so this ledger need keep nothing. */
+    private static final class Unkept implements Ledger {
+        @Override
+        public void record(Entry entry) {}
+
+        @Override
+        public Optional<ByteString> proposal() {
+            return Optional.empty();
+        }
+
+        @Override
+        public List<ByteString> snapshot() {
+            return List.of();
+        }
+
+        @Override
+        public void restore(List<ByteString> chunks) {}
+    }
+}

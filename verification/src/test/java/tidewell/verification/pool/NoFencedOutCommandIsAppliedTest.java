@@ -1,0 +1,22 @@
+package tidewell.verification.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidewell.verification.pool.PoolSeeds.RUNS;
+
+import org.junit.jupiter.api.Test;
+import tidewell.verification.world.Check;
+
+/** Promise 2. */
+class NoFencedOutCommandIsAppliedTest {
+    @Test
+    void unitsApplyInOrderAndNeverForADeposedCoordinator() {
+        RUNS.assertKept(Check.FENCED);
+        RUNS.assertKept(Check.TOKEN_KEPT);
+        RUNS.assertSaw("fenced-out commands at units that had not heard the successor");
+    }
+
+    @Test
+    void aUnitWhoseClockIsStuckIsStillGuardedByTheToken() {
+        assertThat(FenceStories.stuckClock().findings()).isEmpty();
+    }
+}

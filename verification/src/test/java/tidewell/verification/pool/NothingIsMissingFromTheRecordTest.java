@@ -1,0 +1,15 @@
+package tidewell.verification.pool;
+
+import static tidewell.verification.pool.PoolSeeds.RUNS;
+
+import org.junit.jupiter.api.Test;
+import tidewell.verification.world.Check;
+
+/** Promise 4. */
+class NothingIsMissingFromTheRecordTest {
+    @Test
+    void everyCommandAndEveryDeliveryIsRecordedOnce() {
+        RUNS.assertKept(Check.RECORDED);
+        RUNS.assertSaw("delivery records");
+    }
+}

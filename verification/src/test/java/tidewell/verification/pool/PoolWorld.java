@@ -1,0 +1,132 @@
+package tidewell.verification.pool;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.IntStream;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Pools;
+import tidewell.protocol.Wire;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+import tidewell.protocol.unit.Reports;
+import tidewell.verification.world.Check;
+import tidewell.verification.world.Cluster;
+import tidewell.verification.world.Life;
+import tidewell.verification.world.NodeFaults;
+import tidewell.verification.world.Run;
+import tidewell.verification.world.Timeline;
+
+/** A whole pool in virtual time: log, replicas, planner and agents as they ship, an operator, and faults. */
+public final class PoolWorld {
+    private static final int UNITS = 6;
+    private static final long WARM_UP_MILLIS = 1_000;
+    private static final long FAULTS_MILLIS = 24_000;
+    private static final long RECOVERY_MILLIS = 60_000;
+    private static final long LAYOUT_EVERY_MILLIS = 500;
+
+    /** A short wind-down ends each run sooner. */
+    private static final PoolSettings POOL = Pools.defaults("pool", UNITS * Battery.RATED_WATTS * 5L / 12).toBuilder()
+            .setKeepTargetMs(5_000)
+            .setRampDownMs(1_000)
+            .build();
+
+    private static final List<Unit> FLEET = IntStream.range(0, UNITS)
+            .mapToObj(slot -> Unit.newBuilder()
+                    .setSlot(slot)
+                    .setName("unit-" + slot)
+                    .setMaker("maker-" + slot % 3)
+                    .setDirect(true)
+                    .setDischargeW(Battery.RATED_WATTS)
+                    .setChargeW(Battery.RATED_WATTS)
+                    .setCapacityWh(2 * Battery.RATED_WATTS)
+                    .build())
+            .toList();
+
+    final Timeline timeline;
+    final Cluster<Host> cluster;
+    final List<Site> sites;
+
+    private final long seed;
+    private final Audit audit;
+    private final Operator operator;
+    private Layout layout = new Layout(0, List.of());
+
+    PoolWorld(long seed) {
+        this.seed = seed;
+        timeline = new Timeline(seed);
+        cluster = new Cluster<>(timeline, seed % 2 == 0 ? 3 : 5, (int) timeline.spread(10, 400), this::host);
+        audit = new Audit(cluster, POOL);
+        operator = new Operator(cluster, audit, POOL);
+        sites = IntStream.range(0, UNITS)
+                .mapToObj(slot -> new Site(slot, timeline, audit, this::sendUp))
+                .toList();
+    }
+
+    public static Run run(long seed) {
+        var world = new PoolWorld(seed);
+        world.start();
+        var nodeFaults = new NodeFaults(world.cluster);
+        var unitFaults = new UnitFaults(world.cluster, world.sites);
+        nodeFaults.begin(world.timeline.spread(700, 6_000));
+        unitFaults.begin(world.timeline.spread(200, 4_000));
+        world.timeline.run(FAULTS_MILLIS);
+        nodeFaults.end();
+        unitFaults.end();
+        return world.finish();
+    }
+
+    void start() {
+        followMembers();
+        timeline.every(LAYOUT_EVERY_MILLIS, this::followMembers);
+        cluster.wanted().forEach(cluster::start);
+        sites.forEach(Site::start);
+        timeline.run(WARM_UP_MILLIS);
+        operator.start();
+    }
+
+    /** Waits until targets are accepted again, lets the pool wind down, and checks the record. */
+    Run finish() {
+        long calmMicros = timeline.nowMicros();
+        boolean accepts = timeline.runUntil(() -> operator.acceptedSince(calmMicros), RECOVERY_MILLIS);
+        timeline.require(accepts, Check.RECOVERS, "no target is accepted");
+        operator.stop();
+        timeline.run(POOL.getKeepTargetMs() + POOL.getRampDownMs());
+        boolean drains =
+                timeline.runUntil(() -> sites.stream().allMatch(Site::drained) && cluster.settled(), RECOVERY_MILLIS);
+        timeline.require(drains, Check.RECOVERS, "the units are not drained, or the replicas have not caught up");
+        audit.finish();
+        audit.counts.put("elections", (long) cluster.chronicle.elections());
+        return new Run(seed, timeline, audit.counts);
+    }
+
+    private Host host(int node, Life life, Wire wire) {
+        var host = new Host(node, life, wire, timeline.random().nextLong(), audit);
+        host.replica.layout(layout);
+        host.replica.define(1, POOL, FLEET);
+        return host;
+    }
+
+    /** Stands in for the catalog. */
+    private void followMembers() {
+        var holders = cluster.wanted().stream()
+                .map(node -> new Layout.Holder(node, "node-" + node))
+                .toList();
+        if (!holders.equals(layout.replicas())) {
+            layout = new Layout(layout.version() + 1, holders);
+            cluster.running().forEach(replica -> replica.life.execute(() -> replica.tenant.replica.layout(layout)));
+        }
+    }
+
+    private void sendUp(Site site, Report report) {
+        int shard = site.slot % layout.shards();
+        ByteString payload =
+                Reports.newBuilder().setShard(shard).addReports(report).build().toByteString();
+        for (Layout.Holder holder : layout.holdersOf(shard)) {
+            site.up.carry(
+                    timeline,
+                    timeline.nowMicros(),
+                    () -> cluster.onLoop(holder.node(), replica -> replica.tenant.reports(site, payload)));
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package tidewell.verification.world;
+
+/** What a run can find broken. */
+public enum Check {
+    /** Promise 1: what is accepted is on a majority's disks, and stays in the one record. */
+    DURABLE,
+    /** Promise 2: units apply commands in order, and none from a fenced-out coordinator. */
+    FENCED,
+    /** The part of promise 2 that needs no clock: a unit never goes back to a token below one that it has seen. */
+    TOKEN_KEPT,
+    /** Promise 3: a target is allocated and reached, or the operator is told in time. */
+    NEVER_SILENT,
+    /** Promise 4: every command and every delivery record is in the record, once. */
+    RECORDED,
+    /** Promise 5: a node that is cut off accepts and dispatches nothing. */
+    MINORITY_REFUSES,
+    /** A term has one leader. */
+    ONE_LEADER,
+    /** Once the faults end, everything works again. */
+    RECOVERS,
+    /** The product's code throws nothing. */
+    NO_EXCEPTION
+}

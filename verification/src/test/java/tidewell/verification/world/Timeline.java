@@ -1,0 +1,129 @@
+package tidewell.verification.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/** True time, which no process can read, and all the chance in a run. The same seed gives the same run. */
+public final class Timeline {
+    private static final int MAX_FINDINGS = 20;
+
+    public record Finding(Check check, long atMillis, String what) {}
+
+    private record Event(long atMicros, long order, Runnable action) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return atMicros != other.atMicros
+                    ? Long.compare(atMicros, other.atMicros)
+                    : Long.compare(order, other.order);
+        }
+    }
+
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final List<Finding> findings = new ArrayList<>();
+    private final List<String> story = new ArrayList<>();
+    private final SplittableRandom random;
+    private long nowMicros;
+    private long scheduled;
+    private long fingerprint;
+
+    public Timeline(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    public long nowMicros() {
+        return nowMicros;
+    }
+
+    public long nowMillis() {
+        return nowMicros / 1_000;
+    }
+
+    public SplittableRandom random() {
+        return random;
+    }
+
+    public boolean chance(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+
+    /** As likely in any one decade as in any other, so that both races and long outages come up. */
+    public long spread(long least, long most) {
+        return (long) (least * StrictMath.pow((double) most / least, random.nextDouble()));
+    }
+
+    public <T> T anyOf(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    public void at(long atMicros, Runnable action) {
+        events.add(new Event(Math.max(atMicros, nowMicros), scheduled++, action));
+    }
+
+    public void after(long millis, Runnable action) {
+        at(nowMicros + millis * 1_000, action);
+    }
+
+    public void every(long millis, Runnable action) {
+        after(millis, () -> {
+            every(millis, action);
+            action.run();
+        });
+    }
+
+    public void run(long millis) {
+        runUntil(() -> false, millis);
+    }
+
+    /** Says whether the condition came true in time. It is tried after every event. */
+    public boolean runUntil(BooleanSupplier condition, long limitMillis) {
+        long endMicros = nowMicros + limitMillis * 1_000;
+        SwallowedErrors.reportTo(this);
+        while (!condition.getAsBoolean()) {
+            if (events.isEmpty() || events.element().atMicros > endMicros) {
+                nowMicros = endMicros;
+                return false;
+            }
+            Event event = events.remove();
+            nowMicros = event.atMicros;
+            fingerprint = fingerprint * 31 + nowMicros;
+            try {
+                event.action.run();
+            } catch (RuntimeException | AssertionError e) {
+                threw(e);
+            }
+        }
+        return true;
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+    public void require(boolean holds, Check check, String format, Object... values) {
+        if (!holds && findings.stream().filter(found -> found.check == check).count() < MAX_FINDINGS) {
+            findings.add(new Finding(check, nowMillis(), format.formatted(values)));
+        }
+    }
+
+    public void threw(Throwable thrown) {
+        require(false, Check.NO_EXCEPTION, "%s at %s", thrown, List.of(thrown.getStackTrace()));
+    }
+
+    /** Adds a line to the story that is printed with a failure. */
+    public void tell(String line) {
+        story.add(nowMillis() + " ms: " + line);
+    }
+
+    public List<Finding> findings() {
+        return findings;
+    }
+
+    public List<String> story() {
+        return story;
+    }
+
+    /** Differs between any two runs that differ in when something happened. */
+    public long fingerprint() {
+        return fingerprint;
+    }
+}
