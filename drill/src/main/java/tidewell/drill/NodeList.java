@@ -3,7 +3,6 @@ package tidewell.drill;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import tidewell.input.InputException;
 import tidewell.web.NodeClient;
@@ -23,13 +22,9 @@ final class NodeList {
     private @Nullable Path tls;
 
     List<NodeClient> clients() {
-        return addresses.stream().map(this::client).toList();
-    }
-
-    private NodeClient client(String address) {
-        String node = "--node=" + address;
-        String[] options = tls == null ? new String[] {node} : new String[] {node, "--tls=" + tls};
-        return CommandLine.populateCommand(new NodeOptions(), options).client();
+        return addresses.stream()
+                .map(address -> NodeOptions.client(address, tls))
+                .toList();
     }
 
     List<NodeClient> clients(int expected) {
