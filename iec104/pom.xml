@@ -17,8 +17,19 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
-      <artifactId>tidewell-input</artifactId>
+      <artifactId>tidewell-web</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-base</artifactId>
+    </dependency>
+    <!-- An independent master to test against. It is GPL, so it must never leave the test scope. -->
+    <dependency>
+      <groupId>org.openmuc</groupId>
+      <artifactId>j60870</artifactId>
+      <version>1.5.0</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -36,6 +36,11 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
+      <artifactId>tidewell-iec104</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
       <artifactId>tidewell-dashboard</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -16,6 +16,8 @@ import tidewell.node.api.NoticeRoute;
 import tidewell.node.api.TargetRoute;
 import tidewell.node.api.Targets;
 import tidewell.node.api.Whereabouts;
+import tidewell.node.iec104.ClusterPlant;
+import tidewell.node.iec104.StationPort;
 import tidewell.node.mqtt.MqttServer;
 import tidewell.node.oncall.Metrics;
 import tidewell.node.oncall.OnCallRoutes;
@@ -87,7 +89,10 @@ public final class Node implements AutoCloseable {
         bind("mqtt_port", config.self().mqttPort(), address -> mqtt.bind(address, config.maxLinks()));
         WebServer web = own(bind(
                 "http_port", config.self().httpPort(), address -> WebServer.bind(address, credentials.orElse(null))));
-        folder.claim(config);
+        Sockets stationSockets = own(new Sockets("iec104", 1, credentials.orElse(null)));
+var station = new StationPort(stationSockets, clock);
+config.iec104Port().ifPresent(port -> bind("iec104_port", port, station::bind));
+folder.claim(config);
 
         Archive archive =
                 own(new Archive(config.data().resolve("archive"), self, new Archive.Settings(config.retentionDays())));
@@ -99,18 +104,20 @@ public final class Node implements AutoCloseable {
         peers.serve();
         mqtt.serve(new Switchboard(pools, pool -> catalog.directory().pool(pool), tally));
         mount(new SelfCheck.Subject(
-                premises, config.data(), pools, catalog, runner::failure, credentials, mqtt::links));
+                premises, config.data(), pools, catalog, runner::failure, credentials, mqtt::links), station);
         web.serve(router);
-        credentials.ifPresent(inUse -> own(new CredentialsWatch(inUse, List.of(peerSockets, mqttSockets))));
+        credentials.ifPresent(inUse -> own(new CredentialsWatch(inUse, List.of(peerSockets, mqttSockets, stationSockets))));
     }
 
-    private void mount(SelfCheck.Subject parts) {
+    private void mount(SelfCheck.Subject parts, StationPort station) {
         Catalog catalog = parts.catalog();
         Premises premises = parts.premises();
         var calls = new Calls(premises.peers());
         var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
         var selfCheck = new SelfCheck(parts);
-        new TargetRoute(whereabouts, new Targets(parts.pools(), calls, clock, metrics::answered)).mount(router);
+        var targets = new Targets(parts.pools(), calls, clock, metrics::answered);
+new TargetRoute(whereabouts, targets).mount(router);
+station.serve(new ClusterPlant(catalog, parts.pools(), premises.notices(), targets, calls, clock));
         new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool)).mount(router);
         new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
         metrics.mount(router, selfCheck);

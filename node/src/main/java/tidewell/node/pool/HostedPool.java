@@ -1,5 +1,6 @@
 package tidewell.node.pool;
 
+import java.util.OptionalLong;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -69,6 +70,13 @@ public final class HostedPool {
             replica.dispatch().offer(new Offer(offer.seq(), offer.targetWatts(), ageMillis), answer::complete);
         });
         return answer;
+    }
+
+    /** See {@code PoolReplica.currentSeq}. Like {@link #offer}, it may never complete. */
+    public CompletableFuture<OptionalLong> currentSeq() {
+        var seq = new CompletableFuture<OptionalLong>();
+        run(replica -> replica.dispatch().currentSeq(seq::complete));
+        return seq;
     }
 
     public void vouch() {

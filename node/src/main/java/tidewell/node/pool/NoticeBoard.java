@@ -46,11 +46,13 @@ public final class NoticeBoard {
 
     /** The number after which all notices are younger than this. */
     public synchronized long numberBefore(Duration age) {
+        return last - within(age).size();
+    }
+
+    /** Those that are younger than this, oldest first. */
+    public synchronized List<Posted> within(Duration age) {
         long sinceMillis = clock.nowMillis() - age.toMillis();
-        return last
-                - kept.reversed().stream()
-                        .takeWhile(posted -> posted.postedMillis() >= sinceMillis)
-                        .count();
+        return kept.reversed().stream().takeWhile(posted -> posted.postedMillis() >= sinceMillis).toList().reversed();
     }
 
     /** Those after this number that are still kept, oldest first. With none, it waits a while for one. */

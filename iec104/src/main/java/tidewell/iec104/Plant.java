@@ -1,0 +1,33 @@
+package tidewell.iec104;
+
+import tidewell.dispatch.Answer;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import tidewell.dispatch.Offer;
+import java.util.Optional;
+import java.util.OptionalLong;
+import tidewell.protocol.log.PoolSettings;
+/** The pools behind the station, wherever they live. No call blocks, and each future has a value within about 3 s. */
+public interface Plant {
+    /** A pool, which the master sees as a station of its own. */
+    record Pool(int commonAddress, PoolSettings settings) {
+        public String name() {
+            return settings.getName();
+        }
+
+        /** Dispatch counts upward regulation as positive. This factor converts, either way. */
+        int sign() {
+            return settings.getOfftakePositive() ? -1 : 1;
+        }
+    }
+
+    List<Pool> pools();
+
+    /** Empty if no replica answers. */
+    CompletableFuture<Optional<Feed>> read(String pool);
+
+    /** The seq of the pool's last target, counting all that were accepted before this call. Empty if that is unknown. */
+    CompletableFuture<OptionalLong> currentSeq(String pool);
+
+    CompletableFuture<Answer> offer(String pool, Offer offer);
+}

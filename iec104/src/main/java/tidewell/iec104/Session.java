@@ -1,0 +1,158 @@
+package tidewell.iec104;
+
+import java.time.temporal.ChronoUnit;
+import tidewell.protocol.Clock;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.HashSet;
+import tidewell.web.Identity;
+import java.time.Instant;
+import java.util.List;
+import tidewell.protocol.Loop;
+import java.util.Map;
+import java.util.Optional;
+import tidewell.web.Role;
+import java.util.Set;
+import java.util.function.Supplier;
+/** One master's connection, with no socket, thread or clock inside. Every call is on its loop. */
+final class Session {
+    static final long READ_GAP_MILLIS = 200;
+
+    private static final int STATION_INTERROGATION = 20;
+    private static final int TEST_COUNTER_BYTES = 2;
+
+    /** What a session runs on. A {@link Violation} that a task on the loop throws must close the connection. */
+    record Means(Plant plant, Clock clock, Loop loop, Supplier<Optional<Identity>> master, Consumer<String> complaints) {
+        Instant wall() {
+            return Instant.EPOCH.plus(clock.wallMicros(), ChronoUnit.MICROS);
+        }
+    }
+
+    private final Means means;
+    private final Link link;
+    private final Setpoints setpoints;
+    private final Map<String, Image> images = new HashMap<>();
+    private final Map<String, CompletableFuture<Void>> reads = new HashMap<>();
+    private final Set<Integer> interrogating = new HashSet<>();
+    private long nextReadMillis;
+
+    Session(Means means, Consumer<Frame> out) {
+        this.means = means;
+        link = new Link(means.clock(), out);
+        setpoints = new Setpoints(means, link);
+        nextReadMillis = means.clock().nowMillis();
+    }
+
+    void receive(Frame frame) {
+        var master = master();
+        link.receive(frame).ifPresent(command -> command(command, master));
+        if (!link.started()) {
+            setpoints.withdrawAll();
+            images.clear();
+        }
+    }
+
+    void tick() {
+        link.tick();
+        long now = means.clock().nowMillis();
+        if (link.started() && now >= nextReadMillis) {
+            nextReadMillis = now + READ_GAP_MILLIS;
+            // Nothing is queued behind a full window: the newest values go once it opens.
+            if (!link.backedUp()) {
+                visibleTo(master()).forEach(this::refresh);
+            }
+        }
+    }
+
+    void closed() {
+        setpoints.withdrawAll();
+    }
+
+    private Identity master() {
+        return means.master().get()
+                .filter(identity -> identity.readsAllPools() || identity.role() == Role.OPERATOR)
+                .orElseThrow(() -> new Violation("its certificate is not that of an operator or viewer, or no longer holds"));
+    }
+
+    private List<Plant.Pool> visibleTo(Identity master) {
+        return means.plant().pools().stream().filter(pool -> master.mayRead(pool.name())).toList();
+    }
+
+    private void command(Asdu command, Identity master) {
+        boolean setpoint = command.type() == Asdu.SETPOINT || command.type() == Asdu.TIMED_SETPOINT;
+        boolean global = command.commonAddress() == Asdu.GLOBAL_ADDRESS && !setpoint;
+        var pools = visibleTo(master).stream().filter(pool -> global || pool.commonAddress() == command.commonAddress()).toList();
+        if (!setpoint && !List.of(Asdu.INTERROGATION, Asdu.CLOCK_SYNCHRONISATION, Asdu.TIMED_TEST).contains(command.type())) {
+            link.send(command.refused(Asdu.UNKNOWN_TYPE));
+        } else if (command.plainCause() != Asdu.ACTIVATION && !(setpoint && command.plainCause() == Asdu.DEACTIVATION)) {
+            link.send(command.refused(Asdu.UNKNOWN_CAUSE));
+        } else if (pools.isEmpty()) {
+            link.send(command.refused(Asdu.UNKNOWN_COMMON_ADDRESS));
+        } else if (setpoint) {
+            setpoints.command(command, pools.getFirst(), master);
+        } else if (command.objectAddress() != 0) {
+            link.send(command.refused(Asdu.UNKNOWN_OBJECT_ADDRESS));
+        } else {
+            pools.forEach(pool -> systemCommand(command.at(pool.commonAddress()), pool));
+        }
+    }
+
+    private void systemCommand(Asdu command, Plant.Pool pool) {
+        switch (command.type()) {
+            case Asdu.INTERROGATION -> interrogate(command, pool);
+            // The machine keeps its own time. The answer says what that is.
+            case Asdu.CLOCK_SYNCHRONISATION -> {
+                var _ = command.elements(TimeTag.BYTES);
+                link.send(command.mirrored(Asdu.CONFIRMATION).withElements(TimeTag.encode(means.wall())));
+            }
+            default -> {
+                var _ = command.elements(TEST_COUNTER_BYTES + TimeTag.BYTES);
+                link.send(command.mirrored(Asdu.CONFIRMATION));
+            }
+        }
+    }
+
+    private void interrogate(Asdu command, Plant.Pool pool) {
+        if (command.elements(1).get() != STATION_INTERROGATION || !interrogating.add(pool.commonAddress())) {
+            link.send(command.refused(Asdu.CONFIRMATION));
+            return;
+        }
+        link.send(command.mirrored(Asdu.CONFIRMATION));
+        var _ = read(pool).thenRun(() -> means.loop().execute(() -> {
+            interrogating.remove(pool.commonAddress());
+            image(pool).all(pool, command.originator(), means.clock().nowMillis()).forEach(link::send);
+            link.send(command.mirrored(Asdu.TERMINATION));
+        }));
+    }
+
+    /** Publishing comes first too, so that values turn invalid on time while a read hangs. */
+    private void refresh(Plant.Pool pool) {
+        if (images.containsKey(pool.name())) {
+            publish(pool);
+        }
+        var _ = read(pool);
+    }
+
+    /** A pool has one read under way at most. */
+    private CompletableFuture<Void> read(Plant.Pool pool) {
+        var running = reads.get(pool.name());
+        if (running != null && !running.isDone()) {
+            return running;
+        }
+        var read = means.plant().read(pool.name()).thenAcceptAsync(feed -> feed.ifPresent(newer -> image(pool).update(newer, means.clock().nowMillis())), means.loop());
+        var _ = read.thenRun(() -> means.loop().execute(() -> publish(pool)));
+        reads.put(pool.name(), read);
+        return read;
+    }
+
+    private void publish(Plant.Pool pool) {
+        if (link.started() && !interrogating.contains(pool.commonAddress())) {
+            image(pool).changes(pool, means.clock().nowMillis(), means.wall()).forEach(link::send);
+        }
+    }
+
+    private Image image(Plant.Pool pool) {
+        return images.computeIfAbsent(pool.name(), _ -> new Image());
+    }
+}

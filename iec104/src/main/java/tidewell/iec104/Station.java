@@ -1,0 +1,123 @@
+package tidewell.iec104;
+
+import tidewell.protocol.Clock;
+import java.util.function.Consumer;
+import tidewell.web.Identity;
+import java.util.List;
+import tidewell.protocol.Loop;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+
+/**
+ * The controlled station of one node. Masters may connect to any number of nodes at once, and start data transfer on
+ * whichever they like: all show the same pools at the same addresses.
+ */
+public final class Station {
+    public static final int MAX_CONNECTIONS = 32;
+
+    private static final long TICK_MILLIS = 50;
+
+    /** Bytes that a master has not read. The windows allow far fewer, so only a flood of test frames gets here. */
+    private static final long MAX_UNREAD_BYTES = 1 << 20;
+
+    private final Plant plant;
+    private final Clock clock;
+    private final Consumer<String> complaints;
+
+    /** {@code complaints} hears why a setpoint was not confirmed or a connection was closed. */
+    public Station(Plant plant, Clock clock, Consumer<String> complaints) {
+        this.plant = plant;
+        this.clock = clock;
+        this.complaints = complaints;
+    }
+
+    /** Serves a new connection, behind whatever TLS its pipeline has. The identity is asked for at every frame. */
+    public void attach(Channel channel, Supplier<Optional<Identity>> master) {
+        channel.pipeline().addLast(new Connection(channel, master));
+    }
+
+    private final class Connection extends ByteToMessageDecoder implements Loop {
+        private final Channel channel;
+        private final Session session;
+
+        Connection(Channel channel, Supplier<Optional<Identity>> master) {
+            this.channel = channel;
+            session = new Session(new Session.Means(plant, clock, this, master, this::complain), this::write);
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            tick();
+            context.fireChannelActive();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            session.closed();
+            super.channelInactive(context);
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            var bytes = in.nioBuffer();
+            guarded(() -> Frame.decode(bytes).ifPresent(session::receive));
+            in.skipBytes(channel.isOpen() ? bytes.position() : in.readableBytes());
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            hangUp(cause.toString());
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            channel.eventLoop().execute(() -> guarded(task));
+        }
+
+        @Override
+        public void schedule(Runnable task, long delayMillis) {
+            var _ = channel.eventLoop().schedule(() -> guarded(task), delayMillis, TimeUnit.MILLISECONDS);
+        }
+
+        private void tick() {
+            schedule(this::tick, TICK_MILLIS);
+            session.tick();
+        }
+
+        private void write(Frame frame) {
+            if (channel.bytesBeforeWritable() > MAX_UNREAD_BYTES) {
+                hangUp("it does not read what it is sent");
+            } else {
+                var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(frame.encode()), channel.voidPromise());
+            }
+        }
+
+        private void guarded(Runnable task) {
+            try {
+                if (channel.isOpen()) {
+                    task.run();
+                }
+            } catch (Violation violation) {
+                hangUp(String.valueOf(violation.getMessage()));
+            }
+        }
+
+        private void hangUp(String reason) {
+            if (channel.isOpen()) {
+                complain("closed the connection: " + reason);
+                // Past the TLS handler, which would keep the channel open while it says goodbye.
+                var _ = channel.pipeline().firstContext().close();
+            }
+        }
+
+        private void complain(String complaint) {
+            complaints.accept("IEC 104 master " + channel.remoteAddress() + ": " + complaint);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package tidewell.iec104;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import com.google.protobuf.ByteString;
+import tidewell.protocol.Clock;
+import tidewell.web.Identity;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import tidewell.iec104.Frame.Control;
+import tidewell.iec104.Frame.Information;
+
+/** One connection in virtual time, with a master that a test steers frame by frame. */
+final class Bench implements Clock {
+    final FakePlant plant;
+    final List<String> complaints = new ArrayList<>();
+    final List<Frame> frames = new ArrayList<>();
+    final EmbeddedChannel channel = new EmbeddedChannel();
+    Optional<Identity> master = Optional.of(Identity.LOCAL);
+    boolean answersProbes = true;
+    boolean acknowledges = true;
+    private long nowMillis = -77_000;
+    private int sent;
+    private int received;
+private int lastAcknowledged;
+
+    Bench(FakePlant plant) {
+        this.plant = plant;
+        channel.freezeTime();
+        new Station(plant, this, complaints::add).attach(channel, () -> master);
+        channel.pipeline().fireChannelActive();
+    }
+
+    static Bench started(FakePlant plant) {
+        var bench = new Bench(plant);
+        bench.send(Control.START_ACT);
+        return bench;
+    }
+
+    static Asdu setpoint(int commonAddress, float kilowatts) {
+        var object = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).put(new byte[] {1, 0, 0}).putFloat(kilowatts);
+        return new Asdu(Asdu.SETPOINT, 1, Asdu.ACTIVATION, 0, commonAddress, ByteString.copyFrom(object.array()));
+    }
+
+    static Asdu interrogation(int commonAddress) {
+        return new Asdu(Asdu.INTERROGATION, 1, Asdu.ACTIVATION, 0, commonAddress, ByteString.fromHex("00000014"));
+    }
+
+    byte[] numbered(Asdu command) {
+        return new Information(sent++ % Frame.NUMBERS, acknowledges ? received : 0, command).encode();
+    }
+
+    void send(Asdu command) {
+        write(numbered(command));
+    }
+
+    void send(Frame frame) {
+        write(frame.encode());
+    }
+
+    void write(byte[] bytes) {
+        if (channel.isOpen()) {
+            channel.writeInbound(Unpooled.wrappedBuffer(bytes));
+        }
+        collect();
+    }
+
+    void run(long millis) {
+        for (long passed = 0; passed < millis; passed += 10) {
+            stall(10);
+            collect();
+        }
+    }
+
+    /** Time passes, and the station does not run. */
+    void stall(long millis) {
+        nowMillis += millis;
+        channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS);
+    }
+
+    List<Asdu> asdus() {
+        return frames.stream().filter(Information.class::isInstance).map(frame -> ((Information) frame).asdu()).toList();
+    }
+
+    /** The cause bytes of the answers to commands of this type. */
+    List<Integer> causes(int type) {
+        return asdus().stream().filter(asdu -> asdu.type() == type).map(Asdu::cause).toList();
+    }
+
+    private void collect() {
+        channel.runPendingTasks();
+        var replies = new ArrayList<Frame>();
+        for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+            var frame = Frame.decode(bytes.nioBuffer()).orElseThrow();
+            frames.add(frame);
+            if (frame instanceof Information(int number, int _, Asdu _)) {
+                assertThat(number).isEqualTo(received);
+                received = (received + 1) % Frame.NUMBERS;
+            }
+            if (frame == Control.TEST_ACT && answersProbes) {
+                replies.add(Control.TEST_CON);
+            }
+        }
+        if (acknowledges && received != lastAcknowledged) {
+            lastAcknowledged = received;
+            replies.addFirst(new Frame.Supervisory(received));
+        }
+        replies.forEach(this::send);
+    }
+
+    
+
+    @Override
+    public long nowMillis() {
+        return nowMillis;
+    }
+
+    @Override
+    public long wallMicros() {
+        return 1_800_000_000_000_000L + nowMillis * 1000;
+    }
+}

@@ -1,0 +1,64 @@
+package tidewell.iec104;
+
+import tidewell.dispatch.Answer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import tidewell.planner.Figures;
+import java.util.List;
+import tidewell.dispatch.Offer;
+import java.util.Optional;
+import java.util.OptionalLong;
+import tidewell.protocol.Pools;
+/** Two pools that judge a seq as a real coordinator does. */
+final class FakePlant implements Plant {
+    static final Pool NORTH = new Pool(1, Pools.defaults("north", 1_000_000));
+    static final Pool SOUTH = new Pool(7, Pools.defaults("south", 1_000_000).toBuilder().setOfftakePositive(true).build());
+
+    /** In the order of acceptance. */
+    final List<Offer> accepted = new CopyOnWriteArrayList<>();
+
+    volatile boolean reachable = true;
+    volatile boolean isShort;
+
+    /** Offers wait for this. */
+    volatile CompletableFuture<Boolean> commit = CompletableFuture.completedFuture(true);
+
+    @Override
+    public List<Pool> pools() {
+        return List.of(NORTH, SOUTH);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Feed>> read(String pool) {
+        var up = new Figures.Direction(2_400_000, 1_900_000, 1_000_000, true, 5_000_000, 0, 0);
+        var figures = new Figures(100, 97, 250_000, -40_000, 0, up, up, List.of());
+        long target = accepted.isEmpty() ? 0 : accepted.getLast().targetWatts();
+        var feed = new Feed(true, accepted.size(), target, false, isShort, isShort ? 90_000 : 0, false, figures);
+        return CompletableFuture.completedFuture(Optional.of(feed).filter(_ -> reachable));
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> currentSeq(String pool) {
+        return CompletableFuture.completedFuture(reachable ? OptionalLong.of(lastSeq()) : OptionalLong.empty());
+    }
+
+    @Override
+    public CompletableFuture<Answer> offer(String pool, Offer offer) {
+        return commit.thenApply(known -> known ? judge(offer) : new Answer.Unknown("the coordinator was lost"));
+    }
+
+    synchronized Answer judge(Offer offer) {
+        if (Math.abs(offer.targetWatts()) > 10_000_000) {
+            return new Answer.Refused(Answer.Cause.INVALID, "too large");
+        }
+        if (offer.seq() > lastSeq()) {
+            accepted.add(offer);
+        }
+        boolean taken = accepted.stream().anyMatch(each -> each.seq() == offer.seq() && each.targetWatts() == offer.targetWatts());
+        return taken ? new Answer.Accepted(accepted.size()) : new Answer.Refused(Answer.Cause.CONFLICT, "outdated");
+    }
+
+    private long lastSeq() {
+        return accepted.isEmpty() ? 0 : accepted.getLast().seq();
+    }
+}

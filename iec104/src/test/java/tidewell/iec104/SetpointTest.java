@@ -1,0 +1,141 @@
+package tidewell.iec104;
+
+import java.util.concurrent.CompletableFuture;
+import tidewell.web.Identity;
+import java.util.List;
+import tidewell.dispatch.Offer;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import tidewell.web.Role;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class SetpointTest {
+    private static final int REFUSED = Asdu.CONFIRMATION | 0x40;
+
+    private final FakePlant plant = new FakePlant();
+
+    private List<Long> acceptedWatts() {
+        return plant.accepted.stream().map(Offer::targetWatts).toList();
+    }
+
+    @Test
+    void itIsConfirmedOnlyOnceItIsAccepted() {
+        var bench = Bench.started(plant);
+        plant.commit = new CompletableFuture<>();
+        bench.send(Bench.setpoint(1, 120.5f));
+        bench.run(1_500);
+        assertThat(bench.causes(Asdu.SETPOINT)).isEmpty();
+        plant.commit.complete(true);
+        bench.run(10);
+        assertThat(bench.causes(Asdu.SETPOINT)).containsExactly(Asdu.CONFIRMATION, Asdu.TERMINATION);
+        assertThat(acceptedWatts()).containsExactly(120_500L);
+    }
+
+    @Test
+    void itRidesOutAnElection() {
+        var bench = Bench.started(plant);
+        plant.reachable = false;
+        bench.send(Bench.setpoint(1, 5));
+        bench.run(1_000);
+        plant.reachable = true;
+        bench.run(100);
+        assertThat(plant.accepted).singleElement().satisfies(offer -> assertThat(offer.ageMillis()).isBetween(1_000L, 1_100L));
+    }
+
+    @Test
+    void anUnknownFateIsNeverConfirmed() {
+        var bench = Bench.started(plant);
+        plant.commit = CompletableFuture.completedFuture(false);
+        bench.send(Bench.setpoint(1, 5));
+        bench.run(2_200);
+        assertThat(bench.causes(Asdu.SETPOINT)).containsExactly(REFUSED);
+    }
+
+    @Test
+    void itFollowsOnFromWhateverSeqAnotherOperatorReached() {
+        var bench = Bench.started(plant);
+        plant.judge(new Offer(40, 1_000, 0));
+        plant.commit = new CompletableFuture<>();
+        bench.send(Bench.setpoint(1, 5));
+        plant.judge(new Offer(41, 2_000, 0));
+        plant.commit.complete(true);
+        bench.run(10);
+        assertThat(plant.accepted).extracting(Offer::seq).containsExactly(40L, 41L, 42L);
+        assertThat(acceptedWatts()).endsWith(5_000L);
+    }
+
+    @Test
+    void oneThatWaitedInThePausedNodesSocketDoesNotOverwriteItsSuccessor() {
+        var paused = Bench.started(plant);
+        paused.run(1_000);
+        paused.stall(10_000);
+        Bench.started(plant).send(Bench.setpoint(1, 200));
+        paused.send(Bench.setpoint(1, 100));
+        paused.run(3_000);
+        assertThat(acceptedWatts()).containsExactly(200_000L);
+        assertThat(paused.causes(Asdu.SETPOINT)).containsExactly(REFUSED);
+    }
+
+    @Test
+    void oneThatLosesItsSeqToItsSuccessorOnAnotherNodeGivesUp() {
+        var slow = Bench.started(plant);
+        var stuck = new CompletableFuture<Boolean>();
+        plant.commit = stuck;
+        slow.send(Bench.setpoint(1, 100));
+        slow.run(1_900);
+        plant.commit = CompletableFuture.completedFuture(true);
+        Bench.started(plant).send(Bench.setpoint(1, 200));
+        stuck.complete(true);
+        slow.run(1_000);
+        assertThat(acceptedWatts()).containsExactly(200_000L);
+    }
+
+    @Test
+    void aNewerOneOnTheSameConnectionEndsTheRetriesOfTheOlder() {
+        var bench = Bench.started(plant);
+        plant.reachable = false;
+        bench.send(Bench.setpoint(1, 100));
+        plant.reachable = true;
+        bench.send(Bench.setpoint(1, 200));
+        bench.run(1_000);
+        assertThat(acceptedWatts()).containsExactly(200_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(floats = {Float.NaN, Float.POSITIVE_INFINITY, Float.MAX_VALUE, -1e6f})
+    void nonsenseIsRefused(float kilowatts) {
+        var bench = Bench.started(plant);
+        bench.send(Bench.setpoint(1, kilowatts));
+        assertThat(bench.causes(Asdu.SETPOINT)).containsExactly(REFUSED);
+        assertThat(plant.accepted).isEmpty();
+    }
+
+    @Test
+    void aTestFrameMovesNothing() {
+        var bench = Bench.started(plant);
+        bench.send(Bench.setpoint(1, 5).mirrored(Asdu.ACTIVATION | 0x80));
+        assertThat(bench.causes(Asdu.SETPOINT)).containsExactly(REFUSED | 0x80);
+        assertThat(plant.accepted).isEmpty();
+    }
+
+    @Test
+    void anOperatorHasOnlyItsOwnPoolsAViewerOnlyReadsAndAMakerIsDropped() {
+        var bench = Bench.started(plant);
+        bench.master = Optional.of(new Identity(Role.OPERATOR, "tso", Set.of("south")));
+        bench.send(Bench.setpoint(1, 5));
+        bench.send(Bench.interrogation(Asdu.GLOBAL_ADDRESS));
+        bench.run(1_000);
+        assertThat(bench.asdus().stream().skip(1).map(Asdu::commonAddress)).containsOnly(7);
+
+        bench.master = Optional.of(new Identity(Role.VIEWER, "desk", Set.of()));
+        bench.send(Bench.setpoint(7, 5));
+        assertThat(bench.causes(Asdu.SETPOINT)).containsExactly(Asdu.UNKNOWN_COMMON_ADDRESS | 0x40, REFUSED);
+        assertThat(plant.accepted).isEmpty();
+
+        bench.master = Optional.of(new Identity(Role.MAKER, "m1", Set.of()));
+        bench.run(300);
+        assertThat(bench.channel.isOpen()).isFalse();
+    }
+}

@@ -1,0 +1,119 @@
+package tidewell.node.iec104;
+
+import tidewell.dispatch.Answer;
+import tidewell.catalog.Catalog;
+import tidewell.protocol.Clock;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.List;
+import tidewell.protocol.log.Notice;
+import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.Offer;
+import java.util.Optional;
+import java.util.OptionalLong;
+import tidewell.catalog.Placement;
+import tidewell.protocol.log.PoolSettings;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import tidewell.iec104.Feed;
+import tidewell.iec104.Plant;
+import tidewell.node.api.Targets;
+import tidewell.node.peer.Calls;
+import tidewell.node.pool.HostedPool;
+import tidewell.node.pool.HostedPools;
+import tidewell.node.pool.NoticeBoard;
+import tidewell.node.pool.Sighting;
+
+/** Every pool of the cluster, for the station. For one that this node does not replicate, it asks those that do. */
+public final class ClusterPlant implements Plant {
+    private static final Duration PATIENCE = Duration.ofMillis(500);
+
+    private record FeedReply(@Nullable Feed feed) {}
+
+    private record SeqReply(@Nullable Long seq) {}
+
+    private static final Calls.Kind<String, FeedReply> FEED = new Calls.Kind<>("feed", String.class, FeedReply.class);
+    private static final Calls.Kind<String, SeqReply> SEQ = new Calls.Kind<>("seq", String.class, SeqReply.class);
+
+    private final Catalog catalog;
+    private final HostedPools pools;
+    private final NoticeBoard notices;
+    private final Targets targets;
+    private final Calls calls;
+    private final Clock clock;
+
+    public ClusterPlant(Catalog catalog, HostedPools pools, NoticeBoard notices, Targets targets, Calls calls, Clock clock) {
+        this.catalog = catalog;
+        this.pools = pools;
+        this.notices = notices;
+        this.targets = targets;
+        this.calls = calls;
+        this.clock = clock;
+        calls.answer(FEED, this::feedHere);
+        calls.answer(SEQ, this::seqHere);
+    }
+
+    @Override
+    public List<Pool> pools() {
+        return catalog.directory().poolRows().stream().map(row -> new Pool(row.getCommonAddress(), row.getSettings())).toList();
+    }
+
+    @Override
+    public CompletableFuture<Optional<Feed>> read(String pool) {
+        return ask(pool, FEED, this::feedHere, reply -> Optional.ofNullable(reply.feed()));
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> currentSeq(String pool) {
+        return ask(pool, SEQ, this::seqHere, reply -> Optional.ofNullable(reply.seq()))
+                .thenApply(seq -> seq.map(OptionalLong::of).orElse(OptionalLong.empty()));
+    }
+
+    @Override
+    public CompletableFuture<Answer> offer(String pool, Offer offer) {
+        var answer = new CompletableFuture<Answer>();
+        Thread.startVirtualThread(() -> {
+            try {
+                answer.complete(targets.offer(catalog.directory().pool(pool).orElseThrow(), offer));
+            } catch (InterruptedException stopping) {
+                answer.complete(new Answer.Unknown("this node is stopping"));
+            }
+        });
+        return answer;
+    }
+
+    /** The answer of this node's own replica, or else the first that any replica gives. */
+    private <R, T> CompletableFuture<Optional<T>> ask(String pool, Calls.Kind<String, R> kind, Function<String, CompletableFuture<R>> here, Function<R, Optional<T>> value) {
+        var replicas = catalog.directory().pool(pool).map(Placement::replicas).orElse(List.of());
+        var replies = replicas.contains(calls.self())
+                ? Stream.of(here.apply(pool))
+                : replicas.stream().map(node -> calls.ask(node, kind, pool, PATIENCE));
+        var first = new CompletableFuture<Optional<T>>();
+        var all = replies.map(reply -> reply.thenApply(value).thenApply(found -> found.isPresent() && first.complete(found)));
+        var _ = CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new)).whenComplete((_, _) -> first.complete(Optional.empty()));
+        return first.completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private CompletableFuture<FeedReply> feedHere(String pool) {
+        var status = pools.find(pool)
+                .flatMap(HostedPool::sighting)
+                .filter(seen -> clock.nowMillis() - seen.takenMillis() < Sighting.STALE_MILLIS)
+                .flatMap(Sighting::pool);
+        return CompletableFuture.completedFuture(new FeedReply(status.map(known -> Feed.of(known, recentNotices(known.settings()))).orElse(null)));
+    }
+
+    private List<Notice> recentNotices(PoolSettings pool) {
+        return notices.within(Feed.noticeLife(pool)).stream()
+                .filter(posted -> posted.pool().equals(pool.getName()))
+                .map(NoticeBoard.Posted::notice)
+                .toList();
+    }
+
+    private CompletableFuture<SeqReply> seqHere(String pool) {
+        return pools.find(pool)
+                .map(HostedPool::currentSeq)
+                .orElseGet(() -> CompletableFuture.completedFuture(OptionalLong.empty()))
+                .thenApply(seq -> new SeqReply(seq.isPresent() ? seq.getAsLong() : null));
+    }
+}
