@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolRow;
@@ -44,6 +45,7 @@ final class PoolEditor {
         if (directory.poolRows().size() + created.size() > tidewell.input.PoolRow.MAX_POOLS) {
             throw Tally.refusal(0, "a cluster holds at most " + tidewell.input.PoolRow.MAX_POOLS + " pools.");
         }
+        address(edits, created);
         place(created);
     }
 
@@ -66,8 +68,33 @@ final class PoolEditor {
         return draft.pool(name)
                 .setSettings(merged(Pools.defaults(name, 0), edit))
                 .setWantedReplicas(replicas(edit, possible))
+                .setCommonAddress(edit.getCommonAddress())
                 .setDefinitionVersion(draft.version())
                 .setLayoutVersion(draft.version());
+    }
+
+    /** New pools that name no common address take the lowest free ones, in the order of their rows. */
+    private void address(List<PoolEdit> edits, List<PoolRow.Builder> created) {
+        var holders = new HashMap<Integer, List<String>>();
+        draft.directory()
+                .poolRows()
+                .forEach(pool -> holders.computeIfAbsent(pool.getCommonAddress(), _ -> new ArrayList<>())
+                        .add(pool.getSettings().getName()));
+        for (var edit : edits) {
+            var sharing = holders.getOrDefault(edit.getCommonAddress(), List.of());
+            if (edit.hasCommonAddress() && sharing.size() > 1) {
+                throw refusal(
+                        edit,
+                        "would share common_address " + edit.getCommonAddress() + ": " + sharing
+                                + ". Choose a free one.");
+            }
+        }
+        var free = IntStream.iterate(1, address -> address + 1)
+                .filter(address -> !holders.containsKey(address))
+                .iterator();
+        created.stream()
+                .filter(pool -> pool.getCommonAddress() == 0)
+                .forEach(pool -> pool.setCommonAddress(free.nextInt()));
     }
 
     private void place(List<PoolRow.Builder> created) {
@@ -89,11 +116,13 @@ final class PoolEditor {
             differences.note(setting.column(), setting.textIn(old), setting.textIn(settings));
         }
         differences.note("replicas", pool.getWantedReplicas(), replicas);
+        int address = edit.hasCommonAddress() ? edit.getCommonAddress() : pool.getCommonAddress();
+        differences.note("common_address", pool.getCommonAddress(), address);
         if (differences.none()) {
             tally.unchanged();
             return;
         }
-        var changed = draft.pool(old.getName()).setWantedReplicas(replicas);
+        var changed = draft.pool(old.getName()).setWantedReplicas(replicas).setCommonAddress(address);
         if (!settings.equals(old)) {
             changed.setSettings(settings).setDefinitionVersion(draft.version());
         }

@@ -47,7 +47,7 @@ final class UnitEditor {
     }
 
     void apply() {
-        edits().forEach(this::refuseDuplicate);
+        edits().filter(edit -> !edit.getSuperseded()).forEach(this::refuseDuplicate);
         // One pass over the fleet for each request, so that no index of names has to be kept.
         draft.base().units().filter(found -> !found.getRow().getSuperseded()).forEach(this::locate);
         edits().forEach(this::apply);
@@ -81,6 +81,10 @@ final class UnitEditor {
                     "has the unknown pool " + TextFiles.quote(edit.getPool())
                             + ". Correct the name, or add the pool first.");
         }
+        if (edit.getSuperseded()) {
+            restoreSlot(edit);
+            return;
+        }
         var whereabouts = Objects.requireNonNull(named.get(edit.getName()));
         if (whereabouts.pool == null) {
             enrol(edit);
@@ -94,6 +98,20 @@ final class UnitEditor {
             draft.rewrite(whereabouts.pool, edited);
             describe(whereabouts.pool, row, edited);
         }
+    }
+
+    private void restoreSlot(UnitEdit edit) {
+        if (draft.base()
+                .directory()
+                .poolRow(edit.getPool())
+                .filter(pool -> pool.getSlots() == 0)
+                .isEmpty()) {
+            tally.unchanged();
+            return;
+        }
+        enrol(edit);
+        var row = draft.unit(edit.getPool(), draft.pool(edit.getPool()).getSlots() - 1);
+        draft.rewrite(edit.getPool(), retired(row).setSuperseded(true).build());
     }
 
     private void enrol(UnitEdit edit) {

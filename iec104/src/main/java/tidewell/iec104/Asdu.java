@@ -1,8 +1,9 @@
 package tidewell.iec104;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import com.google.protobuf.ByteString;
+
 /**
  * One message of the application layer, with the field sizes that part 104 fixes.
  *
@@ -56,7 +57,11 @@ record Asdu(int type, int qualifier, int cause, int originator, int commonAddres
     }
 
     void encode(ByteBuffer bytes) {
-        bytes.put((byte) type).put((byte) qualifier).put((byte) cause).put((byte) originator).putShort((short) commonAddress);
+        bytes.put((byte) type)
+                .put((byte) qualifier)
+                .put((byte) cause)
+                .put((byte) originator)
+                .putShort((short) commonAddress);
         objects.copyTo(bytes);
     }
 
@@ -78,7 +83,8 @@ record Asdu(int type, int qualifier, int cause, int originator, int commonAddres
     /** The elements of a command, which has exactly one object of this size. */
     ByteBuffer elements(int size) {
         if (qualifier != 1 || objects.size() != ADDRESS_BYTES + size) {
-            throw new Violation("a command of type " + type + " must have one object of " + (ADDRESS_BYTES + size) + " bytes");
+            throw new Violation(
+                    "a command of type " + type + " must have one object of " + (ADDRESS_BYTES + size) + " bytes");
         }
         return objects.substring(ADDRESS_BYTES).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
@@ -96,6 +102,12 @@ record Asdu(int type, int qualifier, int cause, int originator, int commonAddres
     }
 
     Asdu withElements(ByteString elements) {
-        return new Asdu(type, qualifier, cause, originator, commonAddress, objects.substring(0, ADDRESS_BYTES).concat(elements));
+        return new Asdu(
+                type,
+                qualifier,
+                cause,
+                originator,
+                commonAddress,
+                objects.substring(0, ADDRESS_BYTES).concat(elements));
     }
 }

@@ -1,9 +1,10 @@
 package tidewell.iec104;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Optional;
+
 /** An APDU: the start byte, a length, four control bytes, and in an information frame an ASDU. */
 sealed interface Frame {
     byte START = 0x68;
@@ -37,7 +38,8 @@ sealed interface Frame {
     static Optional<Frame> decode(ByteBuffer bytes) {
         int at = bytes.position();
         if (bytes.hasRemaining() && bytes.get(at) != START) {
-            throw new Violation("a frame starts with 0x%02X, not 0x68: is this an IEC 104 master?".formatted(bytes.get(at)));
+            throw new Violation(
+                    "a frame starts with 0x%02X, not 0x68: is this an IEC 104 master?".formatted(bytes.get(at)));
         }
         if (bytes.remaining() < 2) {
             return Optional.empty();
@@ -69,7 +71,10 @@ sealed interface Frame {
     }
 
     default byte[] encode() {
-        var bytes = ByteBuffer.allocate(2 + MAX_LENGTH).order(ByteOrder.LITTLE_ENDIAN).put(START).put((byte) 0);
+        var bytes = ByteBuffer.allocate(2 + MAX_LENGTH)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(START)
+                .put((byte) 0);
         switch (this) {
             case Information(int number, int acknowledged, Asdu asdu) ->
                 asdu.encode(bytes.putShort((short) (number << 1)).putShort((short) (acknowledged << 1)));

@@ -1,14 +1,15 @@
 package tidewell.iec104;
 
-import java.util.ArrayList;
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import com.google.protobuf.ByteString;
-import java.util.EnumMap;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** One pool's points, as one master should see them and as it last did. */
 final class Image {
     /** A feed that is older than this is no longer shown as valid. */
@@ -68,15 +69,24 @@ final class Image {
     }
 
     /** Status first, since it is the more urgent. The points of either kind fit one ASDU. */
-    private static List<Asdu> pack(Map<Point, Value> values, Asdu head, int statusType, int measurementType, ByteString time) {
+    private static List<Asdu> pack(
+            Map<Point, Value> values, Asdu head, int statusType, int measurementType, ByteString time) {
         var asdus = new ArrayList<Asdu>();
         for (boolean status : List.of(true, false)) {
             var bytes = ByteBuffer.allocate(Asdu.MAX_OBJECT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            var chosen = values.entrySet().stream().filter(entry -> (entry.getKey().kind == Point.Kind.STATUS) == status).toList();
+            var chosen = values.entrySet().stream()
+                    .filter(entry -> (entry.getKey().kind == Point.Kind.STATUS) == status)
+                    .toList();
             chosen.forEach(entry -> time.copyTo(put(bytes, entry.getKey(), entry.getValue())));
             if (!chosen.isEmpty()) {
                 int type = status ? statusType : measurementType;
-                asdus.add(new Asdu(type, chosen.size(), head.cause(), head.originator(), head.commonAddress(), ByteString.copyFrom(bytes.flip())));
+                asdus.add(new Asdu(
+                        type,
+                        chosen.size(),
+                        head.cause(),
+                        head.originator(),
+                        head.commonAddress(),
+                        ByteString.copyFrom(bytes.flip())));
             }
         }
         return asdus;

@@ -1,14 +1,14 @@
 package tidewell.iec104;
 
 import java.util.ArrayDeque;
-import tidewell.protocol.Clock;
-import java.util.function.Consumer;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Consumer;
 import tidewell.iec104.Frame.Control;
 import tidewell.iec104.Frame.Information;
 import tidewell.iec104.Frame.Supervisory;
+import tidewell.protocol.Clock;
 
 /** The transport of one connection: starting and stopping, frame numbers, the k and w windows, and the timers. */
 final class Link {
@@ -142,7 +142,8 @@ final class Link {
                 }
                 probing = false;
             }
-            case START_CON, STOP_CON -> throw new Violation("the master sent " + control + ", which only a station may");
+            case START_CON, STOP_CON ->
+                throw new Violation("the master sent " + control + ", which only a station may");
         }
     }
 
@@ -196,7 +197,7 @@ final class Link {
             nextToSend = (nextToSend + 1) % Frame.NUMBERS;
             unacknowledgedSinceMillis.add(clock.nowMillis());
             owed = 0;
-out.accept(frame);
+            out.accept(frame);
         }
         if (phase == Phase.STOPPING && unacknowledgedSinceMillis.isEmpty()) {
             phase = Phase.STOPPED;

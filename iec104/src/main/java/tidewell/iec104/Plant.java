@@ -1,12 +1,13 @@
 package tidewell.iec104;
 
-import tidewell.dispatch.Answer;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
-import tidewell.dispatch.Offer;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import tidewell.dispatch.Answer;
+import tidewell.dispatch.Offer;
 import tidewell.protocol.log.PoolSettings;
+
 /** The pools behind the station, wherever they live. No call blocks, and each future has a value within about 3 s. */
 public interface Plant {
     /** A pool, which the master sees as a station of its own. */

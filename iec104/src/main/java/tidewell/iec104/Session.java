@@ -1,20 +1,21 @@
 package tidewell.iec104;
 
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import tidewell.protocol.Clock;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.HashSet;
-import tidewell.web.Identity;
-import java.time.Instant;
 import java.util.List;
-import tidewell.protocol.Loop;
 import java.util.Map;
 import java.util.Optional;
-import tidewell.web.Role;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+import tidewell.web.Identity;
+import tidewell.web.Role;
+
 /** One master's connection, with no socket, thread or clock inside. Every call is on its loop. */
 final class Session {
     static final long READ_GAP_MILLIS = 200;
@@ -23,7 +24,8 @@ final class Session {
     private static final int TEST_COUNTER_BYTES = 2;
 
     /** What a session runs on. A {@link Violation} that a task on the loop throws must close the connection. */
-    record Means(Plant plant, Clock clock, Loop loop, Supplier<Optional<Identity>> master, Consumer<String> complaints) {
+    record Means(
+            Plant plant, Clock clock, Loop loop, Supplier<Optional<Identity>> master, Consumer<String> complaints) {
         Instant wall() {
             return Instant.EPOCH.plus(clock.wallMicros(), ChronoUnit.MICROS);
         }
@@ -70,22 +72,31 @@ final class Session {
     }
 
     private Identity master() {
-        return means.master().get()
+        return means.master()
+                .get()
                 .filter(identity -> identity.readsAllPools() || identity.role() == Role.OPERATOR)
-                .orElseThrow(() -> new Violation("its certificate is not that of an operator or viewer, or no longer holds"));
+                .orElseThrow(() ->
+                        new Violation("its certificate is not that of an operator or viewer, or no longer holds"));
     }
 
     private List<Plant.Pool> visibleTo(Identity master) {
-        return means.plant().pools().stream().filter(pool -> master.mayRead(pool.name())).toList();
+        return means.plant().pools().stream()
+                .filter(pool -> master.mayRead(pool.name()))
+                .toList();
     }
 
     private void command(Asdu command, Identity master) {
         boolean setpoint = command.type() == Asdu.SETPOINT || command.type() == Asdu.TIMED_SETPOINT;
         boolean global = command.commonAddress() == Asdu.GLOBAL_ADDRESS && !setpoint;
-        var pools = visibleTo(master).stream().filter(pool -> global || pool.commonAddress() == command.commonAddress()).toList();
-        if (!setpoint && !List.of(Asdu.INTERROGATION, Asdu.CLOCK_SYNCHRONISATION, Asdu.TIMED_TEST).contains(command.type())) {
+        var pools = visibleTo(master).stream()
+                .filter(pool -> global || pool.commonAddress() == command.commonAddress())
+                .toList();
+        if (!setpoint
+                && !List.of(Asdu.INTERROGATION, Asdu.CLOCK_SYNCHRONISATION, Asdu.TIMED_TEST)
+                        .contains(command.type())) {
             link.send(command.refused(Asdu.UNKNOWN_TYPE));
-        } else if (command.plainCause() != Asdu.ACTIVATION && !(setpoint && command.plainCause() == Asdu.DEACTIVATION)) {
+        } else if (command.plainCause() != Asdu.ACTIVATION
+                && !(setpoint && command.plainCause() == Asdu.DEACTIVATION)) {
             link.send(command.refused(Asdu.UNKNOWN_CAUSE));
         } else if (pools.isEmpty()) {
             link.send(command.refused(Asdu.UNKNOWN_COMMON_ADDRESS));
@@ -119,11 +130,14 @@ final class Session {
             return;
         }
         link.send(command.mirrored(Asdu.CONFIRMATION));
-        var _ = read(pool).thenRun(() -> means.loop().execute(() -> {
-            interrogating.remove(pool.commonAddress());
-            image(pool).all(pool, command.originator(), means.clock().nowMillis()).forEach(link::send);
-            link.send(command.mirrored(Asdu.TERMINATION));
-        }));
+        var _ = read(pool)
+                .thenRun(() -> means.loop().execute(() -> {
+                    interrogating.remove(pool.commonAddress());
+                    image(pool)
+                            .all(pool, command.originator(), means.clock().nowMillis())
+                            .forEach(link::send);
+                    link.send(command.mirrored(Asdu.TERMINATION));
+                }));
     }
 
     /** Publishing comes first too, so that values turn invalid on time while a read hangs. */
@@ -140,7 +154,12 @@ final class Session {
         if (running != null && !running.isDone()) {
             return running;
         }
-        var read = means.plant().read(pool.name()).thenAcceptAsync(feed -> feed.ifPresent(newer -> image(pool).update(newer, means.clock().nowMillis())), means.loop());
+        var read = means.plant()
+                .read(pool.name())
+                .thenAcceptAsync(
+                        feed -> feed.ifPresent(
+                                newer -> image(pool).update(newer, means.clock().nowMillis())),
+                        means.loop());
         var _ = read.thenRun(() -> means.loop().execute(() -> publish(pool)));
         reads.put(pool.name(), read);
         return read;

@@ -1,12 +1,13 @@
 package tidewell.iec104;
 
-import tidewell.dispatch.Answer;
-import tidewell.protocol.Clock;
-import java.util.function.Consumer;
-import tidewell.protocol.Loop;
-import tidewell.dispatch.Offer;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import tidewell.dispatch.Answer;
+import tidewell.dispatch.Offer;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
 import tidewell.protocol.log.PoolSettings;
+
 /**
  * One setpoint on its way to becoming a target.
  *
@@ -54,23 +55,27 @@ final class Setpoint {
     }
 
     private void take(OptionalLong seq) {
-            if (withdrawn || clock.nowMillis() >= takeSeqByMillis) {
-                done.accept(new Answer.Refused(Answer.Cause.UNAVAILABLE, "it could not be placed before the next setpoint was due"));
-            } else if (seq.isPresent()) {
-                offer(seq.getAsLong() + 1);
-            } else {
-                loop.schedule(this::takeSeq, RETRY_MILLIS);
-            }
-        
+        if (withdrawn || clock.nowMillis() >= takeSeqByMillis) {
+            done.accept(new Answer.Refused(
+                    Answer.Cause.UNAVAILABLE, "it could not be placed before the next setpoint was due"));
+        } else if (seq.isPresent()) {
+            offer(seq.getAsLong() + 1);
+        } else {
+            loop.schedule(this::takeSeq, RETRY_MILLIS);
+        }
     }
 
     private void offer(long seq) {
-        var _ = plant.offer(pool, new Offer(seq, watts, clock.nowMillis() - readMillis)).thenAccept(answer -> loop.execute(() -> answered(seq, answer)));
+        var _ = plant.offer(pool, new Offer(seq, watts, clock.nowMillis() - readMillis))
+                .thenAccept(answer -> loop.execute(() -> answered(seq, answer)));
     }
 
     private void answered(long seq, Answer answer) {
         var cause = answer instanceof Answer.Refused refused ? refused.cause() : Answer.Cause.UNAVAILABLE;
-        if (answer instanceof Answer.Accepted || cause == Answer.Cause.INVALID || withdrawn || clock.nowMillis() >= giveUpMillis) {
+        if (answer instanceof Answer.Accepted
+                || cause == Answer.Cause.INVALID
+                || withdrawn
+                || clock.nowMillis() >= giveUpMillis) {
             done.accept(answer);
         } else if (cause == Answer.Cause.CONFLICT) {
             takeSeq();

@@ -1,12 +1,13 @@
 package tidewell.iec104;
 
-import tidewell.dispatch.Answer;
 import java.time.Duration;
-import java.util.HashMap;
-import tidewell.web.Identity;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import tidewell.dispatch.Answer;
+import tidewell.web.Identity;
+
 /** Answers one master's setpoint commands. A positive confirmation means that a majority has the target on disk. */
 final class Setpoints {
     /** Beyond one for each pool, as when a master sends faster than its pools accept. */
@@ -37,7 +38,10 @@ final class Setpoints {
             link.sendFirst(command.refused(Asdu.UNKNOWN_OBJECT_ADDRESS));
         } else if (command.plainCause() == Asdu.DEACTIVATION) {
             // A selection holds nothing, so it is always undone. An execution cannot be.
-            link.sendFirst(select ? command.mirrored(Asdu.DEACTIVATION_CONFIRMATION) : command.refused(Asdu.DEACTIVATION_CONFIRMATION));
+            link.sendFirst(
+                    select
+                            ? command.mirrored(Asdu.DEACTIVATION_CONFIRMATION)
+                            : command.refused(Asdu.DEACTIVATION_CONFIRMATION));
         } else {
             objection(command, pool, master, kilowatts)
                     .or(() -> timed ? lateness(TimeTag.decode(elements), pool) : Optional.empty())
@@ -71,7 +75,8 @@ final class Setpoints {
     private Optional<String> lateness(Optional<Instant> tag, Plant.Pool pool) {
         var now = means.wall();
         long limitMillis = pool.settings().getDeadlineMs();
-        return tag.filter(sent -> Duration.between(sent, now).abs().toMillis() <= limitMillis).isPresent()
+        return tag.filter(sent -> Duration.between(sent, now).abs().toMillis() <= limitMillis)
+                        .isPresent()
                 ? Optional.empty()
                 : Optional.of("its time tag (%s) is not within %d ms of %s: send UTC, and check both clocks"
                         .formatted(tag.map(Instant::toString).orElse("invalid"), limitMillis, now));
@@ -79,7 +84,8 @@ final class Setpoints {
 
     private void execute(Asdu command, Plant.Pool pool, float kilowatts) {
         long watts = pool.sign() * Math.round(Math.clamp(kilowatts * 1e3, -MAX_WATTS, MAX_WATTS));
-        var setpoint = new Setpoint(means, pool.settings(), watts, link.provenMillis(), answer -> answered(command, pool, answer));
+        var setpoint = new Setpoint(
+                means, pool.settings(), watts, link.provenMillis(), answer -> answered(command, pool, answer));
         Optional.ofNullable(newest.put(pool.name(), setpoint)).ifPresent(Setpoint::withdraw);
         open++;
         setpoint.takeSeq();

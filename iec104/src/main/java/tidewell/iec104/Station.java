@@ -1,18 +1,18 @@
 package tidewell.iec104;
 
-import tidewell.protocol.Clock;
-import java.util.function.Consumer;
-import tidewell.web.Identity;
-import java.util.List;
-import tidewell.protocol.Loop;
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+import tidewell.web.Identity;
 
 /**
  * The controlled station of one node. Masters may connect to any number of nodes at once, and start data transfer on

@@ -1,14 +1,15 @@
 package tidewell.iec104;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import com.google.protobuf.ByteString;
-import java.time.temporal.ChronoField;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.util.Optional;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.Optional;
+
 /** CP56Time2a. The station reads and writes it as UTC, and never sets the summer-time bit. */
 final class TimeTag {
     static final int BYTES = 7;
@@ -41,7 +42,9 @@ final class TimeTag {
         int year = CENTURY + (bytes.get() & 0x7F);
         try {
             var time = LocalDateTime.of(year, month, day, hour, minute & 0x3F, millis / 1000);
-            return (minute & INVALID) == 0 ? Optional.of(time.toInstant(ZoneOffset.UTC).plusMillis(millis % 1000)) : Optional.empty();
+            return (minute & INVALID) == 0
+                    ? Optional.of(time.toInstant(ZoneOffset.UTC).plusMillis(millis % 1000))
+                    : Optional.empty();
         } catch (DateTimeException noDate) {
             return Optional.empty();
         }

@@ -1,20 +1,21 @@
 package tidewell.iec104;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import com.google.protobuf.ByteString;
-import tidewell.protocol.Clock;
-import tidewell.web.Identity;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import tidewell.iec104.Frame.Control;
 import tidewell.iec104.Frame.Information;
+import tidewell.protocol.Clock;
+import tidewell.web.Identity;
 
 /** One connection in virtual time, with a master that a test steers frame by frame. */
 final class Bench implements Clock {
@@ -28,7 +29,7 @@ final class Bench implements Clock {
     private long nowMillis = -77_000;
     private int sent;
     private int received;
-private int lastAcknowledged;
+    private int lastAcknowledged;
 
     Bench(FakePlant plant) {
         this.plant = plant;
@@ -44,7 +45,10 @@ private int lastAcknowledged;
     }
 
     static Asdu setpoint(int commonAddress, float kilowatts) {
-        var object = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).put(new byte[] {1, 0, 0}).putFloat(kilowatts);
+        var object = ByteBuffer.allocate(8)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(new byte[] {1, 0, 0})
+                .putFloat(kilowatts);
         return new Asdu(Asdu.SETPOINT, 1, Asdu.ACTIVATION, 0, commonAddress, ByteString.copyFrom(object.array()));
     }
 
@@ -85,12 +89,18 @@ private int lastAcknowledged;
     }
 
     List<Asdu> asdus() {
-        return frames.stream().filter(Information.class::isInstance).map(frame -> ((Information) frame).asdu()).toList();
+        return frames.stream()
+                .filter(Information.class::isInstance)
+                .map(frame -> ((Information) frame).asdu())
+                .toList();
     }
 
     /** The cause bytes of the answers to commands of this type. */
     List<Integer> causes(int type) {
-        return asdus().stream().filter(asdu -> asdu.type() == type).map(Asdu::cause).toList();
+        return asdus().stream()
+                .filter(asdu -> asdu.type() == type)
+                .map(Asdu::cause)
+                .toList();
     }
 
     private void collect() {
@@ -113,8 +123,6 @@ private int lastAcknowledged;
         }
         replies.forEach(this::send);
     }
-
-    
 
     @Override
     public long nowMillis() {

@@ -1,18 +1,23 @@
 package tidewell.iec104;
 
-import tidewell.dispatch.Answer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import tidewell.planner.Figures;
 import java.util.List;
-import tidewell.dispatch.Offer;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import tidewell.dispatch.Answer;
+import tidewell.dispatch.Offer;
+import tidewell.planner.Figures;
 import tidewell.protocol.Pools;
+
 /** Two pools that judge a seq as a real coordinator does. */
 final class FakePlant implements Plant {
     static final Pool NORTH = new Pool(1, Pools.defaults("north", 1_000_000));
-    static final Pool SOUTH = new Pool(7, Pools.defaults("south", 1_000_000).toBuilder().setOfftakePositive(true).build());
+    static final Pool SOUTH = new Pool(
+            7,
+            Pools.defaults("south", 1_000_000).toBuilder()
+                    .setOfftakePositive(true)
+                    .build());
 
     /** In the order of acceptance. */
     final List<Offer> accepted = new CopyOnWriteArrayList<>();
@@ -54,7 +59,8 @@ final class FakePlant implements Plant {
         if (offer.seq() > lastSeq()) {
             accepted.add(offer);
         }
-        boolean taken = accepted.stream().anyMatch(each -> each.seq() == offer.seq() && each.targetWatts() == offer.targetWatts());
+        boolean taken = accepted.stream()
+                .anyMatch(each -> each.seq() == offer.seq() && each.targetWatts() == offer.targetWatts());
         return taken ? new Answer.Accepted(accepted.size()) : new Answer.Refused(Answer.Cause.CONFLICT, "outdated");
     }
 

@@ -1,26 +1,7 @@
 package tidewell.iec104;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.BlockingQueue;
-import tidewell.protocol.Clock;
-import java.io.IOException;
-import tidewell.web.Identity;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.Objects;
-import tidewell.dispatch.Offer;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.io.StringWriter;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -28,7 +9,24 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TimeZone;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.openmuc.j60870.ASdu;
 import org.openmuc.j60870.ASduType;
 import org.openmuc.j60870.CauseOfTransmission;
@@ -43,6 +41,9 @@ import org.openmuc.j60870.ie.IeSingleCommand;
 import org.openmuc.j60870.ie.IeSinglePointWithQuality;
 import org.openmuc.j60870.ie.IeTime56;
 import org.openmuc.j60870.ie.InformationElement;
+import tidewell.dispatch.Offer;
+import tidewell.protocol.Clock;
+import tidewell.web.Identity;
 
 /** The station against OpenMUC's j60870, over a socket. */
 class IndependentMasterTest implements ConnectionEventListener, Clock {
@@ -62,13 +63,21 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
     @BeforeEach
     void connect() throws Exception {
         var station = new Station(plant, this, _ -> {});
-        var server = new ServerBootstrap().group(threads).channel(NioServerSocketChannel.class).childHandler(new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel channel) {
-                station.attach(channel, () -> Optional.of(Identity.LOCAL));
-            }
-        }).bind(InetAddress.getLoopbackAddress(), 0).sync().channel();
-        master = new ClientConnectionBuilder(InetAddress.getLoopbackAddress()).setPort(((InetSocketAddress) server.localAddress()).getPort()).build();
+        var server = new ServerBootstrap()
+                .group(threads)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        station.attach(channel, () -> Optional.of(Identity.LOCAL));
+                    }
+                })
+                .bind(InetAddress.getLoopbackAddress(), 0)
+                .sync()
+                .channel();
+        master = new ClientConnectionBuilder(InetAddress.getLoopbackAddress())
+                .setPort(((InetSocketAddress) server.localAddress()).getPort())
+                .build();
         master.startDataTransfer(this, 20_000);
     }
 
@@ -88,11 +97,16 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
     }
 
     private ASdu next(ASduType type) throws InterruptedException {
-        return next(asdu -> asdu.getTypeIdentification() == type && asdu.getCauseOfTransmission() != CauseOfTransmission.ACTIVATION_TERMINATION);
+        return next(asdu -> asdu.getTypeIdentification() == type
+                && asdu.getCauseOfTransmission() != CauseOfTransmission.ACTIVATION_TERMINATION);
     }
 
     private static InformationElement[] point(ASdu asdu, int address) {
-        return Arrays.stream(asdu.getInformationObjects()).filter(object -> object.getInformationObjectAddress() == address).findAny().orElseThrow().getInformationElements()[0];
+        return Arrays.stream(asdu.getInformationObjects())
+                .filter(object -> object.getInformationObjectAddress() == address)
+                .findAny()
+                .orElseThrow()
+                .getInformationElements()[0];
     }
 
     private static float value(ASdu asdu, int address) {
@@ -105,17 +119,28 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
         assertThat(next(ASduType.C_IC_NA_1).getCauseOfTransmission()).isEqualTo(CauseOfTransmission.ACTIVATION_CON);
         var status = next(ASduType.M_SP_NA_1);
         var values = next(ASduType.M_ME_NC_1);
-        assertThat(next(asdu -> asdu.getTypeIdentification() == ASduType.C_IC_NA_1).getCauseOfTransmission()).isEqualTo(CauseOfTransmission.ACTIVATION_TERMINATION);
+        assertThat(next(asdu -> asdu.getTypeIdentification() == ASduType.C_IC_NA_1)
+                        .getCauseOfTransmission())
+                .isEqualTo(CauseOfTransmission.ACTIVATION_TERMINATION);
         assertThat(values.getCauseOfTransmission()).isEqualTo(CauseOfTransmission.INTERROGATED_BY_STATION);
-        assertThat(List.of(value(values, 101), value(values, 102), value(values, 103), value(values, 111))).containsExactly(-250f, -210f, 40f, 2400f);
-        assertThat(((IeQuality) point(values, 104)[1]).isInvalid()).as("an echo of no setpoint").isTrue();
+        assertThat(List.of(value(values, 101), value(values, 102), value(values, 103), value(values, 111)))
+                .containsExactly(-250f, -210f, 40f, 2400f);
+        assertThat(((IeQuality) point(values, 104)[1]).isInvalid())
+                .as("an echo of no setpoint")
+                .isTrue();
         assertThat(((IeSinglePointWithQuality) point(status, 201)[0]).isOn()).isTrue();
 
         var list = new StringWriter();
         PointsCommand.write(List.of(new PointsCommand.Pool("south", 7, true)), list);
-        var listed = list.toString().lines().filter(line -> line.contains(",monitor,")).map(line -> Integer.valueOf(line.split(",", -1)[2]));
-        assertThat(listed).containsExactlyInAnyOrderElementsOf(
-                Stream.of(status, values).flatMap(asdu -> Arrays.stream(asdu.getInformationObjects())).map(object -> object.getInformationObjectAddress()).toList());
+        var listed = list.toString()
+                .lines()
+                .filter(line -> line.contains(",monitor,"))
+                .map(line -> Integer.valueOf(line.split(",", -1)[2]));
+        assertThat(listed)
+                .containsExactlyInAnyOrderElementsOf(Stream.of(status, values)
+                        .flatMap(asdu -> Arrays.stream(asdu.getInformationObjects()))
+                        .map(object -> object.getInformationObjectAddress())
+                        .toList());
     }
 
     @Test
@@ -130,10 +155,17 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
     @Test
     void aTimedSetpointIsTakenWhileItIsFreshAndASelectionMovesNothing() throws Exception {
         for (long ageMillis : List.of(100L, 3_600_000L)) {
-            master.setShortFloatCommandWithTimeTag(1, CauseOfTransmission.ACTIVATION, 1, new IeShortFloat(9), EXECUTE, new IeTime56(WALL_MILLIS - ageMillis, UTC, false));
+            master.setShortFloatCommandWithTimeTag(
+                    1,
+                    CauseOfTransmission.ACTIVATION,
+                    1,
+                    new IeShortFloat(9),
+                    EXECUTE,
+                    new IeTime56(WALL_MILLIS - ageMillis, UTC, false));
             assertThat(next(ASduType.C_SE_TC_1).isNegativeConfirm()).isEqualTo(ageMillis > 4_000);
         }
-        master.setShortFloatCommand(1, CauseOfTransmission.ACTIVATION, 1, new IeShortFloat(3), new IeQualifierOfSetPointCommand(0, true));
+        master.setShortFloatCommand(
+                1, CauseOfTransmission.ACTIVATION, 1, new IeShortFloat(3), new IeQualifierOfSetPointCommand(0, true));
         assertThat(next(ASduType.C_SE_NC_1).isNegativeConfirm()).isFalse();
         assertThat(plant.accepted).containsExactly(new Offer(1, 9_000, 0));
     }
@@ -154,8 +186,10 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
         next(asdu -> asdu.getTypeIdentification() == ASduType.M_ME_TF_1 && asdu.getCommonAddress() == 7);
         plant.reachable = false;
         nowMillis.addAndGet(Image.STALE_MILLIS + 1);
-        assertThat(((IeSinglePointWithQuality) point(next(ASduType.M_SP_TB_1), 201)[0]).isOn()).isFalse();
-        assertThat(((IeQuality) point(next(ASduType.M_ME_TF_1), 101)[1]).isInvalid()).isTrue();
+        assertThat(((IeSinglePointWithQuality) point(next(ASduType.M_SP_TB_1), 201)[0]).isOn())
+                .isFalse();
+        assertThat(((IeQuality) point(next(ASduType.M_ME_TF_1), 101)[1]).isInvalid())
+                .isTrue();
     }
 
     @Test
@@ -163,11 +197,14 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
         master.singleCommand(1, CauseOfTransmission.ACTIVATION, 1, new IeSingleCommand(true, 0, false));
         assertThat(next(ASduType.C_SC_NA_1).getCauseOfTransmission()).isEqualTo(CauseOfTransmission.UNKNOWN_TYPE_ID);
         master.setShortFloatCommand(1, CauseOfTransmission.ACTIVATION, 101, new IeShortFloat(3), EXECUTE);
-        assertThat(next(ASduType.C_SE_NC_1).getCauseOfTransmission()).isEqualTo(CauseOfTransmission.UNKNOWN_INFORMATION_OBJECT_ADDRESS);
+        assertThat(next(ASduType.C_SE_NC_1).getCauseOfTransmission())
+                .isEqualTo(CauseOfTransmission.UNKNOWN_INFORMATION_OBJECT_ADDRESS);
         master.setShortFloatCommand(0xFFFF, CauseOfTransmission.ACTIVATION, 1, new IeShortFloat(3), EXECUTE);
-        assertThat(next(ASduType.C_SE_NC_1).getCauseOfTransmission()).isEqualTo(CauseOfTransmission.UNKNOWN_COMMON_ADDRESS_OF_ASDU);
+        assertThat(next(ASduType.C_SE_NC_1).getCauseOfTransmission())
+                .isEqualTo(CauseOfTransmission.UNKNOWN_COMMON_ADDRESS_OF_ASDU);
         master.synchronizeClocks(1, new IeTime56(0, UTC, false));
-        assertThat(((IeTime56) point(next(ASduType.C_CS_NA_1), 0)[0]).getTimestamp(2000, UTC)).isEqualTo(WALL_MILLIS);
+        assertThat(((IeTime56) point(next(ASduType.C_CS_NA_1), 0)[0]).getTimestamp(2000, UTC))
+                .isEqualTo(WALL_MILLIS);
     }
 
     @Override

@@ -1,16 +1,17 @@
 package tidewell.iec104;
 
-import java.util.Arrays;
-import com.google.protobuf.ByteString;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.HexFormat;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.iec104.Frame.Control;
 
 class LinkTest {
@@ -105,7 +106,13 @@ class LinkTest {
         var samples = List.of(
                 Bench.setpoint(1, 5),
                 Bench.interrogation(Asdu.GLOBAL_ADDRESS),
-                new Asdu(Asdu.TIMED_SETPOINT, 1, Asdu.ACTIVATION, 0, 1, timed.objects().concat(TimeTag.encode(Instant.ofEpochSecond(1_799_999_923)))),
+                new Asdu(
+                        Asdu.TIMED_SETPOINT,
+                        1,
+                        Asdu.ACTIVATION,
+                        0,
+                        1,
+                        timed.objects().concat(TimeTag.encode(Instant.ofEpochSecond(1_799_999_923)))),
                 new Asdu(Asdu.CLOCK_SYNCHRONISATION, 1, Asdu.ACTIVATION, 0, 7, ByteString.copyFrom(new byte[10])),
                 new Asdu(Asdu.TIMED_TEST, 1, Asdu.ACTIVATION, 0, 7, ByteString.copyFrom(new byte[12])));
         int survivors = 0;
@@ -122,7 +129,9 @@ class LinkTest {
             int cut = random.nextInt(bytes.length);
             bench.write(Arrays.copyOfRange(bytes, 0, cut));
             bench.write(Arrays.copyOfRange(bytes, cut, bytes.length));
-            assertThat(bench.complaints).as(HexFormat.of().formatHex(bytes)).noneMatch(complaint -> complaint.contains("Exception"));
+            assertThat(bench.complaints)
+                    .as(HexFormat.of().formatHex(bytes))
+                    .noneMatch(complaint -> complaint.contains("Exception"));
             survivors += bench.channel.isOpen() ? 1 : 0;
             bench.channel.finishAndReleaseAll();
         }

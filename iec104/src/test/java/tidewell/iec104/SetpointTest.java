@@ -1,16 +1,18 @@
 package tidewell.iec104;
 
-import java.util.concurrent.CompletableFuture;
-import tidewell.web.Identity;
-import java.util.List;
-import tidewell.dispatch.Offer;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import tidewell.web.Role;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.dispatch.Offer;
+import tidewell.web.Identity;
+import tidewell.web.Role;
+
 class SetpointTest {
     private static final int REFUSED = Asdu.CONFIRMATION | 0x40;
 
@@ -41,7 +43,9 @@ class SetpointTest {
         bench.run(1_000);
         plant.reachable = true;
         bench.run(100);
-        assertThat(plant.accepted).singleElement().satisfies(offer -> assertThat(offer.ageMillis()).isBetween(1_000L, 1_100L));
+        assertThat(plant.accepted)
+                .singleElement()
+                .satisfies(offer -> assertThat(offer.ageMillis()).isBetween(1_000L, 1_100L));
     }
 
     @Test

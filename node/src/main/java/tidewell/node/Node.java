@@ -90,9 +90,9 @@ public final class Node implements AutoCloseable {
         WebServer web = own(bind(
                 "http_port", config.self().httpPort(), address -> WebServer.bind(address, credentials.orElse(null))));
         Sockets stationSockets = own(new Sockets("iec104", 1, credentials.orElse(null)));
-var station = new StationPort(stationSockets, clock);
-config.iec104Port().ifPresent(port -> bind("iec104_port", port, station::bind));
-folder.claim(config);
+        var station = new StationPort(stationSockets, clock);
+        config.iec104Port().ifPresent(port -> bind("iec104_port", port, station::bind));
+        folder.claim(config);
 
         Archive archive =
                 own(new Archive(config.data().resolve("archive"), self, new Archive.Settings(config.retentionDays())));
@@ -103,10 +103,13 @@ folder.claim(config);
         Catalog catalog = runner.catalog();
         peers.serve();
         mqtt.serve(new Switchboard(pools, pool -> catalog.directory().pool(pool), tally));
-        mount(new SelfCheck.Subject(
-                premises, config.data(), pools, catalog, runner::failure, credentials, mqtt::links), station);
+        mount(
+                new SelfCheck.Subject(
+                        premises, config.data(), pools, catalog, runner::failure, credentials, mqtt::links),
+                station);
         web.serve(router);
-        credentials.ifPresent(inUse -> own(new CredentialsWatch(inUse, List.of(peerSockets, mqttSockets, stationSockets))));
+        credentials.ifPresent(
+                inUse -> own(new CredentialsWatch(inUse, List.of(peerSockets, mqttSockets, stationSockets))));
     }
 
     private void mount(SelfCheck.Subject parts, StationPort station) {
@@ -116,8 +119,8 @@ folder.claim(config);
         var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
         var selfCheck = new SelfCheck(parts);
         var targets = new Targets(parts.pools(), calls, clock, metrics::answered);
-new TargetRoute(whereabouts, targets).mount(router);
-station.serve(new ClusterPlant(catalog, parts.pools(), premises.notices(), targets, calls, clock));
+        new TargetRoute(whereabouts, targets).mount(router);
+        station.serve(new ClusterPlant(catalog, parts.pools(), premises.notices(), targets, calls, clock));
         new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool)).mount(router);
         new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
         metrics.mount(router, selfCheck);

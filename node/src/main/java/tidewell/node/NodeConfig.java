@@ -37,7 +37,8 @@ public record NodeConfig(
         Optional<Path> tls,
         int replicas,
         int retentionDays,
-        int maxLinks, Optional<Integer> iec104Port) {
+        int maxLinks,
+        Optional<Integer> iec104Port) {
 
     private static final int MAX_PORT = 65_535;
 
@@ -50,7 +51,8 @@ public record NodeConfig(
             @Nullable @Range(min = 1, max = 7) Integer replicas,
             @Nullable String listen,
             @Default("{}") Map<Integer, Yaml> routes,
-            @Nullable String tls, @Nullable @Range(min = 1, max = MAX_PORT) Integer iec104Port,
+            @Nullable String tls,
+            @Nullable @Range(min = 1, max = MAX_PORT) Integer iec104Port,
             @Default("0") @Range(max = 36_500) int retentionDays,
 
             @Default("100000") @Range(min = 1, max = 10_000_000)
@@ -85,7 +87,8 @@ public record NodeConfig(
                         .map(tls -> place.resolveSibling(tls).normalize()),
                 replicas(yaml, keys, founders.size()),
                 keys.retentionDays(),
-                keys.maxLinks(), Optional.ofNullable(keys.iec104Port()));
+                keys.maxLinks(),
+                Optional.ofNullable(keys.iec104Port()));
     }
 
     public InetSocketAddress peerAddress(NodeAddress node) {

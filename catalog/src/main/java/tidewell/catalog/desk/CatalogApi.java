@@ -42,7 +42,7 @@ public final class CatalogApi {
 
     private static final long MAX_WAIT_SECONDS = 110;
     private static final int MAX_PORT = 65_535;
-    private static final int MAX_NODE_ID = 1_000_000;
+    private static final int MAX_NODE_ID = 9_999;
     private static final Pattern HOST =
             Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]{1,40}");
     private static final Map<String, State> ACTIONS =
@@ -93,6 +93,7 @@ public final class CatalogApi {
             json.put(setting.column(), setting.in(pool.getSettings()));
         }
         json.put("replicas", pool.getWantedReplicas());
+        json.put("common_address", pool.getCommonAddress());
         json.put("nodes", pool.getReplicasList());
         json.put("units", pool.getUnits());
         json.put("direct_units", pool.getDirectUnits());

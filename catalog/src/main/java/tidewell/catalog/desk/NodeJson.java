@@ -3,6 +3,8 @@ package tidewell.catalog.desk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Directory;
 import tidewell.catalog.Loads;
@@ -10,6 +12,7 @@ import tidewell.catalog.NodeAddress;
 import tidewell.catalog.wire.Move;
 import tidewell.catalog.wire.NodeReport;
 import tidewell.catalog.wire.NodeRow;
+import tidewell.input.InputException;
 import tidewell.input.Words;
 
 /**
@@ -34,9 +37,39 @@ record NodeJson(
         List<String> coordinates,
         long load,
         long directSockets) {
+    private static final String SILENT = "silent";
 
     /** {@code moves} words the replicas that are on their way. */
-    record Listing(List<NodeJson> nodes, List<String> moves) {}
+    record Listing(List<NodeJson> nodes, List<String> moves) {
+        NodeJson node(int id) {
+            return nodes.stream()
+                    .filter(node -> node.id() == id)
+                    .findAny()
+                    .orElseThrow(() -> new InputException("node " + id + " is unknown. See `tidewell nodes list`."));
+        }
+
+        /** What has been asked of the cluster and is not done yet, in words. */
+        List<String> underWay() {
+            var open = nodes.stream()
+                    .flatMap(node -> node.openWish().map(wish -> "node " + node.id() + " " + wish).stream());
+            var waits = Stream.concat(open, moves.stream()).toList();
+            return waits.isEmpty()
+                    ? waits
+                    : Stream.concat(waits.stream(), unready().filter(line -> line.endsWith(SILENT)))
+                            .toList();
+        }
+
+        /** Why stopping a node now could cost a target. */
+        List<String> unsettled() {
+            return Stream.concat(underWay().stream(), unready()).distinct().toList();
+        }
+
+        private Stream<String> unready() {
+            return nodes.stream()
+                    .filter(node -> !node.ready())
+                    .map(node -> "node " + node.id() + " is " + node.health());
+        }
+    }
 
     /** A node to add. With {@code replaces}, that node is removed in the same step. */
     record Addition(
@@ -46,6 +79,24 @@ record NodeJson(
             @Nullable Integer httpPort,
             @Nullable Integer mqttPort,
             @Nullable Integer replaces) {}
+
+    String httpAddress() {
+        return new NodeAddress(id, host, peerPort, httpPort, mqttPort).http();
+    }
+
+    String health() {
+        return ready ? "ready" : heard ? "catching up" : SILENT;
+    }
+
+    private Optional<String> openWish() {
+        return switch (state) {
+            case "filling" -> Optional.of("is taking its share of the replicas");
+            case "leaving" -> Optional.of("is leaving");
+            case "draining" -> Optional.of("is draining").filter(_ -> !pools.isEmpty() || catalogMember);
+            case "resting" -> Optional.of("is handing over its pools").filter(_ -> !coordinates.isEmpty());
+            default -> Optional.empty();
+        };
+    }
 
     static Listing list(Directory directory, List<NodeReport> reports) {
         var loads = new Loads(directory);
@@ -72,7 +123,7 @@ record NodeJson(
         return new Listing(nodes, moves);
     }
 
-    static String describe(Move move) {
+    private static String describe(Move move) {
         return switch (move.getStage()) {
             case COPYING ->
                 "copying to node " + move.getNode()

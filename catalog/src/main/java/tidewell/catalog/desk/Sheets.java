@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tidewell.catalog.PoolSetting;
 import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolEdits;
@@ -21,6 +22,13 @@ import tidewell.protocol.log.Unit.Standing;
 final class Sheets {
     static final int MAX_UNIT_ROWS = 2_500_000;
 
+    /** What a row of pools may give, besides the name. */
+    static final List<String> POOL_COLUMNS = Stream.concat(
+                    Arrays.stream(PoolSetting.values()).map(PoolSetting::column),
+                    Stream.of("replicas", "common_address"))
+            .toList();
+
+    private static final int MAX_COMMON_ADDRESS = 65_534;
     private static final String NO_OWNER = "(none)";
 
     /** The standings that a person may write. */
@@ -71,14 +79,14 @@ final class Sheets {
 
     /** A misspelt setting would silently keep its default. Other columns, such as notes, are ignored. */
     private static void refuseUnknownSettings(Table row) {
-        var known = Arrays.stream(PoolSetting.values()).map(PoolSetting::column).toList();
+
         for (String column : row.columns()) {
             String stem = column.replaceFirst("[_ ][^_ ]*$", "");
-            boolean near = known.stream()
+            boolean near = POOL_COLUMNS.stream()
                     .anyMatch(setting -> setting.startsWith(stem + "_") || setting.startsWith(column + "_"));
-            if (!known.contains(column) && (near || column.matches(".*_(ms|s|pct|kw|mw|w)"))) {
+            if (!POOL_COLUMNS.contains(column) && (near || column.matches(".*_(ms|s|pct|kw|mw|w)"))) {
                 throw row.error(
-                        column, "this is not a setting. The settings are: " + String.join(", ", known) + ", replicas.");
+                        column, "this is not a setting. The settings are: " + String.join(", ", POOL_COLUMNS) + ".");
             }
         }
     }
@@ -96,6 +104,7 @@ final class Sheets {
         if (row.has("replicas")) {
             edit.setReplicas((int) row.whole("replicas", 1, 7));
         }
+        given(row, "common_address", column -> (int) row.whole(column, 1, MAX_COMMON_ADDRESS), edit::setCommonAddress);
         return edit;
     }
 
@@ -113,6 +122,7 @@ final class Sheets {
                 "standing",
                 column -> Standing.valueOf(row.choice(column, Word.class).name()),
                 edit::setStanding);
+        given(row, "superseded", row::flag, edit::setSuperseded);
         return edit;
     }
 

@@ -1,6 +1,7 @@
 package tidewell.catalog.desk;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.input.FleetRow;
@@ -27,9 +28,31 @@ record UnitJson(
         boolean superseded) {
     static final List<String> EDITABLE =
             List.of("pool", "maker", "link", "discharge_kw", "charge_kw", "capacity_kwh", "owner", "standing");
+    static final List<String> COLUMNS = Stream.of(List.of("unit"), EDITABLE, List.of("slot", "moving_to", "superseded"))
+            .flatMap(List::stream)
+            .toList();
 
     /** {@code nextSlot} is where the listing goes on, and is left out at its end. */
     record Listing(List<UnitJson> units, @Nullable Integer nextSlot) {}
+
+    /** In the order of {@link #COLUMNS}. */
+    List<String> cells() {
+        return Stream.of(
+                        unit,
+                        pool,
+                        maker,
+                        link,
+                        dischargeKw,
+                        chargeKw,
+                        capacityKwh,
+                        owner,
+                        standing,
+                        slot,
+                        movingTo,
+                        superseded)
+                .map(Columns::text)
+                .toList();
+    }
 
     static UnitJson of(FoundUnit found) {
         var row = found.getRow();

@@ -1,21 +1,18 @@
 package tidewell.node.iec104;
 
-import tidewell.dispatch.Answer;
-import tidewell.catalog.Catalog;
-import tidewell.protocol.Clock;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
-import java.util.function.Function;
 import java.util.List;
-import tidewell.protocol.log.Notice;
-import org.jspecify.annotations.Nullable;
-import tidewell.dispatch.Offer;
 import java.util.Optional;
 import java.util.OptionalLong;
-import tidewell.catalog.Placement;
-import tidewell.protocol.log.PoolSettings;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.Catalog;
+import tidewell.catalog.Placement;
+import tidewell.dispatch.Answer;
+import tidewell.dispatch.Offer;
 import tidewell.iec104.Feed;
 import tidewell.iec104.Plant;
 import tidewell.node.api.Targets;
@@ -24,6 +21,9 @@ import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.NoticeBoard;
 import tidewell.node.pool.Sighting;
+import tidewell.protocol.Clock;
+import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
 
 /** Every pool of the cluster, for the station. For one that this node does not replicate, it asks those that do. */
 public final class ClusterPlant implements Plant {
@@ -43,7 +43,8 @@ public final class ClusterPlant implements Plant {
     private final Calls calls;
     private final Clock clock;
 
-    public ClusterPlant(Catalog catalog, HostedPools pools, NoticeBoard notices, Targets targets, Calls calls, Clock clock) {
+    public ClusterPlant(
+            Catalog catalog, HostedPools pools, NoticeBoard notices, Targets targets, Calls calls, Clock clock) {
         this.catalog = catalog;
         this.pools = pools;
         this.notices = notices;
@@ -56,7 +57,9 @@ public final class ClusterPlant implements Plant {
 
     @Override
     public List<Pool> pools() {
-        return catalog.directory().poolRows().stream().map(row -> new Pool(row.getCommonAddress(), row.getSettings())).toList();
+        return catalog.directory().poolRows().stream()
+                .map(row -> new Pool(row.getCommonAddress(), row.getSettings()))
+                .toList();
     }
 
     @Override
@@ -84,14 +87,20 @@ public final class ClusterPlant implements Plant {
     }
 
     /** The answer of this node's own replica, or else the first that any replica gives. */
-    private <R, T> CompletableFuture<Optional<T>> ask(String pool, Calls.Kind<String, R> kind, Function<String, CompletableFuture<R>> here, Function<R, Optional<T>> value) {
+    private <R, T> CompletableFuture<Optional<T>> ask(
+            String pool,
+            Calls.Kind<String, R> kind,
+            Function<String, CompletableFuture<R>> here,
+            Function<R, Optional<T>> value) {
         var replicas = catalog.directory().pool(pool).map(Placement::replicas).orElse(List.of());
         var replies = replicas.contains(calls.self())
                 ? Stream.of(here.apply(pool))
                 : replicas.stream().map(node -> calls.ask(node, kind, pool, PATIENCE));
         var first = new CompletableFuture<Optional<T>>();
-        var all = replies.map(reply -> reply.thenApply(value).thenApply(found -> found.isPresent() && first.complete(found)));
-        var _ = CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new)).whenComplete((_, _) -> first.complete(Optional.empty()));
+        var all = replies.map(
+                reply -> reply.thenApply(value).thenApply(found -> found.isPresent() && first.complete(found)));
+        var _ = CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> first.complete(Optional.empty()));
         return first.completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -100,7 +109,9 @@ public final class ClusterPlant implements Plant {
                 .flatMap(HostedPool::sighting)
                 .filter(seen -> clock.nowMillis() - seen.takenMillis() < Sighting.STALE_MILLIS)
                 .flatMap(Sighting::pool);
-        return CompletableFuture.completedFuture(new FeedReply(status.map(known -> Feed.of(known, recentNotices(known.settings()))).orElse(null)));
+        return CompletableFuture.completedFuture(new FeedReply(
+                status.map(known -> Feed.of(known, recentNotices(known.settings())))
+                        .orElse(null)));
     }
 
     private List<Notice> recentNotices(PoolSettings pool) {

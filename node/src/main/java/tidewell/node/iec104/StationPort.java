@@ -1,16 +1,16 @@
 package tidewell.node.iec104;
 
-import tidewell.protocol.Clock;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
 import tidewell.iec104.Plant;
 import tidewell.iec104.Station;
 import tidewell.node.runtime.Doorman;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
+import tidewell.protocol.Clock;
 
 /** The port that IEC 104 masters connect to. A node that is given none never binds it. */
 public final class StationPort {
@@ -29,7 +29,10 @@ public final class StationPort {
     /** Takes the port, and accepts nothing until {@link #serve}. */
     public Channel bind(InetSocketAddress address) throws IOException {
         var doorman = new Doorman(sockets, Station.MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock);
-        listener = sockets.bind(address, doorman, channel -> Objects.requireNonNull(station).attach(channel, () -> sockets.identify(channel)));
+        listener = sockets.bind(
+                address,
+                doorman,
+                channel -> Objects.requireNonNull(station).attach(channel, () -> sockets.identify(channel)));
         return listener;
     }
 

@@ -1,9 +1,9 @@
 package tidewell.node.pool;
 
-import java.util.OptionalLong;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -52,7 +52,10 @@ public final class NoticeBoard {
     /** Those that are younger than this, oldest first. */
     public synchronized List<Posted> within(Duration age) {
         long sinceMillis = clock.nowMillis() - age.toMillis();
-        return kept.reversed().stream().takeWhile(posted -> posted.postedMillis() >= sinceMillis).toList().reversed();
+        return kept.reversed().stream()
+                .takeWhile(posted -> posted.postedMillis() >= sinceMillis)
+                .toList()
+                .reversed();
     }
 
     /** Those after this number that are still kept, oldest first. With none, it waits a while for one. */

@@ -1,0 +1,105 @@
+package tidewell.catalog.desk;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tidewell.input.InputException;
+import tidewell.input.Subcommand;
+import tidewell.input.TableWriter;
+import tidewell.input.TextFiles;
+import tidewell.web.NodeClient;
+import tidewell.web.NodeOptions;
+
+/** The fleet desk's commands for pools. */
+@Command(name = "pools", description = "Lists and creates pools, and changes their settings.")
+public final class PoolsCommand implements Subcommand {
+    private static final String ROUTE = "/v1/pools";
+    private static final String KEYS =
+            "Any of sold_kw, period_ms, deadline_ms, band_pct, band_floor_pct, offtake_positive, "
+                    + "keep_target_ms, ramp_down_ms, fence_ms, replicas and common_address.";
+
+    record Listing(List<Map<String, Object>> pools) {
+        static Listing from(NodeClient client) {
+            return client.get(ROUTE, Listing.class);
+        }
+
+        List<String> names() {
+            return pools.stream().map(pool -> Columns.text(pool.get("pool"))).toList();
+        }
+
+        List<List<String>> rows(List<String> columns) {
+            return pools.stream()
+                    .map(pool ->
+                            columns.stream().map(pool::get).map(Columns::text).toList())
+                    .toList();
+        }
+    }
+
+    @Spec
+    private CommandSpec spec;
+
+    @Command(description = "Lists the pools, and the nodes that they live on.")
+    void list(
+            @Mixin NodeOptions node,
+            @Option(names = "--csv", description = "Prints every setting, as `pools apply` reads them.") boolean csv) {
+        var listing = listing(node);
+        var out = spec.commandLine().getOut();
+        if (csv) {
+            var columns = Stream.concat(Stream.of("pool"), Sheets.POOL_COLUMNS.stream())
+                    .toList();
+            var table = new TableWriter(out, columns);
+            for (var row : listing.rows(columns)) {
+                row.forEach(table::text);
+                table.endRow();
+            }
+            table.flush();
+        } else {
+            var columns = List.of(
+                    "pool", "sold_kw", "units", "direct_units", "moving_units", "period_ms", "deadline_ms", "nodes");
+            Columns.print(out, columns, listing.rows(columns));
+        }
+    }
+
+    @Command(description = "Creates a pool. It needs sold_kw.")
+    void create(
+            @Mixin Upload upload,
+            @Parameters(index = "0", paramLabel = "POOL") String pool,
+            @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY=VALUE", description = KEYS)
+                    Map<String, String> settings) {
+        if (listing(upload.node).names().contains(pool)) {
+            throw new InputException("pool " + pool + " exists. Change it with `tidewell pools set`.");
+        }
+        upload.rows(ROUTE, "pool", List.of(pool), Upload.only(Sheets.POOL_COLUMNS, settings), false);
+    }
+
+    @Command(description = "Changes a pool's settings while it runs.")
+    void set(
+            @Mixin Upload upload,
+            @Parameters(index = "0", paramLabel = "POOL") String pool,
+            @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY=VALUE", description = KEYS)
+                    Map<String, String> settings) {
+        if (!listing(upload.node).names().contains(pool)) {
+            throw new InputException("there is no pool " + TextFiles.quote(pool) + ". See `tidewell pools list`.");
+        }
+        upload.rows(ROUTE, "pool", List.of(pool), Upload.only(Sheets.POOL_COLUMNS, settings), false);
+    }
+
+    @Command(description = "Creates and changes the pools of a CSV file: all of them, or none.")
+    void apply(@Mixin Upload upload, @Parameters(paramLabel = "FILE") Path file) throws IOException {
+        upload.file(ROUTE, file, false);
+    }
+
+    private static Listing listing(NodeOptions node) {
+        try (var client = node.client()) {
+            return Listing.from(client);
+        }
+    }
+}

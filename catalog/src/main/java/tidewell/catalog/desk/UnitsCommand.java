@@ -1,0 +1,120 @@
+package tidewell.catalog.desk;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tidewell.input.Subcommand;
+import tidewell.input.TableWriter;
+import tidewell.web.NodeClient;
+import tidewell.web.NodeOptions;
+
+/** The fleet desk's commands for units. */
+@Command(name = "units", description = "Enrols, changes, moves, suspends and retires units while dispatch runs.")
+public final class UnitsCommand implements Subcommand {
+    private static final String ROUTE = "/v1/units";
+    private static final String KEYS =
+            "pool, maker, link (cloud or direct), discharge_kw, charge_kw, capacity_kwh and owner.";
+
+    @Spec
+    private CommandSpec spec;
+
+    @Command(
+            description =
+                    "Enrols and changes the units of a CSV file: all of them, or none. Units not in it are left alone.")
+    void apply(
+            @Mixin Upload upload,
+            @Parameters(paramLabel = "FILE") Path file,
+            @Option(names = "--move", description = "Moves units that are listed under another pool than their own.")
+                    boolean move)
+            throws IOException {
+        upload.file(ROUTE, file, move);
+    }
+
+    @Command(description = "Enrols one unit, or a retired one again.")
+    void enrol(
+            @Mixin Upload upload,
+            @Parameters(index = "0", paramLabel = "UNIT") String unit,
+            @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY=VALUE", description = KEYS)
+                    Map<String, String> values) {
+        var row = new LinkedHashMap<>(values);
+        row.putIfAbsent("standing", "active");
+        edit(upload, List.of(unit), row);
+    }
+
+    @Command(description = "Changes a unit's nameplate, maker, link or owner.")
+    void change(
+            @Mixin Upload upload,
+            @Parameters(index = "0", paramLabel = "UNIT") String unit,
+            @Parameters(index = "1..*", arity = "1..*", paramLabel = "KEY=VALUE", description = KEYS)
+                    Map<String, String> values) {
+        edit(upload, List.of(unit), values);
+    }
+
+    @Command(description = "Retires units now, and enrols them in another pool once their old commands have run out.")
+    void move(
+            @Mixin Upload upload,
+            @Parameters(arity = "1..*", paramLabel = "UNIT") List<String> units,
+            @Option(names = "--to", required = true, paramLabel = "POOL", description = "The new pool.") String pool) {
+        upload.rows(ROUTE, "unit", units, Map.of("pool", pool), true);
+    }
+
+    @Command(description = "Gives units no load until they are resumed.")
+    void suspend(@Mixin Upload upload, @Parameters(arity = "1..*", paramLabel = "UNIT") List<String> units) {
+        edit(upload, units, Map.of("standing", "suspended"));
+    }
+
+    @Command(description = "Lets suspended units be given load again.")
+    void resume(@Mixin Upload upload, @Parameters(arity = "1..*", paramLabel = "UNIT") List<String> units) {
+        edit(upload, units, Map.of("standing", "active"));
+    }
+
+    @Command(description = "Takes units out of service. Their record stays.")
+    void retire(@Mixin Upload upload, @Parameters(arity = "1..*", paramLabel = "UNIT") List<String> units) {
+        edit(upload, units, Map.of("standing", "retired"));
+    }
+
+    @Command(description = "Shows a unit, and any slots that it has had before.")
+    void show(@Mixin NodeOptions node, @Parameters(paramLabel = "UNIT") String unit) {
+        try (var client = node.client()) {
+            var slots = client.get(ROUTE + "/" + NodeClient.encode(unit), UnitJson.Listing.class)
+                    .units();
+            Columns.print(
+                    spec.commandLine().getOut(),
+                    UnitJson.COLUMNS,
+                    slots.stream().map(UnitJson::cells).toList());
+        }
+    }
+
+    @Command(description = "Prints the slots of these pools, or of all, as CSV that `units apply` reads.")
+    void list(@Mixin NodeOptions node, @Parameters(paramLabel = "POOL") @Nullable List<String> pools) {
+        var table = new TableWriter(spec.commandLine().getOut(), UnitJson.COLUMNS);
+        try (var client = node.client()) {
+            for (String pool : pools == null ? PoolsCommand.Listing.from(client).names() : pools) {
+                for (Integer slot = 0; slot != null; ) {
+                    var page = client.get(
+                            "/v1/pools/" + NodeClient.encode(pool) + "/units?from_slot=" + slot,
+                            UnitJson.Listing.class);
+                    for (var unit : page.units()) {
+                        unit.cells().forEach(table::text);
+                        table.endRow();
+                    }
+                    slot = page.nextSlot();
+                }
+            }
+        }
+        table.flush();
+    }
+
+    private static void edit(Upload upload, List<String> units, Map<String, String> values) {
+        upload.rows(ROUTE, "unit", units, Upload.only(UnitJson.EDITABLE, values), false);
+    }
+}

@@ -1,0 +1,99 @@
+package tidewell.catalog.desk;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tidewell.input.InputException;
+import tidewell.input.Names;
+import tidewell.input.TableWriter;
+import tidewell.input.TextFiles;
+import tidewell.web.NodeClient;
+import tidewell.web.NodeOptions;
+import tidewell.web.Response;
+
+/** The picocli mixin of the commands that change pools or units. All of them send a table. */
+final class Upload {
+    private static final String TYPED = "arguments";
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec;
+
+    @Mixin
+    NodeOptions node;
+
+    @Option(names = "--dry-run", description = "Says what would change, and changes nothing.")
+    private boolean dryRun;
+
+    void file(String route, Path file, boolean move) throws IOException {
+        if (!Files.isReadable(file) || Files.isDirectory(file)) {
+            throw new InputException(file + ": there is no such file to read. Check the path.");
+        }
+        try (var in = TextFiles.bytes(file)) {
+            byte[] table = in.readNBytes(CatalogApi.MAX_UNITS_BYTES + 1);
+            if (table.length > CatalogApi.MAX_UNITS_BYTES) {
+                throw new InputException(
+                        file + ": it has more than " + CatalogApi.MAX_UNITS_BYTES + " bytes. Split it.");
+            }
+            send(route, file.toString(), table, move);
+        }
+    }
+
+    /** A row for each name under the column {@code key}, all with the same values. */
+    void rows(String route, String key, List<String> names, Map<String, String> values, boolean move) {
+        var text = new StringWriter();
+        var table = new TableWriter(
+                text, Stream.concat(Stream.of(key), values.keySet().stream()).toList());
+        for (String name : names) {
+            Stream.concat(Stream.of(name), values.values().stream()).forEach(cell -> write(table, cell));
+            table.endRow();
+        }
+        table.flush();
+        try {
+            send(route, TYPED, text.toString().getBytes(StandardCharsets.UTF_8), move);
+        } catch (InputException refusal) {
+            // A line of a table that the user never saw would only confuse.
+            throw new InputException(
+                    String.valueOf(refusal.getMessage()).replaceFirst("^" + TYPED + " line \\d+(: |, column )", ""),
+                    refusal);
+        }
+    }
+
+    /** The writer would guard a leading minus against spreadsheets, which changes the value. */
+    private static void write(TableWriter table, String cell) {
+        if (cell.matches("-\\d+(\\.\\d+)?")) {
+            table.number(Double.parseDouble(cell));
+        } else {
+            Names.problem(cell).ifPresent(problem -> {
+                throw new InputException(problem);
+            });
+            table.text(cell);
+        }
+    }
+
+    static Map<String, String> only(List<String> known, Map<String, String> values) {
+        for (String key : values.keySet()) {
+            if (!known.contains(key)) {
+                throw new InputException(
+                        TextFiles.quote(key) + " is not known. Use one of: " + String.join(", ", known) + ".");
+            }
+        }
+        return values;
+    }
+
+    private void send(String route, String source, byte[] table, boolean move) {
+        String path = "%s?dry_run=%b&move=%b&file=%s".formatted(route, dryRun, move, NodeClient.encode(source));
+        try (var client = node.client()) {
+            client.call("POST", path, Response.CSV, table, Changes.class)
+                    .print(spec.commandLine().getOut());
+        }
+    }
+}

@@ -1,0 +1,196 @@
+package tidewell.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.wire.NodeRow.State;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.protocol.log.Unit;
+
+class MembershipTest {
+    @TempDir
+    Path root;
+
+    private Cluster cluster(int nodes) {
+        var cluster = new Cluster(root, nodes, 1);
+        cluster.insist(0, Edits.pools(8000, 7000, 6000, 5000, 4000, 3000, 2000, 1000));
+        cluster.run(3_000);
+        return cluster;
+    }
+
+    private static State state(Cluster cluster, int node) {
+        return cluster.directory().nodeRow(node).orElseThrow().getState();
+    }
+
+    private static List<Integer> voters(Cluster cluster) {
+        return cluster.node(cluster.leader()).catalog.seatStatus().orElseThrow().voters();
+    }
+
+    @Test
+    void anAddedNodeTakesItsShareAndTheCatalogGrowsToFive() {
+        var cluster = cluster(3);
+        for (int node : List.of(3, 4)) {
+            cluster.start(node);
+            cluster.insist(0, Edits.add(node));
+            cluster.await(() -> state(cluster, node) == State.ACTIVE, 120_000);
+        }
+        var loads = new Loads(cluster.directory());
+        var each = IntStream.range(0, 5).mapToLong(loads::on).summaryStatistics();
+        assertThat(each.getMax() / each.getAverage()).isLessThan(1.15);
+        assertThat(voters(cluster)).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+    }
+
+    @Test
+    void aDeadNodeIsReplacedInEveryPoolAndInTheCatalog() {
+        var cluster = cluster(3);
+        cluster.kill(0);
+        cluster.start(3);
+        var replace = Edits.add(3);
+        replace.getNodesBuilder().putStates(0, State.LEAVING);
+        cluster.insist(1, replace);
+        cluster.await(() -> state(cluster, 0) == State.REMOVED, 120_000);
+        assertThat(cluster.directory().pools())
+                .allSatisfy(pool -> assertThat(pool.members()).containsExactlyInAnyOrder(1, 2, 3));
+        assertThat(voters(cluster)).containsExactlyInAnyOrder(1, 2, 3);
+        assertThat(cluster.insist(1, replace).getCountsMap()).isEqualTo(Map.of("unchanged", 2));
+        assertThat(cluster.insist(1, Edits.add(0)).getProblem()).contains("never used twice");
+    }
+
+    @Test
+    void aReplicaKeepsItsShardsAndDataUntilItsSuccessorIsWhole() {
+        var cluster = cluster(4);
+        var before = cluster.directory().pools().stream().map(Placement::layout).toList();
+        cluster.nodes().forEach(node -> node.whole = false);
+        cluster.insist(1, Edits.state(0, State.DRAINING));
+        cluster.run(60_000);
+        assertThat(cluster.directory().poolRows()).anyMatch(PoolRow::hasMove);
+        assertThat(cluster.directory().pools().stream().map(Placement::layout)).isEqualTo(before);
+        assertThat(cluster.node(0).dropped).isEmpty();
+
+        cluster.nodes().forEach(node -> node.whole = true);
+        cluster.await(() -> cluster.node(0).hosted.isEmpty(), 120_000);
+        assertThat(cluster.directory().pools()).allMatch(pool -> pool.joined(0));
+    }
+
+    @Test
+    void aLeaverStaysAMemberWhileUnitsRelinkAndNeverCoordinatesThen() {
+        var cluster = cluster(4);
+        String pool = cluster.coordinators.entrySet().stream()
+                .filter(entry -> entry.getValue() == 0)
+                .findAny()
+                .orElseThrow()
+                .getKey();
+        cluster.insist(1, Edits.state(0, State.DRAINING));
+        cluster.await(
+                () -> !cluster.directory().pool(pool).orElseThrow().replicas().contains(0), 60_000);
+        assertThat(cluster.coordinators.get(pool)).isNotZero();
+        long relinking = cluster.await(
+                () -> !cluster.directory().pool(pool).orElseThrow().members().contains(0), 60_000);
+        assertThat(relinking).isGreaterThanOrEqualTo(Mover.RELINK_MILLIS);
+    }
+
+    @Test
+    void aCopyToANodeThatDiedIsCalledOffByRemovingIt() {
+        var cluster = cluster(3);
+        cluster.start(3);
+        cluster.node(3).whole = false;
+        cluster.insist(0, Edits.add(3));
+        cluster.await(() -> !cluster.node(3).hosted.isEmpty(), 10_000);
+        cluster.kill(3);
+        cluster.insist(0, Edits.state(3, State.LEAVING));
+        cluster.await(() -> state(cluster, 3) == State.REMOVED, 30_000);
+        assertThat(cluster.directory().pools())
+                .allSatisfy(pool -> assertThat(pool.members()).containsExactlyInAnyOrder(0, 1, 2));
+    }
+
+    @Test
+    void aRemovalGoesOnWhenTheCatalogsLeaderIsTheOneToGo() {
+        var cluster = cluster(6);
+        int leader = cluster.leader();
+        cluster.lossShare = 0.02;
+        cluster.insist(5, Edits.state(leader, State.LEAVING));
+        cluster.await(() -> state(cluster, leader) == State.REMOVED, 120_000);
+        assertThat(voters(cluster)).hasSize(5).doesNotContain(leader);
+    }
+
+    @Test
+    void aPoolGrowsToFiveReplicasAndShrinksToOne() {
+        var cluster = cluster(5);
+        for (int count : List.of(5, 1)) {
+            cluster.insist(0, Edits.replicas("p3", count));
+            cluster.await(
+                    () -> cluster.nodes().stream()
+                                            .filter(node -> node.hosted.containsKey("p3"))
+                                            .count()
+                                    == count
+                            && cluster.directory()
+                                            .pool("p3")
+                                            .orElseThrow()
+                                            .replicas()
+                                            .size()
+                                    == count,
+                    120_000);
+        }
+        assertThat(cluster.directory().pool("p3").orElseThrow().members())
+                .containsExactly(cluster.coordinators.get("p3"));
+    }
+
+    @Test
+    void aDrainThatWouldLeaveTooFewNodesIsRefused() {
+        var cluster = cluster(3);
+        assertThat(cluster.insist(0, Edits.state(2, State.DRAINING)).getProblem())
+                .contains("only 2 nodes would be left");
+        assertThat(state(cluster, 2)).isEqualTo(State.ACTIVE);
+    }
+
+    @Test
+    void coordinatorsLeaveARestingNodeAtOnceAndReturnOnlyAfterACalmMinute() {
+        var cluster = cluster(3);
+        cluster.insist(0, Edits.state(2, State.RESTING));
+        cluster.await(() -> !cluster.coordinators.containsValue(2), 2_000);
+        cluster.insist(0, Edits.state(2, State.ACTIVE));
+        cluster.node(1).whole = false;
+        cluster.run(3 * Coordinators.CALM_MILLIS);
+        assertThat(cluster.coordinators).doesNotContainValue(2);
+
+        cluster.node(1).whole = true;
+        assertThat(cluster.await(() -> cluster.coordinators.containsValue(2), 90_000))
+                .isGreaterThan(Coordinators.CALM_MILLIS - 1_000);
+        cluster.run(120_000);
+        var spread = Map.copyOf(cluster.coordinators);
+        cluster.run(120_000);
+        assertThat(cluster.coordinators).isEqualTo(spread);
+    }
+
+    @Test
+    void aMovedUnitIsEnrolledOnlyAfterItsOldPoolHasLoggedTheRetirementAndTheHoldIsOver() {
+        var cluster = cluster(3);
+        cluster.insist(0, Edits.fleet(16, 8));
+        cluster.stalled.add("p0");
+        assertThat(cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p1"))))
+                        .getCountsMap())
+                .isEqualTo(Map.of("moved", 1));
+        cluster.run(60_000);
+        var units = cluster.node(0).units;
+        assertThat(Objects.requireNonNull(units.get("p0")).getFirst().getStanding())
+                .isEqualTo(Unit.Standing.RETIRED);
+        assertThat(units.get("p1")).hasSize(2);
+
+        cluster.stalled.clear();
+        assertThat(cluster.await(() -> Objects.requireNonNull(units.get("p1")).size() == 3, 20_000))
+                .isGreaterThan(13_000);
+        assertThat(Objects.requireNonNull(units.get("p1")).getLast())
+                .extracting(Unit::getName, Unit::getSlot, Unit::getStanding)
+                .containsExactly("u0", 2, Unit.Standing.ACTIVE);
+        assertThat(cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p1"))))
+                        .getCountsMap())
+                .isEqualTo(Map.of("unchanged", 1));
+    }
+}

@@ -1,0 +1,79 @@
+package tidewell.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.PoolRow;
+
+class PlacementTest {
+    private static Contents after(Contents base, CatalogRequest.Builder request) {
+        var draft = new Draft(base);
+        Requests.judge(request.build(), draft, new Census(0, Map.of(), List.of()), 3);
+        return base.with(draft.delta().orElseThrow());
+    }
+
+    private static Contents cluster(int nodes) {
+        return Contents.founding(
+                IntStream.range(0, nodes).mapToObj(Cluster::address).toList());
+    }
+
+    /** The heaviest node over the best that any placement could do. */
+    private static double excess(Directory directory, Function<PoolRow, List<Integer>> nodesOf) {
+        long[] loads = new long[directory.nodes().size()];
+        directory.poolRows().forEach(pool -> nodesOf.apply(pool).forEach(node -> loads[node] += Loads.weight(pool)));
+        var each = Arrays.stream(loads).summaryStatistics();
+        long largest =
+                directory.poolRows().stream().mapToLong(Loads::weight).max().orElseThrow();
+        return each.getMax() / Math.max(each.getAverage(), (double) largest);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 12", "10, 50", "40, 200", "1000, 200"})
+    void poolsThatDifferAHundredfoldAreSpreadEvenly(int nodes, int pools) {
+        for (int seed = 0; seed < 20; seed++) {
+            long[] soldKw = new Random(seed)
+                    .doubles(pools)
+                    .mapToLong(draw -> (long) (4_000 * Math.pow(100, draw)))
+                    .toArray();
+            var directory = after(cluster(nodes), Edits.pools(soldKw)).directory();
+            assertThat(excess(directory, PoolRow::getReplicasList)).isLessThan(1.05);
+            assertThat(excess(directory, pool -> List.of(pool.getFounders(0)))).isLessThan(1.35);
+            assertThat(directory.pools())
+                    .allSatisfy(pool -> assertThat(pool.replicas()).hasSize(3).doesNotHaveDuplicates());
+        }
+    }
+
+    @Test
+    void aReplicaDoesNotMoveToANodeThatWouldRunOutOfSockets() {
+        var direct = IntStream.range(0, 40_000)
+                .mapToObj(i -> Edits.unit("u" + i, "p" + i % 2).setDirect(true));
+        var directory = after(after(cluster(7), Edits.pools(100, 100)), Edits.units(direct))
+                .directory();
+        var loads = new Loads(directory);
+        var pool = directory.poolRow("p0").orElseThrow();
+        assertThat(loads.socketsOn(0)).isEqualTo(13_334);
+        assertThat(loads.gain(pool, 0, 3)).isZero();
+        assertThat(loads.homeFor(pool, List.of(0, 3, 6))).contains(6);
+    }
+
+    @Test
+    void aChangeToOnePoolSendsEachOfAThousandNodesOneRow() {
+        var before =
+                after(cluster(1000), Edits.pools(LongStream.rangeClosed(1, 200).toArray()));
+        var delta = after(before, Edits.replicas("p7", 5))
+                .directory()
+                .since(before.directory().version());
+        assertThat(delta.getPoolsCount()).isOne();
+        assertThat(delta.getSerializedSize()).isLessThan(120);
+    }
+}

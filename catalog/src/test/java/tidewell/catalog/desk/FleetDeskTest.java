@@ -1,0 +1,217 @@
+package tidewell.catalog.desk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import tidewell.catalog.Cluster;
+import tidewell.input.InputException;
+import tidewell.web.Router;
+import tidewell.web.WebServer;
+
+/** The commands, over HTTP, against a node that is not in the catalog's group. */
+class FleetDeskTest {
+    private static final String HEADER = "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\n";
+    private static final String FLEET =
+            HEADER + "u1,north,m1,cloud,5,5,10\nu2,north,m2,direct,7.5,6,13.5\nu3,south,m1,cloud,200,200,400\n";
+
+    @TempDir
+    Path root;
+
+    private WebServer server;
+    private Thread time;
+
+    @BeforeEach
+    void start() throws IOException {
+        var cluster = new Cluster(root, 4, 1);
+        var router = new Router();
+        CatalogApi.mount(router, cluster.node(3).catalog());
+        server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
+                .serve(router);
+        time = Thread.ofPlatform().start(() -> {
+            while (!Thread.interrupted()) {
+                cluster.run(20);
+                LockSupport.parkNanos(1_000_000);
+            }
+        });
+        run("pools", "apply", file("pool,sold_kw\nnorth,1000\nsouth,500\n"));
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        server.close();
+        time.interrupt();
+        time.join();
+    }
+
+    private String file(String text) throws IOException {
+        return Files.writeString(root.resolve("table.csv"), text).toString();
+    }
+
+    /** What it prints, or its refusal. */
+    private String run(String... words) {
+        var out = new StringWriter();
+        var command = new CommandLine(CommandSpec.create())
+                .addSubcommand(new PoolsCommand())
+                .addSubcommand(new UnitsCommand())
+                .addSubcommand(new NodesCommand());
+        command.setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(out))
+                .setExecutionExceptionHandler((problem, _, _) -> {
+                    assertThat(problem).isInstanceOf(InputException.class);
+                    out.append("refused: ").append(problem.getMessage());
+                    return 2;
+                });
+        command.execute(Stream.concat(Stream.of(words), Stream.of("--node", "127.0.0.1:" + server.port()))
+                .toArray(String[]::new));
+        return out.toString();
+    }
+
+    @Test
+    void aDryRunSaysWhatWouldChangeAndARepeatChangesNothing() throws IOException {
+        assertThat(run("units", "apply", file(FLEET), "--dry-run"))
+                .contains("enrol u2 in north", "Dry run", "3 enrolled");
+        assertThat(run("units", "list")).hasLineCount(1);
+        assertThat(run("units", "apply", file(FLEET))).endsWith("3 enrolled\n");
+        assertThat(run("units", "apply", file(FLEET))).isEqualTo("3 unchanged\n");
+        assertThat(run("units", "apply", file(FLEET.replace("7.5", "8")), "--dry-run"))
+                .contains("change u2: discharge_kw 7.5 -> 8", "1 changed, 2 unchanged");
+    }
+
+    @Test
+    void aFileAsASpreadsheetSavesItWorksAndItsSimulatorColumnsAreNotKept() throws IOException {
+        String saved = """
+                \uFEFFOur fleet;;;;;;;;\r
+                \r
+                Unit;Pool;Maker;Link;Discharge_kW;Charge_kW;Capacity_kWh;Owner;sim_gain\r
+                u2;north;m2;Direct;7,5;6;13,5;"M\u00fcller; S\u00f6hne";0,9\r
+                ;;;;;;;;\r
+                """;
+        assertThat(run("units", "apply", file(saved))).endsWith("1 enrolled\n");
+        assertThat(run("units", "list", "north"))
+                .endsWith("u2,north,m2,direct,7.5,6,13.5,\"M\u00fcller; S\u00f6hne\",active,0,,false\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            u1,south,m1,cloud,5,5,10  | line 5: unit "u1" is a duplicate of line 2
+            u9,west,m1,cloud,5,5,10   | line 5: unit "u9" has the unknown pool "west"
+            u9,north,m1,cloud,-5,5,10 | line 5, column discharge_kw: -5 is negative
+            u9,north,m1,radio,5,5,10  | line 5, column link: "radio" is not known
+            u9,north,m1,cloud,5,,10   | line 5: unit "u9" is not enrolled
+            =1+1,north,m1,cloud,5,5,1 | line 5, column unit: "=1+1" would be taken for a formula
+            """)
+    void aBadRowIsNamedAndNothingIsApplied(String row, String message) throws IOException {
+        assertThat(run("units", "apply", file(FLEET + row))).contains("table.csv " + message);
+        assertThat(run("units", "list")).hasLineCount(1);
+    }
+
+    @Test
+    void aUnitIsSuspendedChangedResumedAndRetired() throws IOException {
+        run("units", "apply", file(FLEET));
+        assertThat(run("units", "suspend", "u1", "u2")).endsWith("2 suspended\n");
+        assertThat(run("units", "apply", file(FLEET))).isEqualTo("3 unchanged\n");
+        assertThat(run("units", "change", "u1", "owner=Ada L")).contains("owner (none) -> Ada L");
+        assertThat(run("units", "change", "u1", "charge_kw=-2")).startsWith("refused: charge_kw: -2 is negative");
+        assertThat(run("units", "change", "u1", "colour=red")).contains("\"colour\" is not known");
+        assertThat(run("units", "resume", "u1")).endsWith("1 resumed\n");
+        assertThat(run("units", "retire", "u2")).endsWith("1 retired\n");
+        assertThat(run("units", "apply", file(FLEET))).contains("line 3: unit \"u2\" is retired");
+        assertThat(run("units", "show", "u1")).contains("Ada L", "active");
+        assertThat(run("units", "show", "u7")).contains("never enrolled");
+        assertThat(run("pools", "list")).containsPattern("north +1000 +1 +0 ");
+    }
+
+    @Test
+    void aUnitMovesOnlyWhenAskedToAndAnExportRestoresItsSlots() throws IOException, InterruptedException {
+        run("units", "apply", file(FLEET));
+        assertThat(run("units", "apply", file(FLEET.replace("u1,north", "u1,south"))))
+                .contains("is already in pool north");
+        assertThat(run("units", "move", "u1", "--to", "south")).endsWith("1 moved\n");
+        while (!run("units", "show", "u1").contains("true")) {
+            Thread.sleep(20);
+        }
+        String export = run("units", "list");
+        assertThat(export)
+                .contains("u1,north,m1,cloud,5,5,10,,retired,0,,true", "u1,south,m1,cloud,5,5,10,,active,1,,false");
+        assertThat(run("units", "apply", file(export))).isEqualTo("4 unchanged\n");
+
+        stop();
+        root = root.resolve("restored");
+        Files.createDirectory(root);
+        start();
+        run("units", "apply", file(export));
+        assertThat(run("units", "list")).isEqualTo(export);
+    }
+
+    @Test
+    void aListingGoesOnPastItsFirstPage() throws IOException {
+        String rows = IntStream.range(0, 10_500)
+                .mapToObj(i -> "u" + i + ",north,m1,cloud,5,5,10\n")
+                .collect(Collectors.joining());
+        assertThat(run("units", "apply", file(HEADER + rows))).contains("... and 10400 more");
+        assertThat(run("units", "list", "north")).hasLineCount(10_501).endsWith("active,10499,,false\n");
+    }
+
+    @Test
+    void settingsAreChangedOneAtATimeAndSurviveARepeatOfTheFirstFile() throws IOException {
+        assertThat(run("pools", "set", "south", "offtake_positive=yes", "band_pct=5"))
+                .contains("band_pct 3 -> 5, offtake_positive false -> true");
+        assertThat(run("pools", "apply", file("pool,sold_kw,notes\nnorth,1000,x\nsouth,500,y\n")))
+                .isEqualTo("2 unchanged\n");
+        assertThat(run("pools", "create", "east", "sold_kw=20", "replicas=1")).contains("create east on nodes [");
+        String export = run("pools", "list", "--csv");
+        assertThat(export).containsPattern("east,20,2000,4000,3,10,false,.*,1,3\n");
+        assertThat(run("pools", "apply", file(export))).isEqualTo("3 unchanged\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            set    | north | period_ms=2         | period_ms: 2 is out of range
+            set    | north | period_ms=60000     | must be at least twice period_ms
+            set    | north | deadline_ms=1200    | must be below deadline_ms
+            set    | north | replicas=2          | Give 1, 3, 5 or 7
+            set    | north | replicas=5          | cannot have 5 replicas on 4 nodes
+            set    | north | common_address=2    | would share common_address 2
+            set    | nort  | sold_kw=5           | there is no pool "nort"
+            create | north | sold_kw=5           | pool north exists
+            create | North | sold_kw=5           | only in letter case
+            create | west  | band_pct=5          | give sold_kw to create it
+            create | ../x  | sold_kw=5           | cannot name a pool
+            """)
+    void aBadSettingIsRefused(String verb, String pool, String setting, String message) {
+        String before = run("pools", "list", "--csv");
+        assertThat(run("pools", verb, pool, setting)).startsWith("refused: ").contains(message);
+        assertThat(run("pools", "list", "--csv")).isEqualTo(before);
+    }
+
+    @Test
+    void aMisspeltSettingIsNotTakenForANote() throws IOException {
+        assertThat(run("pools", "apply", file("pool,sold_kw,period_s\nnorth,1000,4\n")))
+                .contains("column period_s: this is not a setting");
+    }
+
+    @Test
+    void nodesAreListed() {
+        assertThat(run("nodes", "list"))
+                .containsPattern("0 +node0:7200 +active .* member")
+                .hasLineCount(5);
+    }
+}
