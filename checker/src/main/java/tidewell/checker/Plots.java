@@ -11,7 +11,7 @@ import tidewell.scenario.Event;
 /** The report's plots. All share one time axis. */
 final class Plots {
     private static final int WIDTH = 1100;
-    private static final double MAX_ERROR_PCT = 12;
+    private static final int MAX_ERROR_PCT = 12;
 
     private final Drill drill;
     private final Axis time;
@@ -45,8 +45,9 @@ final class Plots {
     /** The band is too thin to judge at the scale of the power itself. */
     String error(Judged pool) {
         Axis percent = new Axis(-MAX_ERROR_PCT, MAX_ERROR_PCT);
-        Chart chart =
-                withFaults(new Chart(WIDTH, 130, time, percent, "Power less the target in force, %"), pool.pool());
+        Chart chart = withFaults(
+                new Chart(WIDTH, 130, time, percent, "Power less the target in force, %, cut off at " + MAX_ERROR_PCT),
+                pool.pool());
         double[] seconds = seconds(pool.power());
         double[] errors = new double[seconds.length];
         int target = 0;

@@ -41,14 +41,14 @@ export function powerChart(history, spanMillis, range) {
 }
 
 /**
- * A range that shows the sold power both ways, and anything beyond it.
+ * A range that holds zero and every sample. It grows in tenths of the sold power, so that it seldom moves.
  * @param {Point[]} history
  * @param {number} soldWatts
  */
-export function fullRange(history, soldWatts) {
-  const reach = history.map((point) => Math.max(Math.abs(point.target_watts), Math.abs(point.delivered_watts)));
-  const high = 1.1 * Math.max(soldWatts, 1, ...reach);
-  return { low: -high, high };
+export function rangeOf(history, soldWatts) {
+  const step = Math.max(soldWatts, 1) / 10;
+  const steps = history.flatMap((point) => [point.target_watts / step, point.delivered_watts / step]);
+  return { low: Math.floor(Math.min(0, ...steps) - 0.5) * step, high: Math.ceil(Math.max(0, ...steps) + 0.5) * step };
 }
 
 /** @param {[string, number][]} parts each one's style and size */

@@ -1,6 +1,6 @@
 // All pools at a glance.
 
-import { fullRange, powerChart } from "./chart.js";
+import { powerChart, rangeOf } from "./chart.js";
 import { el, facts, hash, link, panel, table } from "./dom.js";
 import { count, power, sum } from "./format.js";
 import { badge, legend, level, makersPanel, noticesPanel } from "./panels.js";
@@ -9,7 +9,7 @@ import { badge, legend, level, makersPanel, noticesPanel } from "./panels.js";
 /** @import {ClusterNode, Overview, Point, Pool, PoolView} from "./types.js" */
 
 const SPAN_MILLIS = 120_000;
-const MAX_NOTICES = 5;
+const MAX_NOTICES = 4;
 const MAX_NAMED = 12;
 
 /**
@@ -18,7 +18,8 @@ const MAX_NAMED = 12;
  */
 export function overviewPage(overview, feed) {
   const known = overview.pools.flatMap(({ view, condition }) => (view && condition !== "no_data" ? [view] : []));
-  const cards = overview.pools.map((pool) => card(pool, feed.history(pool.name)));
+  const since = performance.now() - SPAN_MILLIS;
+  const cards = overview.pools.map((pool) => card(pool, feed.history(pool.name).filter((point) => point.at >= since)));
   return [
     el("div.summary", [headline(overview), totals(known, overview.pools.length)]),
     el("div.columns", [
@@ -26,7 +27,7 @@ export function overviewPage(overview, feed) {
         el("div.heading", [el("h2", "Pools, last 2 minutes"), legend()]),
         cards.length ? el("div.cards", cards) : el("p.quiet", "There are no pools yet. Create them with: tidewell pools"),
       ]),
-      el("aside", [noticesPanel(overview.notices, MAX_NOTICES), makersPanel(known), nodesPanel(overview.nodes)]),
+      el("aside", [makersPanel(known), nodesPanel(overview.nodes), noticesPanel(overview.notices, MAX_NOTICES)]),
     ]),
   ];
 }
@@ -79,7 +80,7 @@ function card({ name, condition, view }, history) {
     `a.card.${level(condition)}`,
     [
       el("div.heading", [el("h3", name), badge(condition)]),
-      powerChart(history, SPAN_MILLIS, fullRange(history, view?.sold_watts ?? 0)),
+      powerChart(history, SPAN_MILLIS, rangeOf(history, view?.sold_watts ?? 0)),
       facts([
         ["Target", figure((seen) => seen.target_watts)],
         ["Delivery", figure((seen) => seen.figures.delivered_watts)],

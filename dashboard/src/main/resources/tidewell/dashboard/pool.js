@@ -1,6 +1,6 @@
 // One pool: its last five minutes, its reserve, and what it could safely sell.
 
-import { fullRange, powerChart } from "./chart.js";
+import { powerChart, rangeOf } from "./chart.js";
 import { el, facts, link, panel, table } from "./dom.js";
 import { HISTORY_MILLIS } from "./feed.js";
 import { age, count, power } from "./format.js";
@@ -53,11 +53,11 @@ function figures(name, view) {
  * @param {number} soldWatts
  */
 function history(points, soldWatts) {
-  const range = fullRange(points, soldWatts);
+  const range = rangeOf(points, soldWatts);
   return panel(
     "Target and delivery",
     el("div.plot", [
-      el("div.scale", [range.high, 0, range.low].map((watts) => el("span", power(watts, soldWatts)))),
+      el("div.scale", [range.high, (range.high + range.low) / 2, range.low].map((watts) => el("span", power(watts, soldWatts)))),
       powerChart(points, HISTORY_MILLIS, range),
       el("div.times", ["5 min ago", "4", "3", "2", "1", "now"].map((label) => el("span", label))),
     ]),
