@@ -71,6 +71,13 @@
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
       <version>${prometheus.version}</version>
     </dependency>
+    <!-- GPL, so it must never leave the test scope. -->
+    <dependency>
+      <groupId>org.openmuc</groupId>
+      <artifactId>j60870</artifactId>
+      <version>1.5.0</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>com.hivemq</groupId>
       <artifactId>hivemq-mqtt-client</artifactId>

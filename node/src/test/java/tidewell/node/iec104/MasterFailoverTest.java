@@ -1,0 +1,230 @@
+package tidewell.node.iec104;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openmuc.j60870.ASdu;
+import org.openmuc.j60870.ASduType;
+import org.openmuc.j60870.CauseOfTransmission;
+import org.openmuc.j60870.ClientConnectionBuilder;
+import org.openmuc.j60870.Connection;
+import org.openmuc.j60870.ConnectionEventListener;
+import org.openmuc.j60870.ie.IeQualifierOfSetPointCommand;
+import org.openmuc.j60870.ie.IeShortFloat;
+import tidewell.input.Table;
+import tidewell.input.TextFiles;
+import tidewell.node.Node;
+import tidewell.node.NodeConfig;
+import tidewell.web.Authority;
+import tidewell.web.Identity;
+import tidewell.web.NodeClient;
+import tidewell.web.Role;
+
+/** OpenMUC's j60870 against four real nodes with TLS. The pool lives on nodes 0 to 2. */
+@Timeout(120)
+class MasterFailoverTest {
+    private static final int NODES = 4;
+    private static final int PORTS_EACH = 4;
+    private static final int ECHO = 104;
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+    private static final Identity OPERATOR = new Identity(Role.OPERATOR, "tso", Set.of("north"));
+
+    record PoolSeen(int coordinator) {}
+
+    record Status(List<PoolSeen> pools) {}
+
+    @TempDir
+    Path root;
+
+    private final List<Node> nodes = new ArrayList<>();
+    private final List<Integer> ports = new ArrayList<>();
+    private Authority authority;
+
+    /** Like a control system, it dials again whenever its connection is lost. */
+    private final class Master implements ConnectionEventListener, AutoCloseable {
+        final BlockingQueue<Boolean> confirmations = new LinkedBlockingQueue<>();
+        final BlockingQueue<Float> echoes = new LinkedBlockingQueue<>();
+        final int node;
+
+        @Nullable
+        Connection connection;
+
+        Master(int node) {
+            this.node = node;
+        }
+
+        Connection connection() throws IOException {
+            if (connection == null || connection.isClosed()) {
+                connection = new ClientConnectionBuilder(LOOPBACK)
+                        .setSocketFactory(
+                                authority.credentials(OPERATOR).sslContext().getSocketFactory())
+                        .setPort(port(node, 3))
+                        .build();
+                connection.startDataTransfer(this, 10_000);
+            }
+            return connection;
+        }
+
+        boolean offer(int commonAddress, float kilowatts) throws InterruptedException {
+            confirmations.clear();
+            try {
+                connection()
+                        .setShortFloatCommand(
+                                commonAddress,
+                                CauseOfTransmission.ACTIVATION,
+                                1,
+                                new IeShortFloat(kilowatts),
+                                new IeQualifierOfSetPointCommand(0, false));
+                return Objects.equals(confirmations.poll(10, TimeUnit.SECONDS), true);
+            } catch (IOException lost) {
+                return false;
+            }
+        }
+
+        void insist(float kilowatts) throws InterruptedException {
+            while (!offer(1, kilowatts)) {
+                Thread.sleep(200);
+            }
+        }
+
+        @Override
+        public void newASdu(ASdu asdu) {
+            if (asdu.getTypeIdentification() == ASduType.C_SE_NC_1
+                    && asdu.getCauseOfTransmission() != CauseOfTransmission.ACTIVATION_TERMINATION) {
+                confirmations.add(!asdu.isNegativeConfirm());
+            }
+            Arrays.stream(asdu.getInformationObjects())
+                    .filter(object -> object.getInformationObjectAddress() == ECHO)
+                    .forEach(object -> echoes.add(((IeShortFloat) object.getInformationElements()[0][0]).getValue()));
+        }
+
+        @Override
+        public void connectionClosed(IOException cause) {
+            confirmations.add(false);
+        }
+
+        @Override
+        public void dataTransferStateChanged(boolean stopped) {}
+
+        @Override
+        public void close() {
+            Optional.ofNullable(connection).ifPresent(Connection::close);
+        }
+    }
+
+    @BeforeEach
+    void start() throws IOException {
+        authority = Authority.create(root.resolve("pki"));
+        var held = new ArrayList<ServerSocket>();
+        while (held.size() < NODES * PORTS_EACH) {
+            held.add(new ServerSocket(0, 1, LOOPBACK));
+        }
+        for (var socket : held) {
+            ports.add(socket.getLocalPort());
+            socket.close();
+        }
+        String founders = IntStream.range(0, NODES)
+                .mapToObj(id -> "{id: %d, host: 127.0.0.1, peer_port: %d, http_port: %d, mqtt_port: %d}"
+                        .formatted(id, port(id, 0), port(id, 1), port(id, 2)))
+                .collect(Collectors.joining(", "));
+        for (int id = 0; id < NODES; id++) {
+            String config = "{node: %d, data: data%d, iec104_port: %d, tls: '%s', nodes: [%s]}"
+                    .formatted(id, id, port(id, 3), authority.issue(Identity.node(id), List.of("127.0.0.1")), founders);
+            nodes.add(Node.start(NodeConfig.read(Files.writeString(root.resolve(id + ".yaml"), config))));
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(Node::close);
+    }
+
+    private int port(int node, int which) {
+        return ports.get(node * PORTS_EACH + which);
+    }
+
+    private NodeClient admin(int node) {
+        return new NodeClient(
+                URI.create("https://127.0.0.1:" + port(node, 1)),
+                authority.credentials(new Identity(Role.ADMIN, "desk", Set.of())));
+    }
+
+    private int coordinator() throws InterruptedException {
+        try (var client = admin(0)) {
+            while (true) {
+                var known = client.get("/v1/status", Status.class).pools().stream()
+                        .findFirst()
+                        .filter(pool -> pool.coordinator() >= 0);
+                if (known.isPresent()) {
+                    return known.get().coordinator();
+                }
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    /** Without repeats, since a setpoint that was sent twice may have been accepted twice. */
+    private List<Double> recordedTargets(int node) throws IOException {
+        var targets = new ArrayList<Double>();
+        try (var client = admin(node);
+                var csv = client.open("/v1/pools/north/revisions.csv")) {
+            Table.read("revisions", TextFiles.utf8(csv), List.of("revision", "target_kw"), row -> {
+                if (row.number("revision") == 0
+                        && (targets.isEmpty() || targets.getLast() != row.number("target_kw"))) {
+                    targets.add(row.number("target_kw"));
+                }
+            });
+        }
+        return targets;
+    }
+
+    @Test
+    void confirmedSetpointsAreRecordedInOrderThroughTheLossOfTheCoordinator() throws Exception {
+        try (var client = admin(3)) {
+            client.call(
+                    "POST",
+                    "/v1/pools",
+                    "text/csv",
+                    "pool,sold_kw\nnorth,1000\nsouth,10\n".getBytes(StandardCharsets.UTF_8),
+                    Object.class);
+        }
+        int coordinator = coordinator();
+        try (var active = new Master(coordinator);
+                var standby = new Master(3)) {
+            active.insist(100);
+            active.insist(200);
+            assertThat(active.offer(2, 5)).as("another operator's pool").isFalse();
+            nodes.get(coordinator).close();
+            assertThat(active.offer(1, 250)).isFalse();
+            standby.insist(300);
+            standby.insist(-400);
+            while (!Objects.equals(standby.echoes.poll(1, TimeUnit.SECONDS), -400f)) {
+                standby.connection();
+            }
+        }
+        assertThat(recordedTargets((coordinator + 1) % 3)).containsExactly(100.0, 200.0, 300.0, -400.0);
+    }
+}
