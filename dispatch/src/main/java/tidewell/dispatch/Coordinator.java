@@ -64,6 +64,11 @@ final class Coordinator {
             proposed.answer(new Answer.Accepted(allocation.getEpoch()));
             proposed = null;
         }
+        // Only a commit shows that the operator is silent. A coordinator that was paused has merely not heard it.
+        if (!allocation.getOutdated() && shareToFollow(allocation.getAgeMs()) < 1) {
+            String cause = "no new target has come, so the pool ramps to zero";
+            parts.notices().raise(allocation.getEpoch(), Notice.Kind.OPERATOR_SILENT, allocation.getTargetW(), cause);
+        }
         world.loop().execute(this::acceptNext);
     }
 
@@ -121,14 +126,6 @@ final class Coordinator {
             return;
         }
         double share = shareToFollow(nowMillis - due.getAsLong());
-        if (share < 1) {
-            parts.notices()
-                    .raise(
-                            last.getEpoch(),
-                            Notice.Kind.OPERATOR_SILENT,
-                            last.getTargetW(),
-                            "no new target has come, so the pool ramps to zero");
-        }
         long aimWatts = Math.round(last.getTargetW() * share);
         boolean newAim = parts.target().aim(last.getEpoch(), aimWatts, due.getAsLong());
         Optional<Plan> plan = Optional.empty();

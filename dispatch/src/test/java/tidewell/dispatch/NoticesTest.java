@@ -86,6 +86,14 @@ class NoticesTest {
     }
 
     @Test
+    void aCoordinatorThatCannotCommitDoesNotBlameTheOperator() {
+        bench.answer(0, 1, 40_000);
+        bench.committing = false;
+        bench.run(15_000);
+        assertThat(bench.node(0).notices).isEmpty();
+    }
+
+    @Test
     void aSilentOperatorIsToldAndThePoolRampsToZero() {
         bench.answer(0, 1, 40_000);
         bench.run(30_000);
