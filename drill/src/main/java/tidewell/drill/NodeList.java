@@ -22,8 +22,13 @@ final class NodeList {
     private @Nullable Path tls;
 
     List<NodeClient> clients() {
+        return clientsAs(tls);
+    }
+
+    /** The same nodes under another identity, if one is given. */
+    List<NodeClient> clientsAs(@Nullable Path identity) {
         return addresses.stream()
-                .map(address -> NodeOptions.client(address, tls))
+                .map(address -> NodeOptions.client(address, identity == null ? tls : identity))
                 .toList();
     }
 

@@ -29,6 +29,7 @@ import tidewell.input.TableWriter;
 import tidewell.scenario.NodeFault;
 import tidewell.scenario.NodeSelector;
 import tidewell.scenario.Scenario;
+import tidewell.web.NodeClient;
 
 @Command(
         name = "operate",
@@ -50,7 +51,7 @@ public final class OperateCommand implements Subcommand {
         private Path scenarioFile;
 
         @Mixin
-        private NodeList nodes = new NodeList();
+        NodeList nodes = new NodeList();
 
         abstract void run(Scenario scenario, RemoteCluster cluster, Progress progress)
                 throws IOException, InterruptedException;
@@ -90,6 +91,12 @@ public final class OperateCommand implements Subcommand {
                 description = "The wall clock at the scenario's time 0, as given to the simulators.")
         private long zeroMicros;
 
+        @Option(
+                names = "--operator-tls",
+                paramLabel = "DIR",
+                description = "With --tls: an operator of all the pools. An administrator may not send targets.")
+        private @Nullable Path operatorIdentity;
+
         @Option(names = "--out", required = true, paramLabel = "DIR", description = "The history's folder.")
         private Path out;
 
@@ -102,11 +109,12 @@ public final class OperateCommand implements Subcommand {
                         "--start-at-us puts the first target %,d s from now.".formatted((long) leadSeconds)
                                 + " Give a time in the next day, in microseconds since 1970.");
             }
+            List<NodeClient> senders = nodes.clientsAs(operatorIdentity);
             Files.createDirectories(out);
             progress.say("The first target is due in %d s".formatted((long) leadSeconds));
             var costs =
                     new NodeCosts(cluster, node -> cluster.watch().vitals(node).usage());
-            try (var operator = new Operator(cluster.nodes(), cluster.watch(), () -> cutOffSides(times));
+            try (var operator = new Operator(senders, cluster.watch(), () -> cutOffSides(times));
                     var tasks = Tasks.dedicated("operate")) {
                 tasks.start(() -> operator.send(scenario.targets(), zeroMicros));
                 tasks.start(() -> costs.measure(times));
@@ -115,6 +123,9 @@ public final class OperateCommand implements Subcommand {
                 WallClock.sleepUntil(times.at(times.endSeconds()));
                 tasks.finish();
                 operator.writeHistory(out);
+                operator.firstFinalRefusal().ifPresent(progress::warn);
+            } finally {
+                senders.forEach(NodeClient::close);
             }
             costs.write(out);
             var events = new EventLog();

@@ -24,6 +24,7 @@ record Attempt(DueTarget target, int node, long sentMicros, long answeredMicros,
     /** A node answers within about 2 s, and an acceptance after the target's 4 s changes nothing. */
     static final Duration TIMEOUT = Duration.ofSeconds(4);
 
+    private static final int FORBIDDEN = 403;
     private static final int UNAVAILABLE = 503;
 
     sealed interface Outcome {}
@@ -68,7 +69,7 @@ record Attempt(DueTarget target, int node, long sentMicros, long answeredMicros,
         return switch (json.path("answer").asString("")) {
             case "accepted" -> new Accepted(json.required("epoch").asLong());
             case "refused" -> new Refused(reason, status != UNAVAILABLE);
-            default -> new Unknown(reason);
+            default -> status == FORBIDDEN ? new Refused(reason, true) : new Unknown(reason);
         };
     }
 

@@ -9,11 +9,13 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tidewell.drill.support.Tasks;
 import tidewell.drill.support.WallClock;
 import tidewell.input.TableWriter;
@@ -113,6 +115,19 @@ public final class Operator implements AutoCloseable {
             answered.countDown();
         });
         return answered;
+    }
+
+    /** Why a target was refused for good, if one was. That is a fault of the scenario or the setup. */
+    public Optional<String> firstFinalRefusal() {
+        return attempts.stream()
+                .flatMap(attempt -> attempt.outcome() instanceof Attempt.Refused refused && refused.forGood()
+                        ? Stream.of("%s refused target %s: %s"
+                                .formatted(
+                                        attempt.target().pool(),
+                                        attempt.target().seq(),
+                                        refused.reason()))
+                        : Stream.empty())
+                .findFirst();
     }
 
     /** Writes {@code operator.csv} and {@code notices.csv}. */

@@ -69,11 +69,15 @@ public final class RemoteCluster implements AutoCloseable {
             List<PoolView> views = watch.views(pool, watch.allNodes());
             long passed = views.stream().filter(PoolView::ready).filter(test).count();
             if (passed < scenario.replicas()) {
-                return Optional.of("only %d of %s's %d replicas %s: %s"
-                        .formatted(passed, pool, scenario.replicas(), state, views));
+                return Optional.of("only %d of %s's %d replicas %s%s"
+                        .formatted(passed, pool, scenario.replicas(), state, oneToALine(views)));
             }
         }
         return Optional.empty();
+    }
+
+    private static String oneToALine(List<PoolView> views) {
+        return views.stream().map(view -> "\n    " + view).collect(Collectors.joining());
     }
 
     @Override

@@ -15,7 +15,7 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
     private static final int UNITS_PER_SIMULATOR = 15_000;
     private static final int MAX_UNITS_PER_SIMULATOR = 100_000;
     /** Jars, logs, and links to peers and clouds. */
-    private static final int OTHER_OPEN_FILES = 1_000;
+    private static final int OTHER_OPEN_FILES = 3_000;
 
     private static final int BASE_HEAP_MIB = 512;
     private static final int NODE_HEAP_KIB_PER_UNIT = 12;
@@ -74,7 +74,7 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
     public int simulators() {
         int bySpeed = Math.min(Math.ceilDiv(units, UNITS_PER_SIMULATOR), machine.cores / 2);
         int bySize = Math.ceilDiv(units, MAX_UNITS_PER_SIMULATOR);
-        // The parts are not exactly even.
+        // A link that is being replaced may hold two sockets.
         int byFiles = (int) Math.ceilDiv(directLinks(directUnits, replicas), linkRoom(machine) * 3 / 4);
         return Math.max(Math.max(bySpeed, bySize), byFiles);
     }
