@@ -1,0 +1,107 @@
+package tidewell.simulator.conformance;
+
+import static tidewell.simulator.conformance.Finding.require;
+
+import tidewell.agent.Agent;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+/** The rules about which commands are applied, and for how long. */
+final class FenceRules {
+    private static final int SHORT_HOLD_MILLIS = 1_500;
+    private static final int HOLD_TOLERANCE_MILLIS = 500;
+    private static final long OUTAGE_MILLIS = 3_000;
+
+    private FenceRules() {}
+
+    static void apply(Probe probe) throws InterruptedException {
+        long stamp = probe.nextEpoch(2);
+        probe.send(stamp, probe.command());
+        Report report = probe.expect(
+                Probe.ANSWER_MILLIS,
+                next -> Probe.stampOf(next) == stamp,
+                "no report named the command's epoch and revision. Its journal must be empty when the test starts");
+        require(report.getSetpointW() == probe.watts, "it reports a setpoint of " + report.getSetpointW() + " W");
+        long holdMillis = (long) report.getAppliedAgeMs() + report.getHoldLeftMs();
+        require(
+                Math.abs(holdMillis - Agent.MAX_HOLD_MILLIS) <= HOLD_TOLERANCE_MILLIS,
+                "applied_age_ms and hold_left_ms add up to " + holdMillis + ", not to the command's hold");
+    }
+
+    static void order(Probe probe) throws InterruptedException {
+        long earlierEpoch = probe.nextEpoch(9);
+        long stamp = probe.nextEpoch(5);
+        probe.apply(stamp, probe.command());
+        probe.expectRefusal(probe.token(), stamp - 1, probe.command(), "an earlier revision");
+        probe.expectRefusal(probe.raiseToken(), earlierEpoch, probe.command(), "an earlier epoch");
+        probe.send(stamp + 1, probe.command());
+        probe.expect(
+                Probe.ANSWER_MILLIS,
+                report -> Probe.stampOf(report) == stamp + 1,
+                "it did not apply a later revision of the same epoch");
+    }
+
+    static void copies(Probe probe) throws InterruptedException {
+        long stamp = probe.applyAfresh(Agent.MAX_HOLD_MILLIS);
+        Report before = probe.settledReport();
+        probe.nodes.holders().forEach(holder -> probe.send(holder, probe.token(), stamp, probe.command()));
+        Report after = probe.settledReport();
+        require(
+                appliedMillis(after) < before.getClockMs()
+                        && Probe.recordOf(stamp, after).isEmpty(),
+                "it applied a copy of the command in force");
+    }
+
+    static void token(Probe probe) throws InterruptedException {
+        probe.apply(probe.nextEpoch(0), probe.command());
+        probe.expectRefusal(probe.token() - 1, probe.nextEpoch(0), probe.command(), "a command with a lower token");
+        probe.send(
+                probe.firstHolder(),
+                probe.raiseToken(),
+                probe.nextEpoch(0),
+                probe.command().setApplyByMs(0));
+        probe.expectRefusal(
+                probe.token() - 1,
+                probe.nextEpoch(0),
+                probe.command(),
+                "a command with a lower token than that of one which it had refused");
+    }
+
+    static void deadline(Probe probe) throws InterruptedException {
+        probe.apply(probe.nextEpoch(0), probe.command());
+        Command.Builder late = probe.command().setApplyByMs(probe.nextReport().getClockMs());
+        probe.expectRefusal(probe.token(), probe.nextEpoch(0), late, "a command after its apply_by_ms");
+    }
+
+    static void bootId(Probe probe) throws InterruptedException {
+        probe.apply(probe.nextEpoch(0), probe.command());
+        Command.Builder command = probe.command();
+        command.setBootId(command.getBootId() ^ (1L << 1));
+        probe.expectRefusal(probe.token(), probe.nextEpoch(0), command, "a command for another boot");
+    }
+
+    static void hold(Probe probe) throws InterruptedException {
+        Report endless = probe.apply(probe.nextEpoch(0), probe.command(60_000));
+        require(endless.getHoldLeftMs() <= Agent.MAX_HOLD_MILLIS, "it took a hold of more than 10 s");
+        long stamp = probe.applyAfresh(SHORT_HOLD_MILLIS);
+        probe.ports.cut();
+        Thread.sleep(OUTAGE_MILLIS);
+        probe.ports.mend();
+        Report back = probe.expect(Probe.RECONNECT_MILLIS, _ -> true, "it did not reconnect after an outage");
+        require(back.getSetpointW() == 0 && back.getHoldLeftMs() == 0, "its setpoint outlasted the hold");
+        probe.sendReceipt(stamp - 1);
+        DeliveryRecord record = probe.await(
+                        Probe.ANSWER_MILLIS,
+                        report -> Probe.recordOf(stamp, report).isPresent())
+                .flatMap(report -> Probe.recordOf(stamp, report))
+                .orElseThrow(() -> Finding.untested("it made no record that shows when the setpoint ended"));
+        require(
+                Math.abs(record.getInForceMs() - SHORT_HOLD_MILLIS) <= HOLD_TOLERANCE_MILLIS,
+                "with its links down, a hold of " + SHORT_HOLD_MILLIS + " ms lasted " + record.getInForceMs() + " ms");
+    }
+
+    private static long appliedMillis(Report report) {
+        return report.getClockMs() - report.getAppliedAgeMs();
+    }
+}

@@ -1,0 +1,76 @@
+package tidewell.simulator.conformance;
+
+import static tidewell.simulator.conformance.Finding.require;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tidewell.agent.Agent;
+import tidewell.protocol.unit.Report;
+
+/** The rules about connections and reports. */
+final class LinkRules {
+    private static final int REPORTS_WATCHED = 8;
+    private static final long MIN_GAP_MILLIS = Agent.REPORT_PERIOD_MILLIS - 10;
+    private static final long MAX_GAP_MILLIS = Agent.REPORT_PERIOD_MILLIS + 125;
+    /** This catches a wrong unit or a stopped clock. The 0.2% that the fence allows takes a laboratory to check. */
+    private static final double CLOCK_RATE_TOLERANCE = 0.25;
+
+    private LinkRules() {}
+
+    static void holders(Probe probe) throws InterruptedException {
+        for (int holder : probe.nodes.holders()) {
+            require(
+                    probe.awaitAt(holder, Probe.RECONNECT_MILLIS, _ -> true).isPresent(),
+                    "it does not report to both holders of its shard");
+        }
+        require(
+                probe.nodes.heard().stream().allMatch(heard -> heard.shard() == StandIn.SHARD),
+                "its reports do not name shard " + StandIn.SHARD + ", its slot modulo the number of shards");
+        long stamp = probe.nextEpoch(0);
+        probe.send(probe.nodes.holders().getLast(), probe.token(), stamp, probe.command());
+        probe.expect(
+                Probe.ANSWER_MILLIS,
+                report -> Probe.stampOf(report) == stamp,
+                "it did not apply a command from its second holder");
+    }
+
+    static void reports(Probe probe) throws InterruptedException {
+        int from = probe.nodes.heard().size();
+        for (int i = 0; i < REPORTS_WATCHED; i++) {
+            probe.nextReport();
+        }
+        List<StandIn.Heard> heard = probe.nodes.heard().stream()
+                .skip(from)
+                .filter(one -> one.node() == probe.firstHolder())
+                .toList();
+        List<Report> reports = heard.stream().map(StandIn.Heard::report).toList();
+        long bootId = reports.getFirst().getBootId();
+        require(
+                bootId != 0 && reports.stream().allMatch(report -> report.getBootId() == bootId),
+                "its boot id is zero, or changes while it runs");
+        long[] gapsMillis = IntStream.range(1, reports.size())
+                .mapToLong(i -> reports.get(i).getClockMs() - reports.get(i - 1).getClockMs())
+                .sorted()
+                .toArray();
+        require(gapsMillis[0] >= 0, "its clock went back");
+        double rate =
+                (double) (reports.getLast().getClockMs() - reports.getFirst().getClockMs())
+                        / (heard.getLast().atMillis() - heard.getFirst().atMillis());
+        require(Math.abs(rate - 1) <= CLOCK_RATE_TOLERANCE, "its clock_ms does not count milliseconds");
+        long medianMillis = gapsMillis[gapsMillis.length / 2];
+        require(
+                medianMillis >= MIN_GAP_MILLIS && medianMillis <= MAX_GAP_MILLIS,
+                "it reports every " + medianMillis + " ms");
+    }
+
+    static void welcome(Probe probe) throws InterruptedException {
+        probe.awaitAt(probe.nodes.holders().getLast(), Probe.RECONNECT_MILLIS, _ -> true)
+                .orElseThrow(() -> Finding.untested("it does not report to its second holder"));
+        probe.nodes.moveShards();
+        probe.settledReport();
+        require(
+                probe.awaitAt(probe.nodes.holders().getLast(), Probe.ANSWER_MILLIS, _ -> true)
+                        .isPresent(),
+                "it did not move to the holders in the Welcome of the highest layout_version");
+    }
+}

@@ -1,0 +1,185 @@
+package tidewell.simulator.conformance;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import tidewell.agent.Agent;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Receipt;
+import tidewell.protocol.unit.Receipts;
+import tidewell.protocol.unit.Report;
+
+/** What the rules are tested with: commands to the agent, and waiting for what it then reports. */
+final class Probe {
+    static final long ANSWER_MILLIS = 6_000;
+    static final long RECONNECT_MILLIS = 15_000;
+
+    /** Long enough for a command to reach the unit before its next report is made. */
+    private static final long SETTLE_MILLIS = 600;
+
+    final Ports ports;
+    final StandIn nodes;
+    final int watts;
+
+    private final Subject subject;
+    private final String firstNode;
+    private long token = 10;
+    private long epoch = 100;
+
+    Probe(Ports ports, String firstNode, Subject subject, int watts) {
+        this.ports = ports;
+        this.nodes = ports.nodes;
+        this.firstNode = firstNode;
+        this.subject = subject;
+        this.watts = watts;
+    }
+
+    static long stampOf(Report report) {
+        return Stamp.of(report.getEpoch(), report.getRevision());
+    }
+
+    static long stampOf(DeliveryRecord record) {
+        return Stamp.of(record.getEpoch(), record.getRevision());
+    }
+
+    static List<Long> recordsIn(Report report) {
+        return report.getRecordsList().stream().map(Probe::stampOf).toList();
+    }
+
+    static Optional<DeliveryRecord> recordOf(long stamp, Report report) {
+        return report.getRecordsList().stream()
+                .filter(record -> stampOf(record) == stamp)
+                .findFirst();
+    }
+
+    /** Switches the unit on, and waits for its first report. */
+    Optional<Report> boot() throws InterruptedException {
+        int from = nodes.heard().size();
+        subject.powerOn(firstNode);
+        return nodes.await(subject.bootMillis(), () -> {
+            subject.requireRunning();
+            return nodes.heard().stream().skip(from).findFirst().map(StandIn.Heard::report);
+        });
+    }
+
+    /** Returns the first report of the new boot. */
+    Report reboot() throws InterruptedException {
+        subject.powerOff();
+        ports.cut();
+        ports.mend();
+        Report first = boot().orElseThrow(() -> Finding.broken("it did not report again after a power cut"));
+        nextReport();
+        return first;
+    }
+
+    long token() {
+        return token;
+    }
+
+    long raiseToken() {
+        return ++token;
+    }
+
+    /** The stamp of a revision of an epoch that is higher than all before. */
+    long nextEpoch(int revision) {
+        return Stamp.of(++epoch, revision);
+    }
+
+    /** A command that the agent has no reason to refuse. */
+    Command.Builder command(int holdMillis) {
+        StandIn.Heard last = nodes.heard().getLast();
+        long clockMillis = last.report().getClockMs() + StandIn.nowMillis() - last.atMillis();
+        return Command.newBuilder()
+                .setSlot(StandIn.SLOT)
+                .setBootId(last.report().getBootId())
+                .setApplyByMs(clockMillis + ANSWER_MILLIS)
+                .setSetpointW(watts)
+                .setHoldMs(holdMillis);
+    }
+
+    Command.Builder command() {
+        return command(Agent.MAX_HOLD_MILLIS);
+    }
+
+    int firstHolder() {
+        return nodes.holders().getFirst();
+    }
+
+    void send(int node, long withToken, long stamp, Command.Builder command) {
+        var commands = Commands.newBuilder()
+                .setToken(withToken)
+                .setEpoch(Stamp.epoch(stamp))
+                .setRevision(Stamp.revision(stamp))
+                .addCommands(command);
+        nodes.send(node, Downlink.newBuilder().setCommands(commands));
+    }
+
+    void send(long stamp, Command.Builder command) {
+        send(firstHolder(), token, stamp, command);
+    }
+
+    void sendReceipt(long stamp) {
+        var receipt = Receipt.newBuilder()
+                .setSlot(StandIn.SLOT)
+                .setEpoch(Stamp.epoch(stamp))
+                .setRevision(Stamp.revision(stamp));
+        nodes.send(
+                firstHolder(),
+                Downlink.newBuilder().setReceipts(Receipts.newBuilder().addReceipts(receipt)));
+    }
+
+    /** A step toward some other rule, which cannot be tested if this fails. */
+    Report apply(long stamp, Command.Builder command) throws InterruptedException {
+        send(stamp, command);
+        return await(ANSWER_MILLIS, report -> stampOf(report) == stamp)
+                .orElseThrow(() -> Finding.untested("it did not apply a good command"));
+    }
+
+    /** Applies a new epoch and acknowledges all before it, so that no old record hides a new one. Returns its stamp. */
+    long applyAfresh(int holdMillis) throws InterruptedException {
+        long stamp = nextEpoch(0);
+        apply(stamp, command(holdMillis));
+        sendReceipt(stamp - 1);
+        return stamp;
+    }
+
+    /** Sends a command that must be refused, marked by a setpoint that no other command has. */
+    void expectRefusal(long withToken, long stamp, Command.Builder command, String what) throws InterruptedException {
+        send(firstHolder(), withToken, stamp, command.setSetpointW(-watts));
+        Finding.require(settledReport().getSetpointW() != -watts, "it applied " + what);
+    }
+
+    Report expect(long timeoutMillis, Predicate<Report> test, String otherwise) throws InterruptedException {
+        return await(timeoutMillis, test).orElseThrow(() -> Finding.broken(otherwise));
+    }
+
+    Report nextReport() throws InterruptedException {
+        return await(ANSWER_MILLIS, _ -> true).orElseThrow(() -> Finding.untested("it has stopped reporting"));
+    }
+
+    Report settledReport() throws InterruptedException {
+        Thread.sleep(SETTLE_MILLIS);
+        return nextReport();
+    }
+
+    /** The first report from now on that passes the test, as this node hears it. */
+    Optional<Report> awaitAt(int node, long timeoutMillis, Predicate<Report> test) throws InterruptedException {
+        int from = nodes.heard().size();
+        return nodes.await(
+                timeoutMillis,
+                () -> nodes.heard().stream()
+                        .skip(from)
+                        .filter(heard -> heard.node() == node)
+                        .map(StandIn.Heard::report)
+                        .filter(test)
+                        .findFirst());
+    }
+
+    Optional<Report> await(long timeoutMillis, Predicate<Report> test) throws InterruptedException {
+        return awaitAt(firstHolder(), timeoutMillis, test);
+    }
+}

@@ -1,0 +1,72 @@
+package tidewell.simulator.conformance;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidewell.input.InputException;
+
+/** An agent that is a program on this machine. A power cut is a SIGKILL. */
+final class Program implements Subject, AutoCloseable {
+    private static final long BOOT_MILLIS = 20_000;
+
+    private final List<String> command;
+    private final Path folder;
+    private @Nullable Process process;
+
+    Program(List<String> command) throws IOException {
+        this.command = command;
+        folder = Files.createTempDirectory("tidewell-conformance");
+        Runtime.getRuntime().addShutdownHook(new Thread(this::powerOff));
+    }
+
+    @Override
+    public synchronized void powerOn(String node) {
+        List<String> words = command.stream()
+                .map(word -> word.replace("{node}", node).replace("{dir}", folder.toString()))
+                .toList();
+        try {
+            process = new ProcessBuilder(words)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+        } catch (IOException problem) {
+            throw new InputException(problem.getMessage() + ". Check the agent's command after --.", problem);
+        }
+    }
+
+    @Override
+    public synchronized void powerOff() {
+        if (process != null) {
+            List<ProcessHandle> children = process.descendants().toList();
+            process.destroyForcibly().onExit().join();
+            children.forEach(ProcessHandle::destroyForcibly);
+            process = null;
+        }
+    }
+
+    @Override
+    public synchronized void requireRunning() {
+        if (process != null && !process.isAlive()) {
+            throw Finding.broken("its program exited with status " + process.exitValue());
+        }
+    }
+
+    @Override
+    public long bootMillis() {
+        return BOOT_MILLIS;
+    }
+
+    @Override
+    public void close() throws IOException {
+        powerOff();
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+}

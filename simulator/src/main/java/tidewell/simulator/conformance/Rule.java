@@ -1,0 +1,27 @@
+package tidewell.simulator.conformance;
+
+import java.util.List;
+
+/** A rule of the unit protocol, under the name that the reference page gives it. */
+record Rule(String name, String statement, Test test) {
+    interface Test {
+        void run(Probe probe) throws InterruptedException;
+    }
+
+    static final List<Rule> ALL = List.of(
+            new Rule("reports", "reports every 500 ms, with a boot id and a steady clock", LinkRules::reports),
+            new Rule("apply", "applies a good command, and says so", FenceRules::apply),
+            new Rule("holders", "reports to every holder, and obeys each", LinkRules::holders),
+            new Rule("order", "applies commands only in rising (epoch, revision)", FenceRules::order),
+            new Rule("copies", "applies a command once", FenceRules::copies),
+            new Rule("token", "refuses a token below the highest that it has seen", FenceRules::token),
+            new Rule("deadline", "refuses a command from its apply_by_ms on", FenceRules::deadline),
+            new Rule("boot-id", "refuses a command for another boot", FenceRules::bootId),
+            new Rule("hold", "ends a setpoint when its hold does, even with no link", FenceRules::hold),
+            new Rule("meter", "meters watts above the baseline, discharge positive", RecordRules::meter),
+            new Rule("records", "makes one record for each command, and repeats it", RecordRules::records),
+            new Rule("receipts", "forgets just the records that a receipt covers", RecordRules::receipts),
+            new Rule("backlog", "sends a backlog oldest first, 64 records at a time", RecordRules::backlog),
+            new Rule("reboot", "keeps only its token and closed records through a power cut", RecordRules::reboot),
+            new Rule("welcome", "follows its shard to other holders", LinkRules::welcome));
+}

@@ -1,0 +1,16 @@
+package tidewell.simulator.conformance;
+
+/** The agent under test, as something that can be switched on and off. */
+interface Subject {
+    /** Starts it, with the host:port of the node to say Hello to. */
+    void powerOn(String node);
+
+    /** Stops it with no chance to tidy up, and returns once it is off. */
+    void powerOff();
+
+    /** How long it may take from being switched on to its first report. */
+    long bootMillis();
+
+    /** Throws a finding if it is known to have stopped by itself. */
+    default void requireRunning() {}
+}

@@ -1,0 +1,144 @@
+package tidewell.simulator.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.Report;
+import tidewell.simulator.conformance.Examination.Result;
+import tidewell.simulator.conformance.Examination.Verdict;
+
+/** Each examination mostly waits for reports, so they all run at once. */
+class ConformanceTest {
+    private record Flaw(String rule, String finding, Consumer<JavaUnit> plant) {}
+
+    private static final List<Flaw> FLAWS = List.of(
+            new Flaw("reports", "it reports every", unit -> unit.reportPeriodMillis = 250),
+            saying("reports", "does not count milliseconds", report -> report.setClockMs(report.getClockMs() * 1000)),
+            saying("apply", "add up to", Report.Builder::clearHoldLeftMs),
+            new Flaw("holders", "both holders", unit -> unit.choosing = holders -> holders.subList(0, 1)),
+            hearing(
+                    "order",
+                    "an earlier revision",
+                    (batch, _) -> batch.setRevision(batch.getRevision() == 4 ? 6 : batch.getRevision())),
+            new Flaw("copies", "a copy", ConformanceTest::takeCopiesForNew),
+            hearing("token", "a lower token", (batch, _) -> batch.setToken(1)),
+            hearing(
+                    "token",
+                    "which it had refused",
+                    (batch, command) -> batch.setToken(command.getApplyByMs() == 0 ? 0 : batch.getToken())),
+            hearing("deadline", "after its apply_by_ms", (_, command) -> command.setApplyByMs(Long.MAX_VALUE)),
+            new Flaw("boot-id", "another boot", ConformanceTest::useOwnBootId),
+            new Flaw("hold", "with its links down", unit -> unit.needsLinkToEndHold = true),
+            saying("meter", "sign and unit", report -> report.setDeliveredW(-report.getDeliveredW())),
+            saying("records", "three records", Report.Builder::clearRecords),
+            hearing("receipts", "in a command that it refused", (_, command) -> command.clearStoredEpoch()),
+            saying("backlog", "oldest 64", report -> {
+                if (report.getRecordsCount() > 0) {
+                    report.removeRecords(0);
+                }
+            }),
+            new Flaw("reboot", "boot id is the same", ConformanceTest::hideNewBootId),
+            new Flaw("reboot", "lost a closed record", unit -> unit.keepsJournal = false),
+            new Flaw(
+                    "welcome",
+                    "highest layout_version",
+                    unit -> unit.hearing = message -> {
+                        if (message.hasWelcome()) {
+                            message.getWelcomeBuilder().clearLayoutVersion();
+                        }
+                    }));
+
+    @TempDir
+    Path folder;
+
+    static List<Verdict> examine(Subject subject, List<Rule> rules) {
+        try (var ports = new Ports(null)) {
+            return Examination.run(new Probe(ports, ports.listen("127.0.0.1", 0), subject, 1_000), rules, _ -> {});
+        } catch (InterruptedException problem) {
+            throw new IllegalStateException(problem);
+        } finally {
+            subject.powerOff();
+        }
+    }
+
+    static List<Rule> rules(String... names) {
+        return Rule.ALL.stream()
+                .filter(rule -> List.of(names).contains(rule.name()))
+                .toList();
+    }
+
+    @TestFactory
+    List<DynamicTest> theJavaAgentKeepsEachRuleAndAFlawedOneIsCaught() {
+        assertThat(FLAWS)
+                .extracting(Flaw::rule)
+                .containsAll(Rule.ALL.stream().map(Rule::name).toList());
+        List<DynamicTest> tests = new ArrayList<>();
+        for (Rule rule : Rule.ALL) {
+            var verdicts = start(new JavaUnit(folder.resolve(rule.name())), rule.name());
+            tests.add(dynamicTest(
+                    "keeps " + rule.name(),
+                    () -> assertThat(verdicts.join()).hasSize(3).allMatch(verdict -> verdict.result() == Result.KEPT)));
+        }
+        for (Flaw flaw : FLAWS) {
+            var unit = new JavaUnit(folder.resolve("flawed" + tests.size()));
+            flaw.plant.accept(unit);
+            var verdicts = start(unit, flaw.rule);
+            tests.add(dynamicTest(
+                    "breaks " + flaw.rule + ": " + flaw.finding,
+                    () -> assertThat(verdicts.join())
+                            .anyMatch(verdict -> verdict.result() == Result.BROKEN
+                                    && verdict.rule().equals(flaw.rule)
+                                    && verdict.detail().contains(flaw.finding))));
+        }
+        return tests;
+    }
+
+    private static CompletableFuture<List<Verdict>> start(JavaUnit unit, String rule) {
+        return CompletableFuture.supplyAsync(() -> examine(unit, rules(rule)), Thread.ofPlatform()::start);
+    }
+
+    private static Flaw saying(String rule, String finding, Consumer<Report.Builder> distort) {
+        return new Flaw(rule, finding, unit -> unit.saying = distort);
+    }
+
+    private static Flaw hearing(String rule, String finding, BiConsumer<Commands.Builder, Command.Builder> distort) {
+        return new Flaw(rule, finding, unit -> distortCommands(unit, distort));
+    }
+
+    private static void distortCommands(JavaUnit unit, BiConsumer<Commands.Builder, Command.Builder> distort) {
+        unit.hearing = message -> {
+            if (message.hasCommands()) {
+                distort.accept(
+                        message.getCommandsBuilder(),
+                        message.getCommandsBuilder().getCommandsBuilder(0));
+            }
+        };
+    }
+
+    private static void takeCopiesForNew(JavaUnit unit) {
+        int[] commands = {0};
+        distortCommands(unit, (batch, _) -> batch.setRevision(commands[0]++));
+    }
+
+    private static void useOwnBootId(JavaUnit unit) {
+        long[] bootId = {0};
+        unit.saying = report -> bootId[0] = report.getBootId();
+        distortCommands(unit, (_, command) -> command.setBootId(bootId[0]));
+    }
+
+    private static void hideNewBootId(JavaUnit unit) {
+        useOwnBootId(unit);
+        unit.saying = unit.saying.andThen(report -> report.setBootId(1));
+    }
+}

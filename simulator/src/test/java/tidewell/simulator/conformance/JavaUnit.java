@@ -1,0 +1,159 @@
+package tidewell.simulator.conformance;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tidewell.agent.Agent;
+import tidewell.agent.DirectUnit;
+import tidewell.agent.FileJournal;
+import tidewell.agent.Inverter;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Report;
+import tidewell.protocol.unit.Reports;
+
+/** The Java agent as a maker would embed it, on a stock MQTT client and a file journal, with hooks for flaws. */
+final class JavaUnit implements Subject, Inverter {
+    Consumer<Downlink.Builder> hearing = _ -> {};
+    Consumer<Report.Builder> saying = _ -> {};
+    UnaryOperator<List<String>> choosing = holders -> holders;
+    long reportPeriodMillis = Agent.REPORT_PERIOD_MILLIS;
+    boolean keepsJournal = true;
+    boolean needsLinkToEndHold;
+
+    private final Path journal;
+    private final Map<String, Mqtt5AsyncClient> links = new HashMap<>();
+    private @Nullable ScheduledExecutorService thread;
+    private int watts;
+    private double joules;
+    private long steeredMillis;
+
+    JavaUnit(Path journal) {
+        this.journal = journal;
+    }
+
+    @Override
+    public void powerOn(String node) {
+        DirectUnit unit = boot();
+        var running = new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
+        thread = running;
+        var _ = running.scheduleWithFixedDelay(
+                () -> {
+                    if (!needsLinkToEndHold) {
+                        unit.tick();
+                    }
+                },
+                0,
+                20,
+                TimeUnit.MILLISECONDS);
+        var _ = running.scheduleAtFixedRate(
+                () -> report(unit, node, running), 0, reportPeriodMillis, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void powerOff() {
+        if (thread != null) {
+            thread.close();
+        }
+        links.values().forEach(Mqtt5AsyncClient::disconnect);
+        links.clear();
+    }
+
+    @Override
+    public long bootMillis() {
+        return 20_000;
+    }
+
+    @Override
+    public void steer(int setpointWatts) {
+        joules = deliveredJoules();
+        steeredMillis = StandIn.nowMillis();
+        watts = setpointWatts;
+    }
+
+    @Override
+    public double deliveredJoules() {
+        return joules + watts * (double) (StandIn.nowMillis() - steeredMillis) / 1000;
+    }
+
+    @Override
+    public void read(Report.Builder report) {
+        report.setDeliveredW(watts).setChargePct(50);
+    }
+
+    private DirectUnit boot() {
+        try {
+            if (!keepsJournal) {
+                Files.deleteIfExists(journal);
+            }
+            long originMillis = StandIn.nowMillis();
+            return new DirectUnit(
+                    "u",
+                    this,
+                    FileJournal.open(journal, FileJournal.DEFAULT_CAPACITY),
+                    () -> StandIn.nowMillis() - originMillis);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    private void report(DirectUnit unit, String node, ScheduledExecutorService running) {
+        links.values().removeIf(link -> !link.getState().isConnected());
+        List<Mqtt5AsyncClient> up = (unit.holders().isEmpty() ? List.of(node) : choosing.apply(unit.holders()))
+                .stream()
+                        .map(address -> links.computeIfAbsent(address, _ -> dial(address, unit, running)))
+                        .filter(link -> link.getState().isConnected())
+                        .toList();
+        if (!up.isEmpty()) {
+            unit.report().map(Reports::toBuilder).ifPresent(reports -> {
+                saying.accept(reports.getReportsBuilder(0));
+                up.forEach(link -> publish(link, "reports", reports.build()));
+            });
+        }
+    }
+
+    private Mqtt5AsyncClient dial(String address, DirectUnit unit, ScheduledExecutorService running) {
+        Mqtt5AsyncClient link = Mqtt5Client.builder()
+                .serverHost(address.substring(0, address.indexOf(':')))
+                .serverPort(Integer.parseInt(address.substring(address.indexOf(':') + 1)))
+                .buildAsync();
+        link.publishes(MqttGlobalPublishFilter.ALL, message -> hear(unit, message.getPayloadAsBytes()), running);
+        link.connect()
+                .thenRun(() -> publish(link, "hello", unit.hello()))
+                .exceptionally(_ -> null)
+                .join();
+        return link;
+    }
+
+    private void hear(DirectUnit unit, byte[] payload) {
+        try {
+            Downlink.Builder message = Downlink.parseFrom(payload).toBuilder();
+            hearing.accept(message);
+            unit.receive(message.build());
+        } catch (InvalidProtocolBufferException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    private static void publish(Mqtt5AsyncClient link, String kind, MessageLite message) {
+        var _ = link.publishWith()
+                .topic("tidewell/v1/p/" + kind)
+                .payload(message.toByteArray())
+                .send();
+    }
+}
