@@ -64,8 +64,10 @@ final class LinkRules {
     }
 
     static void welcome(Probe probe) throws InterruptedException {
-        probe.awaitAt(probe.nodes.holders().getLast(), Probe.RECONNECT_MILLIS, _ -> true)
-                .orElseThrow(() -> Finding.untested("it does not report to its second holder"));
+        if (probe.awaitAt(probe.nodes.holders().getLast(), Probe.RECONNECT_MILLIS, _ -> true)
+                .isEmpty()) {
+            throw Finding.untested("it does not report to its second holder");
+        }
         probe.nodes.moveShards();
         probe.settledReport();
         require(

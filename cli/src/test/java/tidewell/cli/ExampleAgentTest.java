@@ -1,0 +1,51 @@
+package tidewell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tidewell.simulator.conformance.ConformanceCommand;
+
+class ExampleAgentTest {
+    private static final String PYTHON = "/usr/bin/python3";
+
+    @Test
+    void theExampleKeepsEveryRule(@TempDir Path folder) throws IOException, InterruptedException {
+        assumeTrue(
+                succeeds("sh", "-c", "command -v protoc && " + PYTHON + " -c 'import paho.mqtt, google.protobuf'"),
+                "needs Debian's python3-paho-mqtt, python3-protobuf and protobuf-compiler");
+        assertThat(succeeds(
+                        "protoc",
+                        "-I../protocol/src/main/protobuf/tidewell/v1",
+                        "--python_out=" + folder,
+                        "unit.proto"))
+                .isTrue();
+        Path agent = Files.copy(Path.of("../examples/agent/agent.py"), folder.resolve("agent.py"));
+
+        var output = new StringWriter();
+        int status = new CommandLine(new ConformanceCommand())
+                .setOut(new PrintWriter(output))
+                .execute(
+                        "--",
+                        PYTHON,
+                        agent.toString(),
+                        "--nodes={node}",
+                        "--pool=p01",
+                        "--unit=garage",
+                        "--journal={dir}/journal.db");
+
+        assertThat(output.toString()).contains("All 17 rules kept.");
+        assertThat(status).isZero();
+    }
+
+    private static boolean succeeds(String... command) throws IOException, InterruptedException {
+        return new ProcessBuilder(command).start().waitFor() == 0;
+    }
+}
