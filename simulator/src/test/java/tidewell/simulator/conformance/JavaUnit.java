@@ -70,7 +70,8 @@ final class JavaUnit implements Subject, Inverter {
         if (thread != null) {
             thread.close();
         }
-        links.values().forEach(Mqtt5AsyncClient::disconnect);
+        links.values()
+                .forEach(link -> link.disconnect().exceptionally(_ -> null).join());
         links.clear();
     }
 
