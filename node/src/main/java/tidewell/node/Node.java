@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.desk.CatalogApi;
 import tidewell.input.InputException;
+import tidewell.node.api.Description;
 import tidewell.node.api.NoticeRoute;
 import tidewell.node.api.TargetRoute;
 import tidewell.node.api.Targets;
@@ -124,6 +125,7 @@ public final class Node implements AutoCloseable {
         new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool)).mount(router);
         new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
         metrics.mount(router, selfCheck);
+        Description.mount(router);
         CatalogApi.mount(router, catalog);
         own(new DashboardSite(parts.pools(), premises.notices(), catalog, calls, clock, config::httpAddress)
                 .mount(router));

@@ -59,20 +59,19 @@ public record Identity(Role role, String name, Set<String> pools) {
     }
 
     public boolean readsAllPools() {
-        return mayAdminister() || role == Role.VIEWER;
+        return mayAdminister() || role == Role.VIEWER || role == Role.NODE;
     }
 
     public boolean mayRead(String pool) {
         return readsAllPools() || mayOperate(pool);
     }
 
-    /** A node may, because it passes on the targets of pools that it does not replicate. */
     public boolean mayOperate(String pool) {
-        return role == Role.LOCAL || role == Role.NODE || (role == Role.OPERATOR && pools.contains(pool));
+        return role == Role.LOCAL || (role == Role.OPERATOR && pools.contains(pool));
     }
 
     public boolean mayAdminister() {
-        return role == Role.LOCAL || role == Role.NODE || role == Role.ADMIN;
+        return role == Role.LOCAL || role == Role.ADMIN;
     }
 
     public boolean speaksFor(String unit, String maker) {

@@ -3,6 +3,7 @@ package tidewell.node.api;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Placement;
+import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.input.InputException;
 import tidewell.web.Access;
@@ -45,7 +46,10 @@ public final class TargetRoute {
             throw new InputException(
                     "field age_ms must be from 0 to " + MAX_AGE_MILLIS + ": how long ago the target was due");
         }
-        Placement placement = whereabouts.of(request);
+        Placement placement = whereabouts.find(request).orElse(null);
+        if (placement == null) {
+            return Reply.response(new Answer.Refused(Answer.Cause.UNAVAILABLE, Whereabouts.UNINFORMED));
+        }
         long watts = OperatorSign.of(placement.settings()).toWatts(target.targetKw());
         return Reply.response(targets.offer(placement, new Offer(target.seq(), watts, Math.round(ageMillis))));
     }

@@ -1,6 +1,7 @@
 package tidewell.node.api;
 
 import java.net.URI;
+import java.util.Optional;
 import java.util.function.Function;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.NodeAddress;
@@ -12,6 +13,8 @@ import tidewell.web.Request;
 
 /** Finds the pool that a request names. */
 public final class Whereabouts {
+    static final String UNINFORMED = "this node knows no such pool, and cannot reach the catalog now: try another";
+
     private final Catalog catalog;
     private final Calls calls;
     private final Function<NodeAddress, URI> httpAddress;
@@ -22,19 +25,20 @@ public final class Whereabouts {
         this.httpAddress = httpAddress;
     }
 
-    Placement of(Request request) {
+    /** Empty if this node cannot tell yet. A pool that is known not to exist is a 404. */
+    Optional<Placement> find(Request request) {
         String pool = request.path("pool");
-        return catalog.directory()
-                .pool(pool)
-                .orElseThrow(() -> catalog.informed()
-                        ? HttpException.notFound(
-                                "there is no pool " + TextFiles.quote(pool) + ": GET /v1/pools lists them")
-                        : HttpException.unavailable("this node has not heard from the cluster yet: try another"));
+        boolean informed = catalog.informed();
+        Optional<Placement> placement = catalog.directory().pool(pool);
+        if (placement.isEmpty() && informed) {
+            throw HttpException.notFound("there is no pool " + TextFiles.quote(pool) + ": GET /v1/pools lists them");
+        }
+        return placement;
     }
 
     /** The answer to a read of a pool that this node cannot serve: a redirect to another replica. */
     public HttpException elsewhere(Request request) {
-        Placement placement = of(request);
+        Placement placement = find(request).orElseThrow(() -> HttpException.unavailable(UNINFORMED));
         if (placement.replicas().contains(calls.self())) {
             // Two replicas that are both starting would otherwise send a client to and fro.
             return HttpException.unavailable("this node's replica of the pool is starting: try again, or another node");

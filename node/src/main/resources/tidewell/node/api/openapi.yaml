@@ -1,0 +1,989 @@
+openapi: 3.1.0
+info:
+  title: Tidewell
+  version: "1"
+  description: >-
+    Any node takes any request. With TLS a client is known by its certificate, and x-access names the right that an
+    operation needs. Without TLS a node listens only on loopback, and every client has every right. Later releases may
+    add fields to a response.
+servers:
+  - url: /
+security:
+  - certificate: []
+  - {}
+tags:
+  - {name: operator, description: Targets and notices}
+  - {name: on-call, description: State and health}
+  - {name: fleet, description: Pools and units}
+  - {name: cluster, description: Nodes}
+  - {name: record, description: The settlement record}
+paths:
+  /v1/pools/{pool}/targets:
+    post:
+      operationId: sendTarget
+      tags: [operator]
+      x-access: operate
+      summary: Sends a target
+      description: >-
+        Any node takes it. Sending the same seq and value again, to any node, is safe and gives the same epoch.
+        Only `refused` promises that this attempt never takes effect.
+      parameters:
+        - $ref: "#/components/parameters/pool"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Target"}}
+      responses:
+        "200":
+          description: Accepted. It is on a majority's disks.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        "409":
+          description: Refused. The seq is outdated, or was used for another value.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        "422":
+          description: Refused. The target makes no sense for this pool.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        "503":
+          description: Refused here and now. Another node may take it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        "504":
+          description: Unknown. It may yet take effect, so send it again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/notices:
+    get:
+      operationId: followNotices
+      tags: [operator]
+      x-access: listen
+      summary: Follows the notices of the pools that this node replicates
+      description: >-
+        The data of each event is a Notice (see the schemas). Listen to every node, and drop repeats of
+        (pool, epoch, kind). A comment comes at least once a second. An event named `gap` says that notices
+        were missed; notices.csv has them.
+      parameters:
+        - $ref: "#/components/parameters/lastEventId"
+      responses:
+        "200":
+          description: Server-sent events, without end.
+          content: {text/event-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: nodeStatus
+      tags: [on-call]
+      x-access: read_filtered
+      summary: This node and the pools that it replicates
+      responses:
+        "200":
+          description: Answered locally.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/overview:
+    get:
+      operationId: overview
+      tags: [on-call]
+      x-access: read
+      summary: The whole cluster, with what is wrong and what to do
+      responses:
+        "200":
+          description: At most half a second old.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/health:
+    get:
+      operationId: health
+      tags: [on-call]
+      x-access: anyone
+      summary: Fails with 503 only if a restart would help
+      responses:
+        "200":
+          description: Healthy.
+          content: {application/json: {schema: {type: object, properties: {healthy: {const: true}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ready:
+    get:
+      operationId: ready
+      tags: [on-call]
+      x-access: anyone
+      summary: Fails with 503 until every pool on this node is ready and whole
+      responses:
+        "200":
+          description: Ready.
+          content: {application/json: {schema: {type: object, properties: {ready: {const: true}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: metrics
+      tags: [on-call]
+      x-access: read
+      summary: Metrics for Prometheus
+      responses:
+        "200":
+          description: Text format 0.0.4.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/openapi.yaml:
+    get:
+      operationId: description
+      tags: [on-call]
+      x-access: anyone
+      summary: This description
+      responses:
+        "200":
+          description: OpenAPI 3.1.
+          content: {application/yaml: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/vouch:
+    post:
+      operationId: vouch
+      tags: [on-call]
+      x-access: administer
+      summary: Lets a restarted node take part without hearing from all other replicas
+      description: >-
+        Only for a disk that was neither replaced nor restored. Otherwise accepted targets may be lost.
+      parameters:
+        - $ref: "#/components/parameters/node"
+      responses:
+        "200":
+          description: The groups that were waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Vouched"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools:
+    get:
+      operationId: listPools
+      tags: [fleet]
+      x-access: read_filtered
+      summary: Lists pools and their settings
+      responses:
+        "200":
+          description: The pools.
+          content: {application/json: {schema: {type: object, properties: {pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: editPools
+      tags: [fleet]
+      x-access: administer
+      summary: Creates or changes pools, all or none
+      description: >-
+        The columns are pool, sold_kw, and any other setting of a Pool.
+      parameters:
+        - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/file"
+      requestBody:
+        required: true
+        content:
+          text/csv: {schema: {type: string}}
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/units:
+    get:
+      operationId: listUnits
+      tags: [fleet]
+      x-access: read
+      summary: Lists a pool's units, a page at a time
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/fromSlot"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Units"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/units:
+    post:
+      operationId: editUnits
+      tags: [fleet]
+      x-access: administer
+      summary: Enrols or changes units, all or none
+      description: >-
+        The columns are unit, pool, maker, link, discharge_kw, charge_kw and capacity_kwh, and optionally
+        owner and standing.
+      parameters:
+        - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/move"
+        - $ref: "#/components/parameters/file"
+      requestBody:
+        required: true
+        content:
+          text/csv: {schema: {type: string}}
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/units/{unit}:
+    get:
+      operationId: findUnit
+      tags: [fleet]
+      x-access: read
+      summary: Finds a unit by name
+      parameters:
+        - $ref: "#/components/parameters/unit"
+      responses:
+        "200":
+          description: Every slot that it has had, the present one first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Units"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      tags: [cluster]
+      x-access: read
+      summary: Lists nodes and the replicas that are moving
+      responses:
+        "200":
+          description: The nodes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Nodes"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addNode
+      tags: [cluster]
+      x-access: administer
+      summary: Adds a node, or replaces one
+      parameters:
+        - $ref: "#/components/parameters/dryRun"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/NewNode"}}
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/rebalance:
+    post:
+      operationId: rebalance
+      tags: [cluster]
+      x-access: administer
+      summary: Evens out the load over the nodes
+      parameters:
+        - $ref: "#/components/parameters/dryRun"
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/drain:
+    post:
+      operationId: drainNode
+      tags: [cluster]
+      x-access: administer
+      summary: Moves all replicas off a node
+      parameters:
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/dryRun"
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/remove:
+    post:
+      operationId: removeNode
+      tags: [cluster]
+      x-access: administer
+      summary: Drains a node and takes it out of the cluster
+      parameters:
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/dryRun"
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/rest:
+    post:
+      operationId: restNode
+      tags: [cluster]
+      x-access: administer
+      summary: Moves coordinators off a node, before a restart
+      parameters:
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/dryRun"
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/resume:
+    post:
+      operationId: resumeNode
+      tags: [cluster]
+      x-access: administer
+      summary: Ends a drain or a rest
+      parameters:
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/dryRun"
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/epochs/{epoch}:
+    get:
+      operationId: readEpoch
+      tags: [record]
+      x-access: read
+      summary: All that is known of one epoch
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/epoch"
+        - $ref: "#/components/parameters/unitQuery"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/asOf"
+      responses:
+        "200":
+          description: The epoch.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Epoch"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/settlement.csv:
+    get:
+      operationId: commands
+      tags: [record]
+      x-access: read
+      summary: Every command, with the delivery reported for it
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/epochQuery"
+        - $ref: "#/components/parameters/unitQuery"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: Streamed. It is complete as of the request, or the connection breaks.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/settlement.parquet:
+    get:
+      operationId: commandsParquet
+      tags: [record]
+      x-access: read
+      summary: The same rows as settlement.csv
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/epochQuery"
+        - $ref: "#/components/parameters/unitQuery"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: Streamed. It is complete as of the request, or the connection breaks.
+          content: {application/vnd.apache.parquet: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/unreported.csv:
+    get:
+      operationId: unreported
+      tags: [record]
+      x-access: read
+      summary: The commands whose units have not yet reported
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/epochQuery"
+        - $ref: "#/components/parameters/unitQuery"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: Streamed. It is complete as of the request, or the connection breaks.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/revisions.csv:
+    get:
+      operationId: revisions
+      tags: [record]
+      x-access: read
+      summary: A row for each revision
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/epochQuery"
+        - $ref: "#/components/parameters/unitQuery"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: Streamed. It is complete as of the request, or the connection breaks.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/notices.csv:
+    get:
+      operationId: notices
+      tags: [record]
+      x-access: read
+      summary: A row for each notice
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/epochQuery"
+        - $ref: "#/components/parameters/unitQuery"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: Streamed. It is complete as of the request, or the connection breaks.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/statement.csv:
+    get:
+      operationId: statement
+      tags: [record]
+      x-access: read
+      summary: The pool's statement for one day
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/dayRequired"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: By quarter-hour.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/owners.csv:
+    get:
+      operationId: owners
+      tags: [record]
+      x-access: read
+      summary: The owners' statements for one day
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/dayRequired"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/owner"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: By owner.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/roster.csv:
+    get:
+      operationId: roster
+      tags: [record]
+      x-access: read
+      summary: The units as the pool's own log has them
+      parameters:
+        - $ref: "#/components/parameters/pool"
+      responses:
+        "200":
+          description: By slot.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/checkpoint.txt:
+    get:
+      operationId: checkpoint
+      tags: [record]
+      x-access: read
+      summary: The signed head of the chain of sealed segments
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: The checkpoint.
+          content: {text/plain: {schema: {type: string}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/proof.json:
+    get:
+      operationId: proof
+      tags: [record]
+      x-access: read
+      summary: One unit's rows, with the hashes that tie them to a checkpoint
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/unitRequired"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/epochQuery"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: For `tidewell verify`.
+          content: {application/json: {schema: {type: object}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/segments.zip:
+    get:
+      operationId: segments
+      tags: [record]
+      x-access: read
+      summary: Sealed segments, for a backup or as evidence
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/epochQuery"
+        - $ref: "#/components/parameters/unitQuery"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: The segments.
+          content: {application/zip: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/segments/{number}:
+    put:
+      operationId: uploadSegment
+      tags: [record]
+      x-access: administer
+      summary: Uploads a segment of a backup to a pool that has no record yet
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/number"
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: Stored on this node.
+          content: {application/json: {schema: {type: object, properties: {stored: {type: integer}}}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/segments/{number}/restore:
+    post:
+      operationId: restore
+      tags: [record]
+      x-access: administer
+      summary: Has the pool carry on the uploaded chain that ends with this segment
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/number"
+      responses:
+        "200":
+          description: Where tokens and epochs go on from.
+          content: {application/json: {schema: {type: object, properties: {token_base: {type: integer}, epoch_base: {type: integer}}}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    certificate: {type: mutualTLS, description: Made by `tidewell pki`.}
+  responses:
+    Error:
+      description: A 503 is worth sending again, to this node or another. A 4xx is not.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Elsewhere:
+      description: This node does not replicate the pool. Location names one that does.
+      headers: {Location: {schema: {type: string}}}
+      content: {application/json: {schema: {type: object, properties: {location: {type: string}}}}}
+  parameters:
+    pool:
+      name: pool
+      in: path
+      required: true
+      schema: {type: string}
+    unit:
+      name: unit
+      in: path
+      required: true
+      schema: {type: string}
+    node:
+      name: node
+      in: path
+      required: true
+      schema: {type: integer}
+    epoch:
+      name: epoch
+      in: path
+      required: true
+      schema: {type: integer, format: int64}
+    number:
+      name: number
+      in: path
+      required: true
+      description: A segment's number.
+      schema: {type: integer}
+    lastEventId:
+      name: Last-Event-ID
+      in: header
+      description: The last id seen, from any node. Without it the stream starts 10 s back.
+      schema: {type: string}
+    dryRun:
+      name: dry_run
+      in: query
+      description: Says what would change, and changes nothing.
+      schema: {type: boolean}
+    move:
+      name: move
+      in: query
+      description: Allows a unit to change its pool.
+      schema: {type: boolean}
+    file:
+      name: file
+      in: query
+      description: What messages call the table.
+      schema: {type: string}
+    fromSlot:
+      name: from_slot
+      in: query
+      schema: {type: integer}
+    from:
+      name: from
+      in: query
+      schema: {type: string, format: date-time}
+    to:
+      name: to
+      in: query
+      schema: {type: string, format: date-time}
+    day:
+      name: day
+      in: query
+      description: In place of from and to.
+      schema: {type: string, format: date}
+    dayRequired:
+      name: day
+      in: query
+      required: true
+      schema: {type: string, format: date}
+    zone:
+      name: zone
+      in: query
+      description: The time zone of day, such as Europe/Berlin.
+      schema: {type: string, default: UTC}
+    epochQuery:
+      name: epoch
+      in: query
+      schema: {type: integer, format: int64}
+    unitQuery:
+      name: unit
+      in: query
+      schema: {type: string}
+    unitRequired:
+      name: unit
+      in: query
+      required: true
+      schema: {type: string}
+    owner:
+      name: owner
+      in: query
+      schema: {type: string}
+    limit:
+      name: limit
+      in: query
+      description: The most commands to list.
+      schema: {type: integer}
+    asOf:
+      name: as_of
+      in: query
+      description: Answers as the record stood when this segment was sealed.
+      schema: {type: integer}
+    after:
+      name: after
+      in: query
+      description: Every segment after this one, whatever the selection.
+      schema: {type: integer}
+    seal:
+      name: seal
+      in: query
+      description: First seals all that is not yet sealed.
+      schema: {type: boolean}
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string, description: "The cause, and what to do."}
+    Target:
+      type: object
+      required: [seq, target_kw]
+      properties:
+        seq: {type: integer, format: int64, description: "From 0 up, and higher for each new target of the pool."}
+        target_kw: {type: number, description: "Positive is upward regulation, unless the pool has offtake_positive."}
+        age_ms: {type: number, description: "How long ago it was due. Deadlines count from then."}
+    Answer:
+      type: object
+      required: [answer]
+      properties:
+        answer: {enum: [accepted, refused, unknown]}
+        epoch: {type: integer, format: int64, description: "If accepted."}
+        cause: {enum: [invalid, conflict, unavailable], description: "If refused."}
+        reason: {type: string, description: "Unless accepted."}
+    Notice:
+      type: object
+      required: [pool, epoch, kind, kw, cause, node, raised]
+      properties:
+        pool: {type: string}
+        epoch: {type: integer, format: int64}
+        kind: {enum: [short, unconfirmed, operator_silent]}
+        kw: {type: number, description: "The power that is missing or in doubt, signed like the pool's targets."}
+        cause: {type: string}
+        node: {type: integer, description: "The node that raised it."}
+        raised: {type: string, format: date-time}
+    Finding:
+      type: object
+      required: [severity, problem, action, pools]
+      properties:
+        severity: {enum: [critical, warning]}
+        problem: {type: string}
+        action: {type: string}
+        pools: {type: array, items: {type: string}}
+    Direction:
+      type: object
+      required: [usable_kw, firm_kw, reserve_kw, covered, energy_kwh, sellable_quarter_hour_kw,
+        sellable_four_hours_kw]
+      properties:
+        usable_kw: {type: number}
+        firm_kw: {type: number, description: "What is left after losing the worst failure domain."}
+        reserve_kw: {type: number}
+        covered: {type: boolean, description: "The reserve is enough to lose the worst failure domain."}
+        energy_kwh: {type: number}
+        sellable_quarter_hour_kw: {type: number}
+        sellable_four_hours_kw: {type: number}
+    Maker:
+      type: object
+      required: [name, answering, silent, set_aside]
+      properties:
+        name: {type: string}
+        answering: {type: integer}
+        silent: {type: integer}
+        set_aside: {type: integer}
+    PoolView:
+      type: object
+      description: Power is positive for upward regulation, whatever the sign convention of the pool.
+      required: [pool, replicas, coordinator, ready, phase, waiting_for, whole, enrolment_version, units, answering,
+        unstored_units, token, epoch, revision, seq, sold_kw, target_kw, target_age_ms, band_kw, delivered_kw,
+        baseline_kw, held_kw, up, down, makers]
+      properties:
+        pool: {type: string}
+        replicas: {type: array, items: {type: integer}}
+        coordinator: {type: integer, description: "A node, or -1."}
+        ready: {type: boolean, description: "This replica has caught up, and hears a coordinator."}
+        phase: {enum: [starting, asking, catching_up, current]}
+        waiting_for: {type: array, items: {type: integer}, description: "Those it must hear from after a restart."}
+        whole: {type: boolean, description: "It holds every sealed segment."}
+        enrolment_version: {type: integer, format: int64}
+        units: {type: integer}
+        answering: {type: integer}
+        unstored_units: {type: integer, description: "Units with records that are not yet in the log."}
+        token: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        revision: {type: integer}
+        seq: {type: integer, format: int64}
+        sold_kw: {type: number}
+        target_kw: {type: number}
+        target_age_ms: {type: integer, format: int64}
+        band_kw: {type: number}
+        delivered_kw: {type: number}
+        baseline_kw: {type: number}
+        held_kw: {type: number}
+        up: {$ref: "#/components/schemas/Direction"}
+        down: {$ref: "#/components/schemas/Direction"}
+        makers: {type: array, items: {$ref: "#/components/schemas/Maker"}}
+    NodeStatus:
+      type: object
+      required: [node, process_id, ready, wall_us, uptime_s, cpu_s, peak_rss_mb, disk_bytes, disk_free_bytes, links,
+        pools, findings]
+      properties:
+        node: {type: integer}
+        process_id: {type: string, description: "Differs after every start."}
+        ready: {type: boolean}
+        wall_us: {type: integer, format: int64}
+        uptime_s: {type: integer, format: int64}
+        cpu_s: {type: number}
+        peak_rss_mb: {type: integer, format: int64}
+        disk_bytes: {type: integer, format: int64}
+        disk_free_bytes: {type: integer, format: int64}
+        links: {type: integer, description: "Connected MQTT clients."}
+        pools: {type: array, items: {$ref: "#/components/schemas/PoolView"}}
+        findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+    Member:
+      type: object
+      required: [node, http, replicates, coordinates]
+      properties:
+        node: {type: integer}
+        http: {type: string}
+        replicates: {type: integer}
+        coordinates: {type: integer}
+        status: {$ref: "#/components/schemas/NodeStatus", description: "Left out if it did not answer."}
+    Overview:
+      type: object
+      required: [node, wall_us, findings, nodes, pools]
+      properties:
+        node: {type: integer}
+        wall_us: {type: integer, format: int64}
+        findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        pools: {type: array, items: {$ref: "#/components/schemas/PoolView"}}
+    Vouched:
+      type: object
+      required: [node, pools, catalog]
+      properties:
+        node: {type: integer}
+        pools: {type: array, items: {type: string}}
+        catalog: {type: boolean}
+    Changes:
+      type: object
+      required: [dry_run, version, counts, changes, warnings]
+      properties:
+        dry_run: {type: boolean}
+        version: {type: integer, format: int64}
+        counts: {type: object, additionalProperties: {type: integer}}
+        changes: {type: array, items: {type: string}, description: "The first hundred."}
+        warnings: {type: array, items: {type: string}}
+    Pool:
+      type: object
+      required: [pool, sold_kw, period_ms, deadline_ms, band_pct, band_floor_pct, offtake_positive, keep_target_ms,
+        ramp_down_ms, fence_ms, common_address, replicas, nodes, units, direct_units, moving_units]
+      properties:
+        pool: {type: string}
+        sold_kw: {type: number}
+        period_ms: {type: integer}
+        deadline_ms: {type: integer}
+        band_pct: {type: number}
+        band_floor_pct: {type: number}
+        offtake_positive: {type: boolean}
+        keep_target_ms: {type: integer}
+        ramp_down_ms: {type: integer}
+        fence_ms: {type: integer}
+        common_address: {type: integer}
+        replicas: {type: integer}
+        nodes: {type: array, items: {type: integer}}
+        units: {type: integer}
+        direct_units: {type: integer}
+        moving_units: {type: integer}
+    Unit:
+      type: object
+      required: [unit, pool, maker, link, discharge_kw, charge_kw, capacity_kwh, owner, standing, slot, superseded]
+      properties:
+        unit: {type: string}
+        pool: {type: string}
+        maker: {type: string}
+        link: {enum: [cloud, direct]}
+        discharge_kw: {type: number}
+        charge_kw: {type: number}
+        capacity_kwh: {type: number}
+        owner: {type: string}
+        standing: {enum: [active, suspended, retired]}
+        slot: {type: integer}
+        moving_to: {type: string}
+        superseded: {type: boolean, description: "It has since been enrolled in another slot."}
+    Units:
+      type: object
+      required: [units]
+      properties:
+        units: {type: array, items: {$ref: "#/components/schemas/Unit"}}
+        next_slot: {type: integer, description: "The from_slot of the next page. Left out on the last."}
+    NewNode:
+      type: object
+      required: [id, host, peer_port, http_port, mqtt_port]
+      properties:
+        id: {type: integer}
+        host: {type: string}
+        peer_port: {type: integer}
+        http_port: {type: integer}
+        mqtt_port: {type: integer}
+        replaces: {type: integer, description: "A node to remove in the same step."}
+    Node:
+      type: object
+      required: [id, host, peer_port, http_port, mqtt_port, state, catalog_member, heard, ready, pools, coordinates,
+        load, direct_sockets]
+      properties:
+        id: {type: integer}
+        host: {type: string}
+        peer_port: {type: integer}
+        http_port: {type: integer}
+        mqtt_port: {type: integer}
+        state: {type: string}
+        catalog_member: {type: boolean}
+        heard: {type: boolean}
+        ready: {type: boolean}
+        process: {type: string}
+        pools: {type: array, items: {type: string}}
+        coordinates: {type: array, items: {type: string}}
+        load: {type: integer, format: int64}
+        direct_sockets: {type: integer, format: int64}
+    Nodes:
+      type: object
+      required: [nodes, moves]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        moves: {type: array, items: {type: string}}
+    Revision:
+      type: object
+      required: [revision, token, node, proposed, target_kw, allocated_kw, held_kw, short_kw]
+      properties:
+        revision: {type: integer}
+        token: {type: integer, format: int64}
+        node: {type: integer}
+        proposed: {type: string, format: date-time}
+        target_kw: {type: number}
+        allocated_kw: {type: number}
+        held_kw: {type: number}
+        short_kw: {type: number}
+    LoggedNotice:
+      type: object
+      required: [kind, kw, cause, node, raised]
+      properties:
+        kind: {enum: [short, unconfirmed, operator_silent]}
+        kw: {type: number}
+        cause: {type: string}
+        node: {type: integer}
+        raised: {type: string, format: date-time}
+    Command:
+      type: object
+      required: [unit, revision, setpoint_w, hold_ms, outcome]
+      properties:
+        unit: {type: string}
+        revision: {type: integer}
+        setpoint_w: {type: integer}
+        hold_ms: {type: integer}
+        outcome: {type: string}
+        delivered_w: {type: integer}
+        in_force_ms: {type: integer}
+    Epoch:
+      type: object
+      description: The record is positive for upward regulation, whatever the sign convention of the pool.
+      required: [pool, epoch, seq, target_kw, due, outdated, revisions, notices, outcomes, commands]
+      properties:
+        pool: {type: string}
+        epoch: {type: integer, format: int64}
+        seq: {type: integer, format: int64}
+        target_kw: {type: number}
+        due: {type: string, format: date-time}
+        outdated: {type: boolean, description: "It was recorded too late to be followed."}
+        revisions: {type: array, items: {$ref: "#/components/schemas/Revision"}}
+        notices: {type: array, items: {$ref: "#/components/schemas/LoggedNotice"}}
+        outcomes: {type: object, additionalProperties: {type: integer}}
+        commands: {type: array, items: {$ref: "#/components/schemas/Command"}}

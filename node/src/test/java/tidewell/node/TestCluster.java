@@ -1,0 +1,162 @@
+package tidewell.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import tidewell.web.Credentials;
+import tidewell.web.Json;
+import tidewell.web.NodeClient;
+import tools.jackson.databind.JsonNode;
+
+/** Real nodes on loopback, inside the test's process. */
+final class TestCluster implements AutoCloseable {
+    static final String POOLS = "pool,sold_kw,offtake_positive\nup,100,false\nofftake,100,true\n";
+    static final String UNITS = """
+            unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh
+            u1,up,acme,cloud,10,10,20
+            u2,up,bolt,cloud,10,10,20
+            """;
+
+    private final Path folder;
+    private final List<Integer> ports = new ArrayList<>();
+    private final Map<Integer, Node> running = new TreeMap<>();
+    private final String scheme;
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    /** With {@code pki}, each node takes its identity from there. No node is started. */
+    TestCluster(Path folder, int size, @Nullable Path pki) throws IOException {
+        this.folder = folder;
+        this.scheme = pki == null ? "http" : "https";
+        var nodes = new StringBuilder("nodes:\n");
+        for (int id = 0; id < size; id++) {
+            nodes.append("  - {id: %d, host: 127.0.0.1, peer_port: %d, http_port: %d, mqtt_port: %d}\n"
+                    .formatted(id, freePort(), freePort(), freePort()));
+        }
+        for (int id = 0; id < size; id++) {
+            String tls = pki == null ? "" : "tls: " + pki.resolve("node-" + id) + "\n";
+            Files.writeString(config(id), "node: " + id + "\ndata: data" + id + "\n" + tls + nodes);
+        }
+    }
+
+    /** Below the range that the system hands to outgoing connections, so a stopped node's port stays free. */
+    private int freePort() {
+        while (true) {
+            int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
+            if (!ports.contains(port) && isFree(port)) {
+                ports.add(port);
+                return port;
+            }
+        }
+    }
+
+    static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
+    }
+
+    Path config(int id) {
+        return folder.resolve("node" + id + ".yaml");
+    }
+
+    int peerPort(int id) {
+        return ports.get(3 * id);
+    }
+
+    int mqttPort(int id) {
+        return ports.get(3 * id + 2);
+    }
+
+    URI address(int id) {
+        return URI.create(scheme + "://127.0.0.1:" + ports.get(3 * id + 1));
+    }
+
+    void start(int... ids) {
+        for (int id : ids) {
+            running.put(id, Node.start(NodeConfig.read(config(id))));
+        }
+    }
+
+    Node node(int id) {
+        return Objects.requireNonNull(running.get(id));
+    }
+
+    void stop(int id) {
+        Objects.requireNonNull(running.remove(id)).close();
+    }
+
+    /** Enrols {@link #POOLS} and {@link #UNITS}, and waits until every replica has them. */
+    void enrol(@Nullable Credentials admin) throws Exception {
+        try (var client = new NodeClient(address(0), admin)) {
+            client.call("POST", "/v1/pools", "text/csv", POOLS.getBytes(UTF_8), JsonNode.class);
+            client.call("POST", "/v1/units", "text/csv", UNITS.getBytes(UTF_8), JsonNode.class);
+            Eventually.holds("all is ready", () -> {
+                JsonNode overview = client.get("/v1/overview", JsonNode.class);
+                return overview.path("pools")
+                                        .valueStream()
+                                        .mapToInt(pool -> pool.path("units").asInt())
+                                        .sum()
+                                == 2
+                        && overview.path("pools").size() == 2
+                        && overview.path("nodes")
+                                .valueStream()
+                                .allMatch(node -> node.at("/status/ready").asBoolean(false));
+            });
+        }
+    }
+
+    /** Without TLS. It follows no redirect. */
+    HttpResponse<String> send(int id, String method, String path, String contentType, String body) throws Exception {
+        var request = HttpRequest.newBuilder(address(id).resolve(path))
+                .header("Content-Type", contentType)
+                .method(method, HttpRequest.BodyPublishers.ofString(body));
+        return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    HttpResponse<String> get(int id, String path) throws Exception {
+        return send(id, "GET", path, "application/json", "");
+    }
+
+    HttpResponse<String> target(int id, String pool, String json) throws Exception {
+        return send(id, "POST", "/v1/pools/" + pool + "/targets", "application/json", json);
+    }
+
+    /** Tries again as an operator would, since a busy machine can cause an election at any time. */
+    long accepted(int id, String pool, long seq, double kilowatts) throws Exception {
+        String target = "{\"seq\":" + seq + ",\"target_kw\":" + kilowatts + "}";
+        long[] epoch = {0};
+        Eventually.holds("the target is accepted", () -> {
+            epoch[0] = json(target(id, pool, target)).path("epoch").asLong(0);
+            return epoch[0] > 0;
+        });
+        return epoch[0];
+    }
+
+    static JsonNode json(HttpResponse<String> response) {
+        return Json.MAPPER.readTree(response.body());
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+        running.values().forEach(Node::close);
+    }
+}

@@ -1,0 +1,201 @@
+package tidewell.node.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.node.Eventually;
+import tidewell.node.runtime.ProcessClock;
+import tidewell.node.runtime.Sockets;
+import tidewell.node.runtime.Tally;
+import tidewell.web.Authority;
+import tidewell.web.Credentials;
+import tidewell.web.Identity;
+import tidewell.web.Role;
+
+@Timeout(90)
+class PeersTest {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+    private static final Message VOTE = new Message(Part.RAFT, "p1", ByteString.copyFromUtf8("vote"));
+
+    private final List<Sockets> opened = new ArrayList<>();
+
+    private final class End {
+        final Tally tally = new Tally();
+        final BlockingQueue<Message> received = new LinkedBlockingQueue<>();
+        final Peers peers;
+        final int port;
+
+        End(String cluster, int id, @Nullable Credentials credentials) throws IOException {
+            opened.add(new Sockets("test", 2, credentials));
+            peers = new Peers(cluster, id, opened.getLast(), new ProcessClock(), tally);
+            port = peers.bind(new InetSocketAddress(LOOPBACK, 0));
+            List.of(Part.RAFT, Part.LEDGER).forEach(part -> peers.on(part, (_, message) -> received.add(message)));
+            peers.serve();
+        }
+
+        End(int id) throws IOException {
+            this("c", id, null);
+        }
+
+        void locate(int node, int at) {
+            peers.locate(node, new InetSocketAddress(LOOPBACK, at));
+        }
+
+        /** Sends until one arrives, as Raft would. */
+        void reach(int node, End other) throws Exception {
+            Eventually.holds("a message arrives", () -> {
+                peers.send(node, VOTE);
+                return other.received.contains(VOTE);
+            });
+        }
+
+        void assertCannotReach(int node, End other) throws Exception {
+            locate(node, other.port);
+            peers.send(node, VOTE);
+            Eventually.holds("the attempt fails", () -> peers.absent(node));
+            assertThat(other.received).isEmpty();
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        opened.forEach(Sockets::close);
+    }
+
+    @Test
+    void aLargeRopeArrivesWhole() throws Exception {
+        var a = new End(0);
+        var b = new End(1);
+        a.locate(1, b.port);
+        byte[] part = new byte[3 << 20];
+        new Random(1).nextBytes(part);
+        var snapshot =
+                new Message(Part.RAFT, "p1", ByteString.copyFrom(part).concat(ByteString.copyFrom(part, 7, 9_999)));
+        a.peers.send(1, snapshot);
+        assertThat(b.received.take().equals(snapshot)).isTrue();
+    }
+
+    @Test
+    void votesPassBulkThatIsStuckAndTheBulkIsBounded() throws Exception {
+        var a = new End(0);
+        try (var stalled = new ServerSocket(0, 10, LOOPBACK)) {
+            a.locate(1, stalled.getLocalPort());
+            var segment = new Message(Part.LEDGER, "p1", ByteString.copyFrom(new byte[1 << 20]));
+            for (int i = 0; i < 200; i++) {
+                a.peers.send(1, segment);
+            }
+            assertThat(a.tally.get(Tally.Count.PEER_MESSAGES_SHED)).isGreaterThan(0);
+            try (Socket _ = stalled.accept()) {
+                var b = new End(1);
+                a.locate(1, b.port);
+                a.reach(1, b);
+                assertThat(b.received.take()).isEqualTo(VOTE);
+            }
+        }
+    }
+
+    @Test
+    void aConnectionThatFallsSilentIsReplaced() throws Exception {
+        var a = new End(0);
+        var b = new End(1);
+        try (var blackHole = new ServerSocket(0, 10, LOOPBACK)) {
+            a.locate(1, blackHole.getLocalPort());
+            a.peers.send(1, VOTE);
+            try (Socket once = blackHole.accept()) {
+                new DataInputStream(once.getInputStream()).readFully(new byte[Greeting.BYTES]);
+                once.getOutputStream().write(1);
+                a.locate(1, b.port);
+                a.reach(1, b);
+            }
+        }
+        assertThat(a.peers.absent(1)).isFalse();
+    }
+
+    @Test
+    void aWrongClusterOrNodeIsNotListenedTo() throws Exception {
+        var b = new End(1);
+        new End("another", 0, null).assertCannotReach(1, b);
+        new End(0).assertCannotReach(2, b);
+    }
+
+    @Test
+    void withTlsEachEndMustBeTheNodeThatItClaims(@TempDir Path folder) throws Exception {
+        var authority = Authority.create(folder);
+        var honest = new End("c", 1, authority.credentials(Identity.node(1)));
+        var maker = new End("c", 0, authority.credentials(new Identity(Role.MAKER, "0", Set.of())));
+        var mislabelled = new End("c", 0, authority.credentials(Identity.node(2)));
+        maker.assertCannotReach(1, honest);
+        mislabelled.assertCannotReach(1, honest);
+        new End(0).assertCannotReach(1, honest);
+        honest.assertCannotReach(0, mislabelled);
+
+        var genuine = new End("c", 0, authority.credentials(Identity.node(0)));
+        genuine.locate(1, honest.port);
+        genuine.reach(1, honest);
+    }
+
+    @Test
+    void aCallIsAnsweredOrTimesOut() throws Exception {
+        var a = new End(0);
+        var b = new End(1);
+        a.locate(1, b.port);
+        b.locate(0, a.port);
+        var length = new Calls.Kind<>("length", String.class, Integer.class);
+        new Calls(b.peers).answer(length, text -> CompletableFuture.completedFuture(text.length()));
+        var calls = new Calls(a.peers);
+        assertThat(calls.ask(1, length, "four", Duration.ofSeconds(40)).get()).isEqualTo(4);
+        assertThatThrownBy(() -> calls.ask(2, length, "", Duration.ofMillis(10)).get())
+                .hasCauseInstanceOf(TimeoutException.class);
+    }
+
+    @Test
+    void mangledBytesCostOnlyTheirOwnConnection() throws Exception {
+        var a = new End(0);
+        var b = new End(1);
+        new Calls(b.peers)
+                .answer(new Calls.Kind<>("echo", String.class, String.class), CompletableFuture::completedFuture);
+        var call = new Message(Part.CALL, "echo", ByteString.copyFromUtf8("12345678\"text\""));
+        byte[] sample = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
+                a.peers.greeting(1).bytes(), call.frame(UnpooledByteBufAllocator.DEFAULT), Unpooled.copyInt(0)));
+        var random = new Random(1);
+        for (int round = 0; round < 600; round++) {
+            byte[] bytes = sample.clone();
+            bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+            try (var socket = new Socket(LOOPBACK, b.port)) {
+                socket.getOutputStream().write(bytes);
+                socket.shutdownOutput();
+                assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(3);
+            } catch (SocketException reset) {
+                // The node hung up with some of it unread.
+            }
+        }
+        a.locate(1, b.port);
+        a.reach(1, b);
+    }
+}

@@ -1,0 +1,105 @@
+package tidewell.node.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.Placement;
+import tidewell.dispatch.Answer;
+import tidewell.dispatch.Offer;
+import tidewell.node.Eventually;
+import tidewell.node.peer.Peers;
+import tidewell.node.runtime.ProcessClock;
+import tidewell.node.runtime.Sockets;
+import tidewell.node.runtime.Tally;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Pools;
+import tidewell.settlement.Archive;
+
+@Timeout(90)
+class HostedPoolsTest {
+    private final ProcessClock clock = new ProcessClock();
+    private final Tally tally = new Tally();
+    private final Sockets sockets = new Sockets("test", 1, null);
+    private final Path logs;
+    private final Archive archive;
+    private final HostedPools pools;
+
+    HostedPoolsTest(@TempDir Path folder) {
+        logs = folder.resolve("pools");
+        archive = new Archive(folder.resolve("archive"), 0, Archive.Settings.DEFAULT);
+        var peers = new Peers("c", 0, sockets, clock, tally);
+        pools = new HostedPools(
+                new Premises(0, logs, clock, peers, archive, new NoticeBoard(clock, (_, _) -> {}), tally), _ -> {});
+    }
+
+    @AfterEach
+    void stop() {
+        pools.close();
+        archive.close();
+        sockets.close();
+    }
+
+    @Test
+    void aReplicaThatThrowsIsReplacedFromItsDiskAndTheOtherPoolIsUntouched() throws Exception {
+        HostedPool faulty = host("a");
+        HostedPool bystander = host("b");
+        awaitAccepted(faulty, 1, 1);
+        awaitAccepted(faulty, 2, 2);
+        Life untouched = bystander.life().orElseThrow();
+        var ranAfter = new CountDownLatch(1);
+        Life doomed = faulty.life().orElseThrow();
+
+        doomed.run(_ -> {
+            throw new IllegalStateException("a bug");
+        });
+        doomed.run(_ -> ranAfter.countDown());
+
+        Eventually.holds("the failure is known", () -> faulty.recentFailure().isPresent());
+        assertThat(faulty.recentFailure().orElseThrow()).contains("a bug");
+        awaitAccepted(faulty, 3, 3);
+        assertThat(ranAfter.getCount()).isOne();
+        assertThat(tally.get(Tally.Count.REPLICA_FAILURES)).isOne();
+        assertThat(bystander.life()).containsSame(untouched);
+    }
+
+    @Test
+    void aReplicaThatCannotOpenItsFolderKeepsTrying() throws Exception {
+        Path obstacle =
+                Files.writeString(Files.createDirectories(logs).resolve("a"), "a file where the folder should be");
+        HostedPool pool = host("a");
+        Eventually.holds("the failure is known", () -> pool.recentFailure().isPresent());
+        assertThat(pool.offer(new Offer(1, 0, 0)).get()).isInstanceOf(Answer.Refused.class);
+        Files.delete(obstacle);
+        awaitAccepted(pool, 1, 1);
+    }
+
+    @Test
+    void aDroppedPoolLeavesNoLog() throws Exception {
+        awaitAccepted(host("a"), 1, 1);
+        pools.drop("a");
+        assertThat(pools.replicas()).isEmpty();
+        assertThat(logs).isEmptyDirectory();
+    }
+
+    private HostedPool host(String name) {
+        var settings = Pools.defaults(name, 100_000);
+        var layout = new Layout(1, List.of(new Layout.Holder(0, "127.0.0.1:1")));
+        pools.host(new Placement(settings, layout, List.of(0), List.of(0), List.of()));
+        pools.define(1, settings, List.of());
+        return pools.find(name).orElseThrow();
+    }
+
+    private static void awaitAccepted(HostedPool pool, long seq, long epoch) throws Exception {
+        Eventually.holds(
+                "seq " + seq + " is epoch " + epoch,
+                () -> pool.offer(new Offer(seq, 0, 0)).get(30, TimeUnit.SECONDS).equals(new Answer.Accepted(epoch)));
+    }
+}

@@ -1,0 +1,211 @@
+package tidewell.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import tidewell.input.InputException;
+
+@Timeout(60)
+class IdentitiesTest {
+    private static final Identity VIEWER = new Identity(Role.VIEWER, "ann", Set.of());
+    private static final List<String> LOOPBACK = List.of("127.0.0.1");
+
+    private final Path folder;
+    private final Authority authority;
+    private final Credentials node;
+    private final Router router = new Router();
+    private final WebServer server;
+    private final List<NodeClient> clients = new ArrayList<>();
+
+    IdentitiesTest(@TempDir Path folder) throws IOException {
+        this.folder = folder;
+        authority = Authority.create(folder.resolve("pki"));
+        node = Credentials.load(authority.issue(Identity.node(0), LOOPBACK));
+        Router.Handler who = request -> Response.json(request.identity().name());
+        router.get("/anyone", Access.ANYONE, who)
+                .get("/read", Access.READ, who)
+                .get("/read/{pool}", Access.READ, who)
+                .get("/listen", Access.LISTEN, who)
+                .get("/operate/{pool}", Access.OPERATE, who)
+                .get("/administer", Access.ADMINISTER, who);
+        server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), node)
+                .serve(router);
+    }
+
+    @AfterEach
+    void stop() {
+        clients.forEach(NodeClient::close);
+        server.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ADMIN,    /anyone /read /read/mine /read/other /listen /administer",
+        "VIEWER,   /anyone /read /read/mine /read/other /listen",
+        "OPERATOR, /anyone /read/mine /listen /operate/mine",
+        "NODE,     /anyone /read /read/mine /read/other /listen",
+        "MAKER,    /anyone",
+        "UNIT,     /anyone"
+    })
+    void eachRoleHasItsOwnRights(Role role, String allowed) throws IOException {
+        NodeClient client = client(authority.credentials(new Identity(role, "someone", Set.of("mine"))));
+        for (String path : "/anyone /read /read/mine /read/other /listen /operate/mine /operate/other /administer"
+                .split(" ", -1)) {
+            assertThat(status(client, path))
+                    .as(path)
+                    .isEqualTo(List.of(allowed.split(" ", -1)).contains(path) ? 200 : 403);
+        }
+    }
+
+    @Test
+    void aMakerSpeaksOnlyForItsUnitsAndAUnitOnlyForItself() {
+        var maker = new Identity(Role.MAKER, "acme", Set.of());
+        var unit = new Identity(Role.UNIT, "u1", Set.of());
+        assertThat(List.of(maker.speaksFor("u1", "acme"), unit.speaksFor("u1", "acme")))
+                .containsOnly(true);
+        assertThat(List.of(
+                        maker.speaksFor("acme", "other"), unit.speaksFor("u2", "u1"), VIEWER.speaksFor("ann", "ann")))
+                .containsOnly(false);
+    }
+
+    @Test
+    void aNameCannotSmuggleInARoleOrLeaveItsFolder() {
+        var odd = new Identity(Role.MAKER, "../x, O=admin+OU=\"ü\" #", Set.of());
+        Path issued = authority.issue(odd, List.of());
+        assertThat(issued).hasParentRaw(folder.resolve("pki"));
+        assertThat(Credentials.load(issued).own()).contains(odd);
+        assertThat(authority.credentials(Identity.LOCAL).own()).isEmpty();
+    }
+
+    @Test
+    void strangersAndExpiredCertificatesGetNoConnection() throws IOException {
+        Path foreign = Authority.create(folder.resolve("other")).issue(VIEWER, List.of());
+        copy(authority.folder(Identity.node(0)), foreign, "ca.pem", "crl.pem");
+        Path expired = authority.issue(VIEWER, List.of(), Duration.ofHours(-1));
+        for (Path identity : List.of(foreign, expired)) {
+            assertThatThrownBy(() -> status(client(Credentials.load(identity)), "/anyone"))
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void revokingEndsOpenConnectionsAndStreamsButSparesTheReplacement() throws IOException {
+        router.get(
+                "/stream",
+                Access.READ,
+                _ -> Response.stream("text/plain", out -> {
+                    while (true) {
+                        out.write('.');
+                        out.flush();
+                        Thread.sleep(10);
+                    }
+                }));
+        NodeClient old = client(Credentials.load(authority.issue(VIEWER, List.of())));
+        InputStream stream = old.open("/stream");
+        NodeClient renewed = client(Credentials.load(authority.issue(VIEWER, List.of())));
+        assertThat(status(old, "/read")).isEqualTo(200);
+
+        assertThat(authority.revoke(Role.VIEWER, "ann", true)).isEqualTo(1);
+        assertThat(node.refresh()).isTrue();
+
+        assertThat(status(old, "/read")).isEqualTo(403);
+        assertThatThrownBy(stream::readAllBytes).isInstanceOf(IOException.class);
+        assertThat(status(renewed, "/read")).isEqualTo(200);
+    }
+
+    @Test
+    void aHalfCopiedSetLeavesTheOldOneInUse() throws IOException {
+        Path live = Files.createDirectory(folder.resolve("live"));
+        Path issued = authority.folder(Identity.node(0));
+        copy(issued, live, "cert.pem", "key.pem", "ca.pem");
+        Credentials running = Credentials.load(live);
+        var firstExpiry = running.expiry();
+        authority.issue(Identity.node(0), LOOPBACK, Duration.ofDays(5));
+
+        copy(issued, live, "cert.pem", "crl.pem");
+        assertThat(running.refresh()).isFalse();
+        assertThat(running.problem().orElseThrow()).contains("key.pem is not the key of cert.pem");
+        assertThat(running.expiry()).isEqualTo(firstExpiry);
+
+        copy(issued, live, "key.pem");
+        assertThat(running.refresh()).isTrue();
+        assertThat(running.expiry()).isBefore(firstExpiry);
+    }
+
+    @Test
+    void oneCommandMakesAWorkingSet() throws IOException {
+        Path pools = Files.writeString(folder.resolve("pools.csv"), "pool,sold_kw\np1,10\np2,10\n");
+        Path fleet = Files.writeString(folder.resolve("fleet.csv"), """
+                unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh
+                u1,p1,acme,cloud,5,5,10
+                u2,p2,acme,direct,5,5,10
+                """);
+        Path set = folder.resolve("set");
+        pki("init", set, "--hosts", "a.example,10.0.0.2", "--pools", pools, "--fleet", fleet);
+
+        assertThat(set.toFile().list())
+                .containsExactlyInAnyOrder(
+                        "authority", "node-0", "node-1", "admin", "viewer", "operator", "maker-acme", "unit-u2");
+        assertThat(Credentials.load(set.resolve("operator")).own().orElseThrow().pools())
+                .containsOnly("p1", "p2");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(set.resolve("authority/key.pem"))))
+                .isEqualTo("rw-------");
+        assertThatThrownBy(() -> pki("init", set, "--hosts", "a")).hasMessageContaining("already holds an authority");
+        assertThatThrownBy(() -> pki("issue", set, "OPERATOR", "tso")).hasMessageContaining("needs --pools");
+        assertThatThrownBy(() -> pki("revoke", set, "MAKER", "acne"))
+                .hasMessageContaining("has issued nothing to maker");
+        assertThatThrownBy(() -> pki("init", folder.resolve("no"), "--hosts", "a:7100"))
+                .hasMessageContaining("Leave out any port");
+        assertThat(folder.resolve("no")).doesNotExist();
+    }
+
+    private static void pki(Object... arguments) {
+        var command = new CommandLine(new PkiCommand());
+        var parsed = command.parseArgs(
+                List.of(arguments).stream().map(String::valueOf).toArray(String[]::new));
+        try {
+            new CommandLine.RunLast().execute(parsed);
+        } catch (CommandLine.ExecutionException failed) {
+            throw failed.getCause() instanceof InputException refusal ? refusal : failed;
+        }
+    }
+
+    private static void copy(Path from, Path to, String... names) throws IOException {
+        for (String name : names) {
+            Files.copy(from.resolve(name), to.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
+    private NodeClient client(Credentials credentials) {
+        clients.add(new NodeClient(URI.create("https://127.0.0.1:" + server.port()), credentials));
+        return clients.getLast();
+    }
+
+    private static int status(NodeClient client, String path) throws IOException {
+        HttpRequest request = client.request(path).build();
+        var response = client.send(request);
+        response.body().readAllBytes();
+        return response.statusCode();
+    }
+}

@@ -1,0 +1,199 @@
+package tidewell.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.input.InputException;
+
+@Timeout(60)
+class WebServerTest {
+    private static final String JSON = "Content-Type: application/json\r\n";
+
+    record Order(@Nullable Long seq, @Nullable Double targetKw) {}
+
+    private final AtomicInteger orders = new AtomicInteger();
+    private final Router router = new Router()
+            .get(
+                    "/echo/{name}",
+                    Access.READ,
+                    request -> Response.json(
+                            List.of(request.path("name"), request.query("q").orElse(""))))
+            .post("/pools/{pool}", Access.OPERATE, request -> {
+                Order order = request.json(Order.class);
+                orders.incrementAndGet();
+                return Response.json(order);
+            });
+    private final WebServer server;
+    private final NodeClient client;
+
+    WebServerTest() throws IOException {
+        server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
+                .serve(router);
+        client = new NodeClient(URI.create("http://127.0.0.1:" + server.port()), null);
+    }
+
+    @AfterEach
+    void stop() {
+        client.close();
+        server.close();
+    }
+
+    @Test
+    void namesSurviveTheTripThroughPathAndQuery() {
+        String name = "a/b c+ü?#%";
+        assertThat(client.get("/echo/" + NodeClient.encode(name) + "?q=" + NodeClient.encode(name), String[].class))
+                .containsExactly(name, name);
+    }
+
+    @Test
+    void wrongPathsAndMethodsAreToldApart() throws IOException {
+        assertThat(send("GET /nowhere", "", "")).startsWith("HTTP/1.1 404");
+        assertThat(send("GET /pools/p", "", "")).startsWith("HTTP/1.1 405").contains("takes [POST]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"target_kw": "12"}               | field target_kw must be a number
+            {"target_kw": NaN}                | not valid JSON
+            {"target_kw": [1]}                | field target_kw must be a number
+            {"seq": 1.5}                      | field seq must be a whole number
+            {"seq": 99999999999999999999}     | field seq is out of range
+            {"target_w": 1}                   | field target_w is not known
+            {"seq": 1, "seq": 2}              | not valid JSON
+            {"seq": 1} {"seq": 2}             | one JSON object
+            null                              | a JSON object
+            ''                                | one JSON object
+            """)
+    void badJsonIsNamed(String body, String complaint) throws IOException {
+        assertThat(send("POST /pools/p", JSON, body)).startsWith("HTTP/1.1 400").contains(complaint);
+    }
+
+    @Test
+    void aBodyPastTheLimitIsRefused() throws IOException {
+        assertThat(send("POST /pools/p", JSON, " ".repeat(Request.MAX_JSON_BYTES) + "{}"))
+                .startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void aPageFromAnotherSiteChangesNothing() throws IOException {
+        assertThat(send("POST /pools/p", JSON + "Origin: https://example.com\r\n", "{}"))
+                .startsWith("HTTP/1.1 403");
+        assertThat(send("POST /pools/p", JSON + "Origin: null\r\n", "{}")).startsWith("HTTP/1.1 403");
+        assertThat(send("POST /pools/p", JSON + "Origin: http://localhost:81\r\n", "{}"))
+                .startsWith("HTTP/1.1 403");
+        assertThat(send("POST /pools/p", "Content-Type: text/plain\r\n", "{}")).startsWith("HTTP/1.1 415");
+        assertThat(orders).hasValue(0);
+        assertThat(send("POST /pools/p", JSON + "Origin: http://localhost\r\n", "{}"))
+                .startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aForeignNamePointedAtLoopbackIsNotServed() throws IOException {
+        String request = "GET /echo/a HTTP/1.1\r\nHost: 127.0.0.1.example.com\r\nConnection: close\r\n\r\n";
+        assertThat(exchange(request.getBytes(UTF_8))).startsWith("HTTP/1.1 403");
+    }
+
+    @Test
+    void aStreamThatFailsIsNeverTakenForWhole() {
+        router.get(
+                "/csv/{bytes}",
+                Access.READ,
+                request -> Response.stream(Response.CSV, out -> {
+                    out.write(new byte[(int) request.pathLong("bytes")]);
+                    throw HttpException.notFound("the segment is gone");
+                }));
+        assertThatThrownBy(() -> client.open("/csv/10"))
+                .isInstanceOf(InputException.class)
+                .hasMessage("the segment is gone");
+        assertThatThrownBy(() -> client.open("/csv/1000000").readAllBytes())
+                .isInstanceOfAny(IOException.class, InputException.class);
+    }
+
+    @Test
+    void theClientFollowsRedirectsAndWaitsOutAPassing503() {
+        var attempts = new AtomicInteger();
+        router.post("/moved", Access.ADMINISTER, _ -> {
+            throw attempts.incrementAndGet() < 3
+                    ? HttpException.unavailable("not yet")
+                    : HttpException.redirect(client.address().resolve("/pools/p"));
+        });
+        assertThat(client.post("/moved", Map.of("seq", 7), Order.class)).isEqualTo(new Order(7L, null));
+    }
+
+    @Test
+    void targetsGetThroughWhenReadersFillTheServer() throws Exception {
+        var entered = new CountDownLatch(WebServer.MAX_OTHER_REQUESTS);
+        var release = new CountDownLatch(1);
+        router.get("/slow", Access.READ, _ -> {
+            entered.countDown();
+            release.await();
+            return Response.json(true);
+        });
+        var readers = new ArrayList<Thread>();
+        for (int i = 0; i < WebServer.MAX_OTHER_REQUESTS; i++) {
+            readers.add(Thread.startVirtualThread(() -> client.get("/slow", Boolean.class)));
+        }
+        entered.await();
+        assertThat(send("GET /echo/a", "", "")).startsWith("HTTP/1.1 503");
+        assertThat(send("POST /pools/p", JSON, "{}")).startsWith("HTTP/1.1 200");
+        release.countDown();
+        for (Thread reader : readers) {
+            reader.join();
+        }
+        assertThat(send("GET /echo/a", "", "")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void mangledRequestsNeverFailTheServer() throws IOException {
+        var random = new Random(1);
+        List<String> samples = List.of(
+                request("POST /pools/p%201?x=%41", JSON, "{\"seq\":12,\"target_kw\":-1.5e3}"),
+                request("GET /echo/%C3%BC?q=a%20b&q", "", ""));
+        for (int round = 0; round < 1_000; round++) {
+            byte[] bytes = samples.get(round % samples.size()).getBytes(UTF_8);
+            for (int damage = random.nextInt(3); damage >= 0; damage--) {
+                bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 128 : 256);
+            }
+            assertThat(exchange(bytes)).as(new String(bytes, UTF_8)).doesNotStartWith("HTTP/1.1 500");
+        }
+        assertThat(send("GET /echo/a", "", "")).startsWith("HTTP/1.1 200");
+    }
+
+    private String send(String line, String headers, String body) throws IOException {
+        return exchange(request(line, headers, body).getBytes(UTF_8));
+    }
+
+    private static String request(String line, String headers, String body) {
+        return line + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n" + headers + "Content-Length: "
+                + body.length() + "\r\n\r\n" + body;
+    }
+
+    private String exchange(byte[] request) throws IOException {
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            socket.getOutputStream().write(request);
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        } catch (SocketException reset) {
+            return "connection reset";
+        }
+    }
+}
