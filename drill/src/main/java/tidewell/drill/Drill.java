@@ -81,6 +81,7 @@ final class Drill {
                 var operator = new Operator(rig.remote().nodes(), rig.remote().watch(), this::reachableCutOffSides)) {
             try {
                 play(operator, options);
+                operator.firstFinalRefusal().ifPresent(progress::warn);
                 drain();
             } finally {
                 operator.writeHistory(folder);
@@ -99,7 +100,7 @@ final class Drill {
                 .toList();
     }
 
-    private void play(Operator operator, Options options) throws IOException, InterruptedException {
+    private void play(Operator operator, Options options) throws InterruptedException {
         Scenario scenario = times.scenario();
         progress.say("Running %s: %,d targets and %d events in %d s"
                 .formatted(
@@ -120,6 +121,9 @@ final class Drill {
             WallClock.sleepUntil(times.at(times.endSeconds()));
             rig.local().simulators().finish();
             tasks.finish();
+        } catch (IOException problem) {
+            // The rest of the history is still worth having, and the checker will doubt an event that is missing.
+            progress.warn("an event could not be carried out: " + problem);
         }
     }
 
