@@ -40,17 +40,14 @@ public final class Fleet {
     public Fleet(long seed, List<SimUnit> units, long startMicros, Network network, History history) {
         var timeline = new Timeline(startMicros);
         world = new World(seed, timeline, network, history, new SplittableRandom(seed));
-        // A pool's units are sampled together, so they are allocated together.
-        units.stream()
-                .sorted(Comparator.comparing(unit -> unit.nameplate().pool()))
-                .forEachOrdered(this::add);
+        units.forEach(this::add);
         traced = sites.stream()
                 .sorted(Comparator.comparingLong(
                         site -> Seeds.derive(~seed, site.unit.nameplate().unit())))
                 .limit(TRACED_UNITS)
                 .toList();
         faults = new Faults(timeline, sites, clients.values());
-        timeline.every(SAMPLE_MICROS, (Math.floorDiv(startMicros, SAMPLE_MICROS) + 1) * SAMPLE_MICROS, this::sample);
+        timeline.every(SAMPLE_MICROS, PowerSamples.firstAfter(startMicros), this::sample);
     }
 
     public Collection<Client> clients() {
@@ -90,6 +87,12 @@ public final class Fleet {
         world.timeline().advanceTo(nowMicros);
     }
 
+    /** The history is told of power and records up to half a second late. This tells it of all up to now. */
+    public void flushHistory() {
+        sites.forEach(Site::catchUp);
+        closeSamplesThrough(world.timeline().nowMicros());
+    }
+
     /** Ends all events and random silences, for good. */
     public void finish() {
         faults.finish();
@@ -120,11 +123,12 @@ public final class Fleet {
     private void add(SimUnit unit) {
         FleetRow row = unit.nameplate();
         boolean cloud = !row.direct();
-        PoolSites pool = pools.computeIfAbsent(row.pool(), PoolSites::new);
+        PoolSites pool = pools.computeIfAbsent(
+                row.pool(), name -> new PoolSites(name, world.timeline().nowMicros()));
         Client client = clients.computeIfAbsent(
                 new ClientKey(cloud ? row.maker() : row.unit(), cloud), key -> new Client(key.name, cloud, world));
         Outbox outbox = client.outbox(pool);
-        var site = new Site(unit, world, client, outbox);
+        var site = new Site(unit, world, client, outbox, pool.samples);
         outbox.sites.add(site);
         pool.add(site);
         sites.add(site);
@@ -150,10 +154,15 @@ public final class Fleet {
         }
     }
 
+    private void closeSamplesThrough(long micros) {
+        pools.values().forEach(pool -> pool.samples.closeThrough(micros, world.history()));
+    }
+
     private void sample() {
         long nowMicros = world.timeline().nowMicros();
-        pools.values().forEach(pool -> pool.sample(nowMicros, world.history()));
+        closeSamplesThrough(nowMicros - PowerSamples.COMPLETE_AFTER_MICROS);
         for (Site site : traced) {
+            site.catchUp();
             Battery battery = site.battery;
             world.history()
                     .trace(nowMicros, site.unit.nameplate().unit(), battery.deliveredWatts(), battery.chargePercent());

@@ -9,7 +9,7 @@ public interface History {
     /** A command as it came from the network. */
     record Arrival(long token, long stamp, int setpointWatts, long arrivedMicros) {}
 
-    /** At every multiple of 100 ms: a pool's delivery, and the most that its steerable units could deliver. */
+    /** For every multiple of 100 ms: a pool's delivery, and the most that its steerable units could deliver. */
     default void power(long atMicros, String pool, double deliveredWatts, double upWatts, double downWatts) {}
 
     /** The outcome is empty if the command was lost. Copies of an applied command are left out, unless replayed. */
@@ -18,6 +18,6 @@ public interface History {
     /** A unit closed a delivery record. */
     default void record(String pool, String unit, DeliveryRecord record) {}
 
-    /** With every power sample, for each of a few seeded units. */
+    /** At every multiple of 100 ms, for each of a few seeded units. */
     default void trace(long atMicros, String unit, double deliveredWatts, double chargePercent) {}
 }

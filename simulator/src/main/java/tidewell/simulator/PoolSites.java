@@ -1,9 +1,7 @@
 package tidewell.simulator;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.unit.Admission;
@@ -15,18 +13,18 @@ final class PoolSites {
     private static final int MAX_SLOTS = 1 << 26;
 
     final String name;
+    final PowerSamples samples;
 
-    private final List<Site> sites = new ArrayList<>();
     private final Map<String, Site> byName = new HashMap<>();
     private @Nullable Site[] bySlot = new Site[0];
     private Welcome layout = Welcome.getDefaultInstance();
 
-    PoolSites(String name) {
+    PoolSites(String name, long startMicros) {
         this.name = name;
+        this.samples = new PowerSamples(name, startMicros);
     }
 
     void add(Site site) {
-        sites.add(site);
         byName.put(site.unit.nameplate().unit(), site);
     }
 
@@ -61,20 +59,5 @@ final class PoolSites {
                 site.admit(slot);
             }
         }
-    }
-
-    void sample(long nowMicros, History history) {
-        double deliveredWatts = 0;
-        double upWatts = 0;
-        double downWatts = 0;
-        for (Site site : sites) {
-            site.catchUp();
-            deliveredWatts += site.battery.deliveredWatts();
-            if (site.steerable()) {
-                upWatts += site.battery.upWatts();
-                downWatts += site.battery.downWatts();
-            }
-        }
-        history.power(nowMicros, name, deliveredWatts, upWatts, downWatts);
     }
 }

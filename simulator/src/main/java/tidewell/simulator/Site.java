@@ -16,7 +16,7 @@ import tidewell.scenario.SimUnit;
 final class Site {
     static final int NO_SLOT = -1;
 
-    private static final long REPORT_PERIOD_MICROS = Agent.REPORT_PERIOD_MILLIS * Timeline.MILLISECOND;
+    static final long REPORT_PERIOD_MICROS = Agent.REPORT_PERIOD_MILLIS * Timeline.MILLISECOND;
     /** Over half an hour of commands at the highest rate allowed. */
     private static final int JOURNAL_RECORDS = 4096;
 
@@ -27,6 +27,7 @@ final class Site {
 
     private final World world;
     private final Outbox outbox;
+    private final PowerSamples samples;
     private final Instruments instruments;
     private final WatchedJournal journal;
     private final DelayLine up;
@@ -36,16 +37,19 @@ final class Site {
     private UnitClock clock;
     private Agent agent;
     private long holdEndsMicros = Long.MAX_VALUE;
+    private long nextSampleMicros;
     private int slot = NO_SLOT;
     private int commandsOnTheWay;
     private long throttledUntilMicros = Long.MIN_VALUE;
     private long lastPassedStamp = Stamp.NONE;
 
-    Site(SimUnit unit, World world, Client client, Outbox outbox) {
+    Site(SimUnit unit, World world, Client client, Outbox outbox, PowerSamples samples) {
         this.unit = unit;
         this.world = world;
         this.client = client;
         this.outbox = outbox;
+        this.samples = samples;
+        nextSampleMicros = PowerSamples.firstAfter(nowMicros());
         FleetRow row = unit.nameplate();
         random = new SplittableRandom(Seeds.derive(world.seed(), row.unit()));
         battery = new Battery(unit, nowMicros());
@@ -78,14 +82,22 @@ final class Site {
         return commandsOnTheWay == 0 && (condition.tripped ? journal.records().isEmpty() : agent.drained());
     }
 
-    /** Brings the battery up to now, ending a hold at its exact time on the way. */
+    /** Brings the battery up to now, through every power sample on the way. It comes before any change to the unit. */
     void catchUp() {
-        if (holdEndsMicros <= nowMicros()) {
+        for (; nextSampleMicros <= nowMicros(); nextSampleMicros += Fleet.SAMPLE_MICROS) {
+            runTo(nextSampleMicros);
+            samples.add(nextSampleMicros, battery, steerable());
+        }
+        runTo(nowMicros());
+    }
+
+    private void runTo(long micros) {
+        if (holdEndsMicros <= micros) {
             battery.advanceTo(holdEndsMicros);
             agent.expire(clock.millisAt(holdEndsMicros));
             holdEndsMicros = Long.MAX_VALUE;
         }
-        battery.advanceTo(nowMicros());
+        battery.advanceTo(micros);
     }
 
     void suffer(Condition next) {

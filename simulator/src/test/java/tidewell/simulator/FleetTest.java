@@ -17,6 +17,7 @@ import tidewell.protocol.unit.Receipt;
 import tidewell.protocol.unit.Receipts;
 import tidewell.protocol.unit.Report;
 import tidewell.scenario.SimUnit;
+import tidewell.scenario.UnitFault;
 
 class FleetTest {
     private static List<SimUnit> flaky(int count) {
@@ -49,12 +50,27 @@ class FleetTest {
     void samplesEveryHundredMillisecondsEvenAfterAStall() {
         var rig = new Rig(List.of(Rig.unit("u", Link.CLOUD)));
         rig.fleet.advanceTo(10_050_000);
+        rig.fleet.flushHistory();
         assertThat(rig.power)
                 .extracting(Rig.Power::atMicros)
                 .containsExactlyElementsOf(LongStream.rangeClosed(1, 100)
                         .mapToObj(i -> i * 100_000)
                         .toList());
         assertThat(rig.power.getLast()).isEqualTo(new Rig.Power(10_000_000, 0, 5_000, 4_000));
+    }
+
+    @Test
+    void aSampleIsTheTruthAtItsInstantThoughItIsTakenLater() {
+        var fault = new UnitFault.Derate(20);
+        Rig undisturbed = Rig.with(fault).command(3_000, 5_000).until(10);
+        Rig watched = Rig.with(fault).command(3_000, 5_000);
+        assertThat(undisturbed.power).hasSize(100);
+        for (Rig.Power sample : undisturbed.power.subList(20, 100)) {
+            // Just before the sample, since a fault that starts at the same instant is not in it.
+            watched.fleet.advanceTo(sample.atMicros() - Timeline.MILLISECOND);
+            assertThat(sample.deliveredWatts()).isCloseTo(watched.truth().deliveredWatts(), within(5.1));
+            assertThat(sample.upWatts()).isEqualTo(watched.truth().upWatts());
+        }
     }
 
     @Test

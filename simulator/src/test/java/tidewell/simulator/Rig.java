@@ -73,6 +73,7 @@ final class Rig implements Network, History {
             nowMicros += Timeline.MILLISECOND;
             fleet.advanceTo(nowMicros);
         }
+        fleet.flushHistory();
         return this;
     }
 

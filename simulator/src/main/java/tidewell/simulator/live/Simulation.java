@@ -10,7 +10,7 @@ import tidewell.scenario.Scenario;
 final class Simulation {
     private static final long SECOND_MICROS = 1_000_000;
     /** Reports wait at most this long for the loop. Commands do not: they are handled at their own simulated time. */
-    private static final long PAUSE_NANOS = 2_000_000;
+    private static final long PAUSE_NANOS = 5_000_000;
 
     private static final long CHECK_MICROS = 100_000;
     private static final long WARN_EVERY_MICROS = 10 * SECOND_MICROS;
@@ -93,6 +93,7 @@ final class Simulation {
             }
             LockSupport.parkNanos(PAUSE_NANOS);
         }
+        links.fleet.flushHistory();
     }
 
     private void start(long zeroMicros) {
