@@ -17,15 +17,22 @@ import org.junit.jupiter.api.Test;
 class OutsideImplementationsTest {
     private static final int SECONDS = 3_900;
     private static final int PRODUCT_CHANGE = 840;
+    /** The tolerated edge falls on half a kilowatt in one second of twenty, and is then rounded either way. */
+    private static final long ROUNDING_KW_SECONDS = 5;
+
     private static final double SOLD_KW = 20_000;
 
     private final long[] signalKw = series(OutsideImplementationsTest::signal);
     private final long[] responseKw = series(OutsideImplementationsTest::response);
 
+    /**
+     * It is even, so that no gradient falls on half a kilowatt, which the outside rounds by floating-point noise. It
+     * starts at rest, because the outside leaves its first second undefined.
+     */
     private static long signal(int t) {
-        return t < 0
+        return t < 2
                 ? 0
-                : Math.round(12_000 * Math.sin(t / 400.0) + 5_000 * Math.sin(t / 47.0) + 2_000 * Math.sin(t / 13.0));
+                : 2 * Math.round(6_000 * Math.sin(t / 400.0) + 2_500 * Math.sin(t / 47.0) + 1_000 * Math.sin(t / 13.0));
     }
 
     /** On time, then late, then weak, then too strong. */
@@ -40,12 +47,12 @@ class OutsideImplementationsTest {
         var down = AcceptanceChannel.of(
                 AcceptanceChannel.turned(signalKw), AcceptanceChannel.turned(responseKw), t -> t == PRODUCT_CHANGE);
 
-        expectSums(up.lowerKw(), 3_307_940, -5_388_215, -10_542_966, 4_313_618);
-        expectSums(up.upperKw(), 11_358_471, 3_572_073, -2_252_562, 12_825_920);
-        expectSums(up.acceptedKw(), 7_653_216, 2_454_942, 120_475, 7_671_254);
-        expectSums(down.acceptedKw(), 8_229, 3_620_873, 6_302_345, 0);
-        expectSums(up.lackingKw(), 0, 0, 0, 200_117);
-        expectSums(down.lackingKw(), 0, 1_713, 3_052, 0);
+        expectSums(up.lowerKw(), 3_307_071, -5_386_651, -10_543_146, 4_313_193);
+        expectSums(up.upperKw(), 11_358_587, 3_571_960, -2_252_346, 12_825_291);
+        expectSums(up.acceptedKw(), 7_653_226, 2_454_942, 120_465, 7_671_179);
+        expectSums(down.acceptedKw(), 8_232, 3_620_866, 6_302_367, 0);
+        expectSums(up.lackingKw(), 0, 0, 0, 200_102);
+        expectSums(down.lackingKw(), 0, 1_707, 3_055, 0);
     }
 
     @Test
@@ -55,17 +62,17 @@ class OutsideImplementationsTest {
                         .orElseThrow())
                 .toList();
 
-        expectMean(windows, PjmScore::accuracy, 0.9765245889850585);
-        expectMean(windows, PjmScore::delay, 0.838888888888889);
-        expectMean(windows, PjmScore::precision, 0.53220996883894);
-        expectMean(windows, PjmScore::overall, 0.7825411489042958);
+        expectMean(windows, PjmScore::accuracy, 0.9765241639);
+        expectMean(windows, PjmScore::delay, 0.8388888889);
+        expectMean(windows, PjmScore::precision, 0.5322072120);
+        expectMean(windows, PjmScore::overall, 0.7825400883);
     }
 
     private static void expectSums(long[] kw, long... byQuarter) {
         for (int quarter = 0; quarter < byQuarter.length; quarter++) {
             assertThat(Arrays.stream(kw, quarter * 900, quarter * 900 + 900).sum())
                     .as("quarter " + quarter)
-                    .isEqualTo(byQuarter[quarter]);
+                    .isCloseTo(byQuarter[quarter], within(ROUNDING_KW_SECONDS));
         }
     }
 
