@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -43,7 +42,7 @@ public final class ArchiveFigures {
         Path archive = Path.of(arguments[1]);
         if (!Files.exists(archive)) {
             scenario.pools().parallelStream()
-                    .forEach(pool -> print("%s true %s", pool.name(), new VirtualPool(scenario, pool, archive).run()));
+                    .forEach(pool -> System.out.printf("%s true %s%n", pool.name(), new VirtualPool(scenario, pool, archive).run()));
         }
         long rows = 0;
         long bytes = 0;
@@ -53,13 +52,12 @@ public final class ArchiveFigures {
             long poolBytes = LongStream.rangeClosed(1, chain.head().number())
                     .map(number -> chain.folder().file(number).toFile().length())
                     .sum();
-            print(
-                    "%s: %,d rows, %.2f bytes a row, stated %s",
+            System.out.printf("%s: %,d rows, %.2f bytes a row, stated %s%n",
                     pool.name(), poolRows, (double) poolBytes / poolRows, stated(chain));
             rows += poolRows;
             bytes += poolBytes;
         }
-        print("all: %,d rows, %.2f bytes a row", rows, (double) bytes / rows);
+        System.out.printf("all: %,d rows, %.2f bytes a row%n", rows, (double) bytes / rows);
         PoolRow largest = scenario.pools().stream()
                 .max(Comparator.comparingLong(PoolRow::soldWatts))
                 .orElseThrow();
@@ -92,7 +90,7 @@ public final class ArchiveFigures {
         var hour = any.with("from", Times.text(VirtualPool.START_MICROS))
                 .with("to", Times.text(VirtualPool.START_MICROS + HOUR_MICROS));
         double millions = (double) rows(chain) / 1e6;
-        print("timed on %s, of %,d units", chain.head().pool(), chain.open(1).units());
+        System.out.printf("timed on %s, of %,d units%n", chain.head().pool(), chain.open(1).units());
         report(
                 "one epoch, ms",
                 seconds(
@@ -155,14 +153,9 @@ public final class ArchiveFigures {
 
     /** The power is 1 for a time, and -1 for a rate. */
     private static void report(String name, double[] seconds, double scale, int power) {
-        print(
-                "%s: median %.1f, worst %.1f",
+        System.out.printf("%s: median %.1f, worst %.1f%n",
                 name,
                 scale * Math.pow(seconds[seconds.length / 2], power),
                 scale * Math.pow(seconds[seconds.length - 1], power));
-    }
-
-    private static void print(String format, Object... values) {
-        System.out.println(String.format(Locale.ROOT, format, values));
     }
 }

@@ -1,0 +1,141 @@
+package tidewell.cli.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tidewell.drill.client.RemoteCluster;
+import tidewell.drill.local.LocalCluster;
+import tidewell.drill.local.Ports;
+import tidewell.drill.local.Sizing;
+import tidewell.drill.local.Supervisor;
+import tidewell.drill.support.DrillFailure;
+import tidewell.drill.support.EventLog;
+import tidewell.drill.support.Folders;
+import tidewell.drill.support.WallClock;
+import tidewell.input.InputException;
+import tidewell.scenario.Recipe;
+import tidewell.scenario.Scenario;
+import tidewell.settlement.cli.BackupCommand;
+import tidewell.settlement.cli.RestoreCommand;
+import tidewell.settlement.cli.VerifyCommand;
+import tidewell.web.NodeClient;
+import tools.jackson.databind.JsonNode;
+
+/** Real nodes lose every disk, while the units run on and remember what they have seen. */
+class RestoreTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    @TempDir
+    Path folder;
+
+    private long seq;
+
+    @Test
+    @Timeout(400)
+    void aRestoredClusterKeepsTheRecordAndIsObeyed() throws IOException, InterruptedException {
+        Recipe recipe = Recipe.named("calm").with("units", 40).with("pools", 1);
+        Scenario scenario = recipe.generate();
+        Path backup = folder.resolve("backup");
+        try (var local = new LocalCluster(scenario, Sizing.of(scenario), folder.resolve("cluster"))) {
+            local.startNodes(_ -> Ports.anyFree());
+            var clients = local.httpAddresses().stream().map(address -> new NodeClient(address, null)).toList();
+            NodeClient node = clients.getFirst();
+            String address = "--node=" + node.address();
+            try (var remote = new RemoteCluster(scenario, clients)) {
+                DrillFailure.unlessSupplied(PATIENCE, remote.watch()::lackOfNodes);
+                remote.enrolment().enrol();
+                node.call("POST", "/v1/units", "text/csv", ("unit,standing\n" + scenario.fleet().getFirst().nameplate().unit() + ",suspended\n").getBytes(UTF_8), JsonNode.class);
+                local.startSimulators(recipe.writeTo(folder.resolve("scenario")), List.of());
+                DrillFailure.unlessSupplied(PATIENCE, local.simulators()::lackOfLinks);
+                local.simulators().start(WallClock.nowMicros());
+                JsonNode before = obeyedEpoch(node);
+                assertThat(run(new BackupCommand(), backup.toString(), address)).contains("pool p01");
+                Path kept = Files.copy(backup.resolve("p01/checkpoint.txt"), folder.resolve("kept.txt"));
+                List<String> rows = read(node, "settlement.csv?epoch=" + before.path("epoch"));
+                List<String> roster = read(node, "roster.csv");
+                JsonNode lost = obeyedEpoch(node);
+                assertThat(run(new RestoreCommand(), backup.toString(), address)).contains("has a record of its own");
+
+                loseEverything(local);
+                try (var _ = new Supervisor(local, new EventLog(), _ -> {})) {
+                    DrillFailure.unlessSupplied(PATIENCE, () -> answers(node));
+                    assertThat(run(new RestoreCommand(), backup.toString(), address)).contains("Restored");
+                    JsonNode after = obeyedEpoch(node);
+
+                    assertThat(after.path("epoch").asLong()).isGreaterThan(lost.path("epoch").asLong());
+                    assertThat(after.at("/revisions/0/token").asLong()).isGreaterThan(lost.at("/revisions/0/token").asLong());
+                    for (NodeClient any : clients) {
+                        assertThat(read(any, "roster.csv")).isEqualTo(roster);
+                        assertThat(read(any, "settlement.csv?epoch=" + before.path("epoch")))
+                                .hasSameSizeAs(rows)
+                                .containsAll(rows.stream().filter(row -> row.contains("applied")).toList());
+                    }
+                    assertThat(run(new BackupCommand(), backup.toString(), address)).contains("pool p01").doesNotContain(" 0 new");
+                    assertThat(run(new VerifyCommand(), backup.toString(), "--checkpoint=" + kept)).startsWith("ok pool p01");
+                }
+            }
+        }
+    }
+
+    /** Sends targets until one has a command that a unit applied and reported. */
+    private JsonNode obeyedEpoch(NodeClient node) throws InterruptedException {
+        for (long attempt = 0; attempt < PATIENCE.toSeconds() / 2; attempt++) {
+            try {
+                seq++;
+                var target = Map.of("seq", seq, "target_kw", seq % 2 == 0 ? 40 : -40);
+                long epoch = node.post("/v1/pools/p01/targets", target, JsonNode.class).path("epoch").asLong();
+                Thread.sleep(Duration.ofSeconds(2));
+                JsonNode earlier = node.get("/v1/pools/p01/epochs/" + (epoch - 1), JsonNode.class);
+                if (attempt > 0 && earlier.at("/outcomes/applied").asInt(0) > 0) {
+                    return earlier;
+                }
+            } catch (InputException notYet) {
+                Thread.sleep(Duration.ofMillis(500));
+            }
+        }
+        throw new AssertionError("no unit applied a command");
+    }
+
+    private void loseEverything(LocalCluster local) throws IOException {
+        var processes = local.nodes().stream().map(node -> ProcessHandle.of(node.pid()).orElseThrow()).toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.stream().map(ProcessHandle::onExit).forEach(CompletableFuture::join);
+        Folders.delete(folder.resolve("cluster").resolve("data"));
+    }
+
+    private static Optional<String> answers(NodeClient node) {
+        try {
+            node.get("/v1/nodes", JsonNode.class);
+            return Optional.empty();
+        } catch (InputException notYet) {
+            return Optional.of(String.valueOf(notYet.getMessage()));
+        }
+    }
+
+    private static List<String> read(NodeClient node, String path) throws IOException {
+        try (InputStream in = node.open("/v1/pools/p01/" + path)) {
+            return new String(in.readAllBytes(), UTF_8).lines().toList();
+        }
+    }
+
+    private static String run(Object command, String... arguments) {
+        var output = new StringWriter();
+        new CommandLine(command).setOut(new PrintWriter(output)).setErr(new PrintWriter(output)).execute(arguments);
+        return output.toString();
+    }
+}
