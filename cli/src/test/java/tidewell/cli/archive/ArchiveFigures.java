@@ -42,7 +42,8 @@ public final class ArchiveFigures {
         Path archive = Path.of(arguments[1]);
         if (!Files.exists(archive)) {
             scenario.pools().parallelStream()
-                    .forEach(pool -> System.out.printf("%s true %s%n", pool.name(), new VirtualPool(scenario, pool, archive).run()));
+                    .forEach(pool -> System.out.printf(
+                            "%s true %s%n", pool.name(), new VirtualPool(scenario, pool, archive).run()));
         }
         long rows = 0;
         long bytes = 0;
@@ -52,7 +53,8 @@ public final class ArchiveFigures {
             long poolBytes = LongStream.rangeClosed(1, chain.head().number())
                     .map(number -> chain.folder().file(number).toFile().length())
                     .sum();
-            System.out.printf("%s: %,d rows, %.2f bytes a row, stated %s%n",
+            System.out.printf(
+                    "%s: %,d rows, %.2f bytes a row, stated %s%n",
                     pool.name(), poolRows, (double) poolBytes / poolRows, stated(chain));
             rows += poolRows;
             bytes += poolBytes;
@@ -90,7 +92,9 @@ public final class ArchiveFigures {
         var hour = any.with("from", Times.text(VirtualPool.START_MICROS))
                 .with("to", Times.text(VirtualPool.START_MICROS + HOUR_MICROS));
         double millions = (double) rows(chain) / 1e6;
-        System.out.printf("timed on %s, of %,d units%n", chain.head().pool(), chain.open(1).units());
+        System.out.printf(
+                "timed on %s, of %,d units%n",
+                chain.head().pool(), chain.open(1).units());
         report(
                 "one epoch, ms",
                 seconds(
@@ -153,7 +157,8 @@ public final class ArchiveFigures {
 
     /** The power is 1 for a time, and -1 for a rate. */
     private static void report(String name, double[] seconds, double scale, int power) {
-        System.out.printf("%s: median %.1f, worst %.1f%n",
+        System.out.printf(
+                "%s: median %.1f, worst %.1f%n",
                 name,
                 scale * Math.pow(seconds[seconds.length / 2], power),
                 scale * Math.pow(seconds[seconds.length - 1], power));

@@ -53,13 +53,25 @@ class RestoreTest {
         Path backup = folder.resolve("backup");
         try (var local = new LocalCluster(scenario, Sizing.of(scenario), folder.resolve("cluster"))) {
             local.startNodes(_ -> Ports.anyFree());
-            var clients = local.httpAddresses().stream().map(address -> new NodeClient(address, null)).toList();
+            var clients = local.httpAddresses().stream()
+                    .map(address -> new NodeClient(address, null))
+                    .toList();
             NodeClient node = clients.getFirst();
             String address = "--node=" + node.address();
             try (var remote = new RemoteCluster(scenario, clients)) {
                 DrillFailure.unlessSupplied(PATIENCE, remote.watch()::lackOfNodes);
                 remote.enrolment().enrol();
-                node.call("POST", "/v1/units", "text/csv", ("unit,standing\n" + scenario.fleet().getFirst().nameplate().unit() + ",suspended\n").getBytes(UTF_8), JsonNode.class);
+                node.call(
+                        "POST",
+                        "/v1/units",
+                        "text/csv",
+                        ("unit,standing\n"
+                                        + scenario.fleet()
+                                                .getFirst()
+                                                .nameplate()
+                                                .unit() + ",suspended\n")
+                                .getBytes(UTF_8),
+                        JsonNode.class);
                 local.startSimulators(recipe.writeTo(folder.resolve("scenario")), List.of());
                 DrillFailure.unlessSupplied(PATIENCE, local.simulators()::lackOfLinks);
                 local.simulators().start(WallClock.nowMicros());
@@ -69,24 +81,33 @@ class RestoreTest {
                 List<String> rows = read(node, "settlement.csv?epoch=" + before.path("epoch"));
                 List<String> roster = read(node, "roster.csv");
                 JsonNode lost = obeyedEpoch(node);
-                assertThat(run(new RestoreCommand(), backup.toString(), address)).contains("has a record of its own");
+                assertThat(run(new RestoreCommand(), backup.toString(), address))
+                        .contains("has a record of its own");
 
                 loseEverything(local);
                 try (var _ = new Supervisor(local, new EventLog(), _ -> {})) {
                     DrillFailure.unlessSupplied(PATIENCE, () -> answers(node));
-                    assertThat(run(new RestoreCommand(), backup.toString(), address)).contains("Restored");
+                    assertThat(run(new RestoreCommand(), backup.toString(), address))
+                            .contains("Restored");
                     JsonNode after = obeyedEpoch(node);
 
-                    assertThat(after.path("epoch").asLong()).isGreaterThan(lost.path("epoch").asLong());
-                    assertThat(after.at("/revisions/0/token").asLong()).isGreaterThan(lost.at("/revisions/0/token").asLong());
+                    assertThat(after.path("epoch").asLong())
+                            .isGreaterThan(lost.path("epoch").asLong());
+                    assertThat(after.at("/revisions/0/token").asLong())
+                            .isGreaterThan(lost.at("/revisions/0/token").asLong());
                     for (NodeClient any : clients) {
                         assertThat(read(any, "roster.csv")).isEqualTo(roster);
                         assertThat(read(any, "settlement.csv?epoch=" + before.path("epoch")))
                                 .hasSameSizeAs(rows)
-                                .containsAll(rows.stream().filter(row -> row.contains("applied")).toList());
+                                .containsAll(rows.stream()
+                                        .filter(row -> row.contains("applied"))
+                                        .toList());
                     }
-                    assertThat(run(new BackupCommand(), backup.toString(), address)).contains("pool p01").doesNotContain(" 0 new");
-                    assertThat(run(new VerifyCommand(), backup.toString(), "--checkpoint=" + kept)).startsWith("ok pool p01");
+                    assertThat(run(new BackupCommand(), backup.toString(), address))
+                            .contains("pool p01")
+                            .doesNotContain(" 0 new");
+                    assertThat(run(new VerifyCommand(), backup.toString(), "--checkpoint=" + kept))
+                            .startsWith("ok pool p01");
                 }
             }
         }
@@ -98,7 +119,9 @@ class RestoreTest {
             try {
                 seq++;
                 var target = Map.of("seq", seq, "target_kw", seq % 2 == 0 ? 40 : -40);
-                long epoch = node.post("/v1/pools/p01/targets", target, JsonNode.class).path("epoch").asLong();
+                long epoch = node.post("/v1/pools/p01/targets", target, JsonNode.class)
+                        .path("epoch")
+                        .asLong();
                 Thread.sleep(Duration.ofSeconds(2));
                 JsonNode earlier = node.get("/v1/pools/p01/epochs/" + (epoch - 1), JsonNode.class);
                 if (attempt > 0 && earlier.at("/outcomes/applied").asInt(0) > 0) {
@@ -112,7 +135,9 @@ class RestoreTest {
     }
 
     private void loseEverything(LocalCluster local) throws IOException {
-        var processes = local.nodes().stream().map(node -> ProcessHandle.of(node.pid()).orElseThrow()).toList();
+        var processes = local.nodes().stream()
+                .map(node -> ProcessHandle.of(node.pid()).orElseThrow())
+                .toList();
         processes.forEach(ProcessHandle::destroyForcibly);
         processes.stream().map(ProcessHandle::onExit).forEach(CompletableFuture::join);
         Folders.delete(folder.resolve("cluster").resolve("data"));
@@ -135,7 +160,10 @@ class RestoreTest {
 
     private static String run(Object command, String... arguments) {
         var output = new StringWriter();
-        new CommandLine(command).setOut(new PrintWriter(output)).setErr(new PrintWriter(output)).execute(arguments);
+        new CommandLine(command)
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(arguments);
         return output.toString();
     }
 }

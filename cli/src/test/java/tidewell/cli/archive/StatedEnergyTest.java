@@ -15,7 +15,11 @@ import tidewell.settlement.segment.SegmentFolder;
 class StatedEnergyTest {
     @Test
     void theStatementIsWithinHalfAPercentOfTheTrueEnergy(@TempDir Path archive) throws IOException {
-        Scenario scenario = Recipe.named("calm").with("units", 200).with("pools", 1).with("duration_s", 900).generate();
+        Scenario scenario = Recipe.named("calm")
+                .with("units", 200)
+                .with("pools", 1)
+                .with("duration_s", 900)
+                .generate();
 
         VirtualPool.Truth truth = new VirtualPool(scenario, scenario.pools().getFirst(), archive).run();
 
