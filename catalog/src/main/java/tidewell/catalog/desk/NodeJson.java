@@ -12,6 +12,7 @@ import tidewell.catalog.NodeAddress;
 import tidewell.catalog.wire.Move;
 import tidewell.catalog.wire.NodeReport;
 import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.PoolRow;
 import tidewell.input.InputException;
 import tidewell.input.Words;
 
@@ -35,6 +36,7 @@ record NodeJson(
         @Nullable String process,
         List<String> pools,
         List<String> coordinates,
+        List<String> onlyReplicaOf,
         long load,
         long directSockets) {
     private static final String SILENT = "silent";
@@ -93,22 +95,23 @@ record NodeJson(
             case "filling" -> Optional.of("is taking its share of the replicas");
             case "leaving" -> Optional.of("is leaving");
             case "draining" -> Optional.of("is draining").filter(_ -> !pools.isEmpty() || catalogMember);
-            case "resting" -> Optional.of("is handing over its pools").filter(_ -> !coordinates.isEmpty());
+            case "resting" ->
+                Optional.of("is handing over its pools").filter(_ -> !onlyReplicaOf.containsAll(coordinates));
             default -> Optional.empty();
         };
     }
 
     static Listing list(Directory directory, List<NodeReport> reports) {
         var loads = new Loads(directory);
-        var pools = new HashMap<Integer, List<String>>();
+        var pools = new HashMap<Integer, List<PoolRow>>();
         var moves = new ArrayList<String>();
         for (var pool : directory.poolRows()) {
-            String name = pool.getSettings().getName();
+
             Directory.hosts(pool)
                     .forEach(node ->
-                            pools.computeIfAbsent(node, _ -> new ArrayList<>()).add(name));
+                            pools.computeIfAbsent(node, _ -> new ArrayList<>()).add(pool));
             if (pool.hasMove()) {
-                moves.add(name + ": " + describe(pool.getMove()));
+                moves.add(name(pool) + ": " + describe(pool.getMove()));
             }
         }
         var nodes = reports.stream()
@@ -123,6 +126,10 @@ record NodeJson(
         return new Listing(nodes, moves);
     }
 
+    private static String name(PoolRow pool) {
+        return pool.getSettings().getName();
+    }
+
     private static String describe(Move move) {
         return switch (move.getStage()) {
             case COPYING ->
@@ -133,7 +140,7 @@ record NodeJson(
         };
     }
 
-    private static NodeJson of(NodeAddress address, NodeRow row, NodeReport report, List<String> pools, Loads loads) {
+    private static NodeJson of(NodeAddress address, NodeRow row, NodeReport report, List<PoolRow> pools, Loads loads) {
         return new NodeJson(
                 address.id(),
                 address.host(),
@@ -145,8 +152,12 @@ record NodeJson(
                 report.getHeard(),
                 report.getReady(),
                 report.getHeard() ? Long.toHexString(report.getProcessId()) : null,
-                pools,
+                pools.stream().map(NodeJson::name).toList(),
                 report.getCoordinatesList(),
+                pools.stream()
+                        .filter(pool -> pool.getReplicasCount() == 1)
+                        .map(NodeJson::name)
+                        .toList(),
                 loads.on(address.id()),
                 loads.socketsOn(address.id()));
     }

@@ -1,6 +1,7 @@
 package tidewell.catalog.desk;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,7 @@ import tidewell.web.NodeOptions;
 @Command(name = "nodes", description = "Lists, adds, drains, removes, replaces and restarts nodes while dispatch runs.")
 public final class NodesCommand implements Subcommand {
     private static final String ROUTE = "/v1/nodes";
+    private static final Duration RELINK_TIME = Duration.ofSeconds(5);
 
     /** Where a new node listens. */
     static final class NewNode {
@@ -141,6 +143,9 @@ public final class NodesCommand implements Subcommand {
         var before = vigil.await(Listing::unsettled).node(id);
         vigil.say((command == null ? "Restart node " + id + " now" : "Restarting node " + id) + ", on " + before.host()
                 + ".");
+        if (!before.onlyReplicaOf().isEmpty()) {
+            vigil.say("These pools have no other replica, and stop meanwhile: " + before.onlyReplicaOf());
+        }
         if (command != null) {
             run(command, before);
         }
@@ -150,6 +155,8 @@ public final class NodesCommand implements Subcommand {
         if (!drained) {
             vigil.post(route(id, "resume"), Map.of());
         }
+        // Until units have linked to it again, their shards rest on the node that may be next.
+        Thread.sleep(RELINK_TIME);
     }
 
     private static void run(String command, NodeJson node) throws IOException, InterruptedException {
