@@ -106,6 +106,7 @@ final class Coordinator {
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
                 .setDueUs(world.clock().wallMicros() - ageMillis * 1_000)
+                .setOffBeatMs(offBeatMillis(attempt))
                 .setOutdated(outdated);
         Plan plan = new Plan(Setpoints.getDefaultInstance(), 0, 0, attempt.targetWatts());
         if (!outdated) {
@@ -117,6 +118,19 @@ final class Coordinator {
         } else {
             attempt.refuse(Answer.Cause.UNAVAILABLE, "the pool's log is not taking entries: try again");
         }
+    }
+
+    /**
+     * A target cannot say how long it sat in the socket of a busy or paused node. The operator's period shows it, with
+     * no common clock. It only brings the verdict forward, so an irregular operator risks a notice and nothing more.
+     */
+    private int offBeatMillis(Attempt attempt) {
+        int periodMillis = state.settings().getPeriodMs();
+        long gapMillis =
+                attempt.dueMillis() - parts.target().dueMillis(state.last()).orElse(attempt.dueMillis());
+        int behindMillis = Math.floorMod(gapMillis, periodMillis);
+        boolean offBeat = gapMillis > periodMillis && behindMillis < periodMillis - HUSH_MILLIS;
+        return offBeat ? Math.min(behindMillis, state.settings().getDeadlineMs() / 2) : 0;
     }
 
     private void revise(long nowMillis) {

@@ -58,7 +58,7 @@ final class Watch {
         watched.values().removeIf(target -> judge(target, nowMillis, coordinating));
     }
 
-    /** Says whether the verdict is final. A follower keeps its doubts to itself until the last call. */
+    /** Says whether the verdict is final. A follower leaves it to the coordinator until the last call. */
     private boolean judge(Watched target, long nowMillis, boolean coordinating) {
         Allocation first = target.first();
         long epoch = first.getEpoch();
@@ -75,13 +75,13 @@ final class Watch {
             sleptThrough.add(epoch);
             return true;
         }
+        if (!lastCall && !(coordinating && committed)) {
+            return false;
+        }
         Outlook outlook = committed
                 ? planner.outlook(epoch, nowMillis, lastCall)
                 : new Outlook.Unconfirmed(first.getTargetW(), "this node has lost touch with the pool's majority");
-        if (lastCall || (coordinating && committed)) {
-            return speak(first, outlook, lastCall);
-        }
-        return outlook instanceof Outlook.Met && fullyAllocated(first);
+        return speak(first, outlook, lastCall);
     }
 
     private boolean speak(Allocation first, Outlook outlook, boolean lastCall) {

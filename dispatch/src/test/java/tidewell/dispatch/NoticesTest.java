@@ -51,6 +51,16 @@ class NoticesTest {
     }
 
     @Test
+    void aTargetThatSatInASocketStillGetsItsNoticeInTime() {
+        bench.answer(0, 1, 50_000);
+        bench.run(2_000 + 900);
+        bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());
+        bench.answer(0, 2, 60_000);
+        bench.run(3_900 - 900);
+        assertThat(bench.node(0).notices).extracting(Notice::getEpoch).containsExactly(2L);
+    }
+
+    @Test
     void aFollowerSpeaksInTimeWhenItNeverLearnsOfTheCommit() {
         bench.committing = false;
         bench.node(0).offer(1, 50_000, 500);
