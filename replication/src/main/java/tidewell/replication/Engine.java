@@ -1,11 +1,9 @@
 package tidewell.replication;
 
-import static tidewell.replication.Codec.MODELS;
 import static tidewell.replication.RaftTime.TICK_MILLIS;
 
 import com.google.protobuf.ByteString;
 import io.microraft.QueryPolicy;
-import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftRole;
@@ -17,7 +15,6 @@ import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.message.RaftMessage;
-import io.microraft.persistence.RestoredRaftState;
 import io.microraft.transport.Transport;
 import java.time.ZoneOffset;
 import java.util.Comparator;
@@ -37,17 +34,10 @@ import tidewell.replication.format.Standing;
 /** MicroRaft, running on a replica's loop, clock, wire and store. It starts once the restart rule is passed. */
 @SuppressWarnings("FutureReturnValueIgnored") // Outcomes are read from the log and the roster.
 final class Engine implements RaftNodeExecutor, Transport {
-    /** A follower stands, and a leader steps down, after this many ticks of silence. */
-    private static final int SILENT_TICKS = 8;
 
-    private static final long CANDIDACY_MILLIS = 150;
     private static final int MAX_UNCOMMITTED_ENTRIES = 256;
-    private static final int MAX_BATCH_ENTRIES = 64;
     private static final long MAX_BACKLOG_BYTES = 256L << 20;
     private static final int MAX_HELD_MESSAGES = 512;
-
-    /** Room in MicroRaft's ring of entries for those that open terms, which no limit may refuse. */
-    private static final int SPARE_ENTRIES = 2_048;
 
     /** A leader whose own disk is this far behind its followers' hands over. */
     private static final long MAX_DISK_LAG_MILLIS = 5_000;
@@ -79,8 +69,8 @@ final class Engine implements RaftNodeExecutor, Transport {
         var persistence = new Persistence(this::node, store, parts.applier, snapshotIndex);
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(group.name())
-                .setRestoredState(restored(group, stored, outcome))
-                .setConfig(config(group, stored))
+                .setRestoredState(Startup.restored(group, stored, outcome))
+                .setConfig(Startup.config(group, stored))
                 .setExecutor(this)
                 .setTransport(this)
                 .setStore(persistence)
@@ -174,6 +164,10 @@ final class Engine implements RaftNodeExecutor, Transport {
 
     Standing.Builder standing() {
         return RestartRule.standing(state.term(), last(), Codec.roster(state.committedGroupMembers()), roster());
+    }
+
+    Roster roster() {
+        return Codec.roster(state.effectiveGroupMembers());
     }
 
     Elections elections() {
@@ -281,44 +275,5 @@ final class Engine implements RaftNodeExecutor, Transport {
 
     private Position last() {
         return Codec.position(state.log().lastLogOrSnapshotEntry());
-    }
-
-    Roster roster() {
-        return Codec.roster(state.effectiveGroupMembers());
-    }
-
-    private static RaftConfig config(RaftLog.Group group, Stored stored) {
-        return RaftConfig.newBuilder()
-                .setLeaderHeartbeatPeriodSecs(1)
-                .setLeaderHeartbeatTimeoutSecs(SILENT_TICKS)
-                .setLeaderElectionTimeoutMillis(CANDIDACY_MILLIS)
-                .setAppendEntriesRequestBatchSize(MAX_BATCH_ENTRIES)
-                .setCommitCountToTakeSnapshot(group.snapshotEntries())
-                .setMaxPendingLogEntryCount(SPARE_ENTRIES + stored.entries().size())
-                .setTransferSnapshotsFromFollowersEnabled(false)
-                .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
-                .build();
-    }
-
-    /** The replica starts as one that has voted for itself, so it votes for nobody else in the adopted term. */
-    private static RestoredRaftState restored(RaftLog.Group group, Stored stored, RestartRule.Outcome outcome) {
-        var self = new Peer(group.self());
-        var first = stored.firstRoster(group.founders()).toBuilder().setIndex(0);
-        if (first.getVotersCount() == 1 && !stored.last().reaches(outcome.floor())) {
-            // MicroRaft makes a sole founder leader as it starts. The log that this one lacks brings the real roster.
-            first.addMembers(Peer.NOBODY.node()).addVoters(Peer.NOBODY.node());
-        }
-        return new RestoredRaftState(
-                MODELS.createRaftEndpointPersistentStateBuilder()
-                        .setLocalEndpoint(self)
-                        .setVoting(first.getVotersList().contains(group.self()))
-                        .build(),
-                Codec.view(first.build()),
-                MODELS.createRaftTermPersistentStateBuilder()
-                        .setTerm(outcome.term())
-                        .setVotedFor(self)
-                        .build(),
-                stored.snapshot().map(Codec::snapshotEntry).orElse(null),
-                stored.entries().stream().map(Codec::entry).toList());
     }
 }

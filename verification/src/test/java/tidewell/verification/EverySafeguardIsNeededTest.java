@@ -109,12 +109,12 @@ class EverySafeguardIsNeededTest {
                         Check.DURABLE),
                 restart(
                         "adopting the highest term",
-                        new Mutant("replication.Engine", ".setTerm(outcome.term())", ".setTerm(stored.term())"),
+                        new Mutant("replication.Startup", ".setTerm(outcome.term())", ".setTerm(stored.term())"),
                         "deposedLeaderReturns",
                         Check.DURABLE),
                 restart(
                         "never voting in the adopted term",
-                        new Mutant("replication.Engine", ".setVotedFor(self)", ""),
+                        new Mutant("replication.Startup", ".setVotedFor(self)", ""),
                         "secondCandidateAsks",
                         Check.ONE_LEADER),
                 restart(
