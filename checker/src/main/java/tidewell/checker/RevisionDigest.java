@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import tidewell.checker.UnitHistory.Command;
 import tidewell.checker.UnitHistory.Delivery;
 import tidewell.checker.UnitHistory.Settled;
 import tidewell.scenario.Seeds;
@@ -16,57 +15,69 @@ import tidewell.scenario.Seeds;
  * only be a subset of the settlement's, which no sum can show. They are few, and are listed.
  */
 final class RevisionDigest {
-    private long recordedSum;
-    private long recordedRows;
-    private long settledSum;
-    private long settledRows;
+    private Sums recorded = Sums.NONE;
+    private Sums settled = Sums.NONE;
+    /** A record with no command has no setpoint to hash. That is a doubt about the history, and not a breach. */
+    private boolean setpointUnknown;
     /** A unit's number in the high half, and its setpoint in the low. */
     private final List<Long> sentWithoutDelivery = new ArrayList<>();
 
     private final List<Long> settledWithoutDelivery = new ArrayList<>();
 
+    private record Sums(long rows, long deliveries, long setpoints) {
+        static final Sums NONE = new Sums(0, 0, 0);
+
+        static Sums of(int unit, long command, Delivery delivery) {
+            long hash = Seeds.mix(
+                    Seeds.mix(Seeds.mix(unit) ^ rounded(delivery.watts())) ^ rounded(delivery.inForceMillis()));
+            return new Sums(1, hash, Seeds.mix(command));
+        }
+
+        Sums plus(Sums other) {
+            return new Sums(rows + other.rows, deliveries + other.deliveries, setpoints + other.setpoints);
+        }
+    }
+
     void add(int unit, UnitHistory.Rows rows) {
         List<Long> sent = rows.commands().stream()
-                .map(Command::setpointWatts)
-                .map(watts -> command(unit, watts))
+                .map(copy -> command(unit, copy.setpointWatts()))
                 .distinct()
                 .toList();
-        boolean recorded = !rows.recorded().isEmpty();
         for (Delivery delivery : Set.copyOf(rows.recorded())) {
-            recordedSum += hash(sent.isEmpty() ? command(unit, 0) : sent.getFirst(), delivery);
-            recordedRows++;
+            setpointUnknown |= sent.isEmpty();
+            recorded = recorded.plus(Sums.of(unit, sent.isEmpty() ? 0 : sent.getFirst(), delivery));
         }
-        sent.stream().skip(recorded ? 1 : 0).forEach(sentWithoutDelivery::add);
+        sent.stream().skip(rows.recorded().isEmpty() ? 0 : 1).forEach(sentWithoutDelivery::add);
         for (Settled row : rows.settled()) {
             if (row.delivery().isBlank()) {
                 settledWithoutDelivery.add(command(unit, row.setpointWatts()));
             } else {
-                settledSum += hash(command(unit, row.setpointWatts()), row.delivery());
-                settledRows++;
+                settled = settled.plus(Sums.of(unit, command(unit, row.setpointWatts()), row.delivery()));
             }
         }
     }
 
     void add(RevisionDigest other) {
-        recordedSum += other.recordedSum;
-        recordedRows += other.recordedRows;
-        settledSum += other.settledSum;
-        settledRows += other.settledRows;
+        recorded = recorded.plus(other.recorded);
+        settled = settled.plus(other.settled);
+        setpointUnknown |= other.setpointUnknown;
         sentWithoutDelivery.addAll(other.sentWithoutDelivery);
         settledWithoutDelivery.addAll(other.settledWithoutDelivery);
     }
 
     /** Call once both sides are whole. */
     void check(Drill drill, String pool, Revision revision, Findings findings) {
-        if (recordedSum != settledSum || recordedRows != settledRows) {
+        if (recorded.deliveries != settled.deliveries) {
             findings.breach(
                     Promise.SETTLED,
-                    revision.of(pool) + ": the units' " + recordedRows + " delivery records are not the settlement's "
-                            + settledRows);
+                    revision.of(pool) + ": the units' " + recorded.rows + " delivery records are not the settlement's "
+                            + settled.rows);
+        } else if (recorded.setpoints != settled.setpoints && !setpointUnknown) {
+            findings.breach(Promise.SETTLED, revision.of(pool) + ": a command is settled with another setpoint");
         }
-        Set<Long> settled = new HashSet<>(settledWithoutDelivery);
+        Set<Long> listed = new HashSet<>(settledWithoutDelivery);
         for (long command : sentWithoutDelivery) {
-            if (!settled.contains(command)) {
+            if (!listed.contains(command)) {
                 String unit =
                         drill.units.get((int) (command >>> 32)).nameplate().unit();
                 findings.breach(
@@ -77,10 +88,6 @@ final class RevisionDigest {
 
     private static long command(int unit, double setpointWatts) {
         return (long) unit << 32 | (rounded(setpointWatts) & 0xFFFF_FFFFL);
-    }
-
-    private static long hash(long command, Delivery delivery) {
-        return Seeds.mix(Seeds.mix(Seeds.mix(command) ^ rounded(delivery.watts())) ^ rounded(delivery.inForceMillis()));
     }
 
     /** Unknown must not hash like zero. */

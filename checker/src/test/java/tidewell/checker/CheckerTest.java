@@ -260,7 +260,10 @@ class CheckerTest {
 
     @Test
     void partsGiveTheScoresOfTheWhole() throws IOException {
-        List<Result> results = wholeAndInParts(h -> h.setPower("delivered_kw", 12, 13, 800));
+        List<Result> results = wholeAndInParts(h -> {
+            h.setPower("delivered_kw", 12, 13, 800);
+            h.remove("commands", 3);
+        });
         assertThat(results.getLast()).isEqualTo(results.getFirst());
     }
 

@@ -16,7 +16,8 @@ export function count(value) {
  */
 export function power(watts, scale = watts) {
   const size = Math.abs(scale);
-  return size >= 1e6 ? `${formats[2].format(watts / 1e6)} MW` : `${formats[size < 1e5 ? 1 : 0].format(watts / 1e3)} kW`;
+  if (size >= 1e6) return `${formats[size < 1e7 ? 2 : 1].format(watts / 1e6)} MW`;
+  return `${formats[size < 1e5 ? 1 : 0].format(watts / 1e3)} kW`;
 }
 
 /** @param {number} millis */

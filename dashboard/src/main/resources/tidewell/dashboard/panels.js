@@ -49,7 +49,7 @@ export function noticesPanel(notices, most) {
       el("span.quiet", `${age(notice.age_ms)} ago`),
       el("small", `${power(Math.abs(notice.watts))}: ${notice.cause}`),
     ]));
-  return panel("Notices", lines.length ? el("ul.notices", lines) : el("p.quiet", "None since the nodes started."));
+  return panel("Notices", lines.length ? el("ul.notices", lines) : el("p.quiet", "None recently."));
 }
 
 /** @param {PoolView[]} views */
