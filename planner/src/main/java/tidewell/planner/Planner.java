@@ -14,7 +14,12 @@ import tidewell.protocol.unit.Report;
 public interface Planner {
     /** A planner that knows nothing yet. */
     static Planner create() {
-        return new PlainPlanner();
+        return create(Substitution.BY_EVIDENCE);
+    }
+
+    /** The same, with another timing of substitution. */
+    static Planner create(Substitution substitution) {
+        return new PredictivePlanner(substitution);
     }
 
     /** Sets the pool's settings, and adds or changes units by slot. It comes before any other call. */

@@ -1,10 +1,14 @@
-package tidewell.planner;
+package tidewell.lab;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidewell.planner.Figures;
+import tidewell.planner.Outlook;
+import tidewell.planner.Plan;
+import tidewell.planner.Planner;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
@@ -29,6 +33,7 @@ final class PlainPlanner implements Planner {
     private record Target(long watts, long dueMillis, double fromWatts) {}
 
     private PoolSettings settings = PoolSettings.getDefaultInstance();
+    private final boolean atOnce;
     private final List<String> makers = new ArrayList<>();
     private final TreeMap<Long, Target> targets = new TreeMap<>();
     private int units;
@@ -52,6 +57,11 @@ final class PlainPlanner implements Planner {
     private double meteredWatts;
     private double gain = 1;
     private long missingWatts;
+
+    /** With {@code atOnce}, a silent unit is replaced as soon as it is noticed. */
+    PlainPlanner(boolean atOnce) {
+        this.atOnce = atOnce;
+    }
 
     @Override
     public void enrol(PoolSettings settings, List<Unit> changed) {
@@ -142,6 +152,9 @@ final class PlainPlanner implements Planner {
     }
 
     private long inForceWatts(boolean onAnswering, long nowMillis) {
+        if (atOnce && !onAnswering) {
+            return 0;
+        }
         long sum = 0;
         for (int slot = 0; slot < units; slot++) {
             if (answering(slot, nowMillis) == onAnswering && holdEndMillis[slot] > nowMillis + SUBSTITUTE_LAG_MILLIS) {

@@ -1,0 +1,30 @@
+package tidewell.lab;
+
+import tidewell.planner.Planner;
+import tidewell.planner.Substitution;
+
+/** The planners that the lab can compare. */
+enum Contender {
+    /** The first planner: a proportional split that substitutes as holds end. */
+    BASELINE,
+    /** A proportional split that substitutes at once. */
+    PROPORTIONAL,
+    /** The product's planner, taking every silence for a trip. */
+    AT_ONCE,
+    /** The product's planner, taking every silence for a failed link. */
+    AT_HOLD_END,
+    /** The product's planner. */
+    TIDEWELL,
+    /** The product's planner, told the truth of every unit by an {@link Oracle}. */
+    ORACLE;
+
+    Planner create() {
+        return switch (this) {
+            case BASELINE -> new PlainPlanner(false);
+            case PROPORTIONAL -> new PlainPlanner(true);
+            case AT_ONCE -> Planner.create(Substitution.AT_ONCE);
+            case AT_HOLD_END, ORACLE -> Planner.create(Substitution.AT_HOLD_END);
+            case TIDEWELL -> Planner.create();
+        };
+    }
+}

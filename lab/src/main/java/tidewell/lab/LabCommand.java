@@ -1,0 +1,134 @@
+package tidewell.lab;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tidewell.checker.PoolScore;
+import tidewell.input.InputException;
+import tidewell.input.Subcommand;
+import tidewell.input.Words;
+
+@Command(name = "lab", description = "Try planners against simulated fleets in virtual time, and print their scores.")
+public final class LabCommand implements Subcommand, Runnable {
+    private static final int MAX_SEEDS = 1_000;
+    private static final int MAX_THREADS = 256;
+
+    @Spec
+    CommandSpec spec;
+
+    @Parameters(
+            paramLabel = "FAMILY",
+            description = "Built-in families of faults, recipe files or scenario files. The default is every family.")
+    List<String> names = new ArrayList<>();
+
+    @Option(
+            names = "--planners",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Any of baseline, proportional, at_once, at_hold_end, tidewell (the default) and oracle.")
+    List<String> plannerNames = List.of("tidewell");
+
+    @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: ${DEFAULT-VALUE}.")
+    long firstSeed = 1;
+
+    @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: ${DEFAULT-VALUE}.")
+    int seeds = 1;
+
+    @Option(names = "--units", paramLabel = "N", description = "Units in a family's fleet. Default: ${DEFAULT-VALUE}.")
+    int units = 6_000;
+
+    @Option(names = "--pools", paramLabel = "N", description = "Pools in a family's fleet. Default: ${DEFAULT-VALUE}.")
+    int pools = 6;
+
+    @Option(names = "--signal", paramLabel = "FILE", description = "A t_s,signal table, in place of smooth targets.")
+    @Nullable
+    Path signal;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Pools tried at once. Default: one for each core.")
+    int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+
+    @Option(names = "--trace", paramLabel = "DIR", description = "Write each trial's power and verdicts here.")
+    @Nullable
+    Path traceFolder;
+
+    @Override
+    public void run() {
+        requireWithin("--seeds", seeds, MAX_SEEDS);
+        requireWithin("--threads", threads, MAX_THREADS);
+        List<Contender> contenders =
+                plannerNames.stream().map(LabCommand::contender).toList();
+        List<String> chosen = names.isEmpty() ? Families.names() : names;
+        var families = new Families(units, pools, signal);
+        chosen.forEach(name -> families.cases(name, firstSeed));
+        PrintWriter out = spec.commandLine().getOut();
+        out.println("| family | planner " + Tally.HEADER);
+        out.println("| --- ".repeat(Tally.HEADER.split("\\|").length + 1) + "|");
+        Map<Contender, Tally> totals = new EnumMap<>(Contender.class);
+        try (var workers = new ForkJoinPool(threads)) {
+            for (String name : chosen) {
+                for (Contender contender : contenders) {
+                    Tally total = totals.computeIfAbsent(contender, _ -> new Tally());
+                    out.println(row(
+                            name,
+                            contender,
+                            workers.submit(() -> tally(families, name, contender, total))
+                                    .join()));
+                    out.flush();
+                }
+            }
+        }
+        totals.forEach((contender, total) -> out.println(row("all", contender, total)));
+    }
+
+    private Tally tally(Families families, String name, Contender contender, Tally total) {
+        var tally = new Tally();
+        LongStream.range(0, seeds)
+                .map(run -> firstSeed + run)
+                .parallel()
+                .forEach(seed -> families.cases(name, seed).parallelStream().forEach(pool -> {
+                    Recording recording = Trial.run(pool, contender);
+                    PoolScore score = PoolScore.judge(pool.pool().soldWatts() / 1e3, pool.targets(), recording.power());
+                    tally.add(pool, recording, score);
+                    total.add(pool, recording, score);
+                    if (traceFolder != null) {
+                        String file = String.join(
+                                "-",
+                                Path.of(name).getFileName().toString(),
+                                Words.of(contender),
+                                "" + seed,
+                                pool.pool().name());
+                        Trace.write(traceFolder.resolve(file + ".csv"), pool, recording, score);
+                    }
+                }));
+        return tally;
+    }
+
+    private static String row(String family, Contender contender, Tally tally) {
+        return String.format("| %-20s | %-12s %s", family, Words.of(contender), tally.row());
+    }
+
+    private static Contender contender(String name) {
+        return java.util.Arrays.stream(Contender.values())
+                .filter(contender -> Words.of(contender).equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new InputException("--planners: " + name
+                        + " is not a planner. Use baseline, proportional, at_once, at_hold_end, tidewell or oracle."));
+    }
+
+    private static void requireWithin(String option, int value, int most) {
+        if (value < 1 || value > most) {
+            throw new InputException(option + ": " + value + " is out of range. Use 1 to " + most + ".");
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package tidewell.lab;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import tidewell.input.PoolRow;
+import tidewell.scenario.Event;
+import tidewell.scenario.Scenario;
+import tidewell.scenario.Seeds;
+import tidewell.scenario.SimUnit;
+import tidewell.scenario.Target;
+
+/** One pool of a scenario. Pools share nothing, so each is tried alone. Its events come {@code shiftSeconds} late. */
+record PoolCase(
+        long seed, PoolRow pool, List<SimUnit> units, List<Target> targets, List<Event> events, double shiftSeconds) {
+
+    /** The pools that have targets. Each one's events are moved by its own draw of up to {@code spreadSeconds}. */
+    static List<PoolCase> of(Scenario scenario, double spreadSeconds) {
+        return scenario.pools().stream()
+                .map(pool -> of(scenario, pool, spreadSeconds))
+                .filter(pool -> !pool.targets.isEmpty())
+                .toList();
+    }
+
+    private static PoolCase of(Scenario scenario, PoolRow pool, double spreadSeconds) {
+        long seed = Seeds.derive(scenario.seed(), pool.name());
+        return new PoolCase(
+                seed,
+                pool,
+                scenario.fleet().stream()
+                        .filter(unit -> unit.nameplate().pool().equals(pool.name()))
+                        .toList(),
+                scenario.targets().stream()
+                        .filter(target -> target.pool().equals(pool.name()))
+                        .toList(),
+                scenario.events(),
+                spreadSeconds * new SplittableRandom(seed).nextDouble());
+    }
+
+    <E extends Event> List<E> events(Class<E> kind) {
+        return events.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    long dueMillis(int target) {
+        return Math.round(targets.get(target).atSeconds() * 1000);
+    }
+
+    long startMillis(Event event) {
+        return Math.round((event.atSeconds() + shiftSeconds) * 1000);
+    }
+}

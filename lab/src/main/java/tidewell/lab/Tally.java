@@ -1,0 +1,119 @@
+package tidewell.lab;
+
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import tidewell.checker.PoolScore;
+import tidewell.input.Words;
+
+/** The scores of any number of trials, added up. */
+final class Tally {
+    static final String HEADER =
+            "| delivered % | worst pool % | energy error % | throughput | overshoot % | longest outside s "
+                    + "| silent | short unsaid | needless % | owed % | commands/unit/s | revisions/s | misses |";
+
+    private final Map<Miss, Integer> misses = new EnumMap<>(Miss.class);
+    private int targets;
+    private int delivered;
+    private int silentMisses;
+    private int impossibleWithoutShort;
+    private int needlessNotices;
+    private int owedNotices;
+    private double worstRate = 1;
+    private double errorKwSeconds;
+    private double wantedKwSeconds;
+    private double grossKwSeconds;
+    private double netKwSeconds;
+    private double overshoot;
+    private double outsideSeconds;
+    private long commands;
+    private long revisions;
+    private double poolSeconds;
+    private double unitSeconds;
+
+    synchronized void add(PoolCase pool, Recording recording, PoolScore score) {
+        int targetsBefore = targets;
+        int deliveredBefore = delivered;
+        for (int target = 0; target < score.verdicts().size(); target++) {
+            if (score.verdicts().get(target).scored()) {
+                add(pool, target, score.verdicts().get(target), recording);
+            }
+        }
+        if (targets > targetsBefore) {
+            worstRate = Math.min(worstRate, (double) (delivered - deliveredBefore) / (targets - targetsBefore));
+        }
+        errorKwSeconds += score.errorKwSeconds();
+        wantedKwSeconds += score.wantedKwSeconds();
+        overshoot = Math.max(overshoot, score.overshoot());
+        outsideSeconds = Math.max(outsideSeconds, score.outsideSeconds());
+        for (Recording.Sample sample : recording.samples) {
+            grossKwSeconds += sample.grossKw();
+            netKwSeconds += sample.grossKw() > 0 ? Math.abs(sample.deliveredKw()) : 0;
+        }
+        recording.revisions.forEach(
+                revision -> commands += revision.plan().setpoints().getSlotsCount());
+        revisions += recording.revisions.size();
+        double seconds = recording.samples.getLast().micros() / 1e6
+                - pool.targets().getFirst().atSeconds();
+        poolSeconds += seconds;
+        unitSeconds += seconds * pool.units().size();
+    }
+
+    private void add(PoolCase pool, int target, PoolScore.Verdict verdict, Recording recording) {
+        boolean accepted = recording.accepted.containsKey(target);
+        Recording.Notices notices = recording.accepted.getOrDefault(target, new Recording.Notices());
+        targets++;
+        if (verdict.delivered(accepted)) {
+            delivered++;
+            needlessNotices += notices.any() && !notices.owed ? 1 : 0;
+            owedNotices += notices.owed ? 1 : 0;
+        } else {
+            misses.merge(Miss.of(pool, target, verdict, accepted), 1, Integer::sum);
+        }
+        silentMisses += verdict.silentMiss(accepted, notices.any()) ? 1 : 0;
+        impossibleWithoutShort += verdict.impossible() && accepted && !notices.shortfall ? 1 : 0;
+    }
+
+    int misses() {
+        return targets - delivered;
+    }
+
+    int silentMisses() {
+        return silentMisses;
+    }
+
+    int impossibleWithoutShort() {
+        return impossibleWithoutShort;
+    }
+
+    double overshoot() {
+        return overshoot;
+    }
+
+    /** A table row under {@link #HEADER}. Throughput is the energy through the batteries over that delivered. */
+    String row() {
+        return String.format(
+                Locale.ROOT,
+                "| %6.2f | %5.1f | %5.2f | %.3f | %5.1f | %4.1f | %d | %d | %4.1f | %4.1f | %.2f | %.1f | %s |",
+                percent(delivered, targets),
+                100 * worstRate,
+                percent(errorKwSeconds, wantedKwSeconds),
+                grossKwSeconds / Math.max(netKwSeconds, 1e-9),
+                100 * overshoot,
+                outsideSeconds,
+                silentMisses,
+                impossibleWithoutShort,
+                percent(needlessNotices, delivered),
+                percent(owedNotices, delivered),
+                commands / Math.max(unitSeconds, 1),
+                revisions / Math.max(poolSeconds, 1),
+                misses.entrySet().stream()
+                        .map(miss -> miss.getValue() + " " + Words.of(miss.getKey()))
+                        .collect(Collectors.joining(", ")));
+    }
+
+    private static double percent(double part, double whole) {
+        return whole > 0 ? 100 * part / whole : 0;
+    }
+}

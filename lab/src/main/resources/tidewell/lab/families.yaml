@@ -1,0 +1,109 @@
+# Each family is a recipe. The lab gives it a seed and a size, and moves each pool's events by up to one target period.
+calm: {}
+sharp: {shape: sharp}
+maker-outage:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 41, do: silence, units: {maker: m1}, for_s: 30}]
+outage-in-steps:
+  shape: sharp
+  events:
+    - {at_s: 25, do: silence, units: {maker: m1}, for_s: 20}
+    - {at_s: 70, do: disconnect, units: {maker: m2}, for_s: 20}
+share-silent:
+  activations: [{from_s: 35, to_s: 85, level: -1}]
+  events: [{at_s: 41, do: silence, units: {share: 0.15}, for_s: 30}]
+one-way:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events:
+    - {at_s: 38, do: silence, units: {share: 0.15}, direction: up, for_s: 15}
+    - {at_s: 64, do: silence, units: {share: 0.15}, direction: down, for_s: 15}
+delay:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events:
+    - {at_s: 30, do: delay, units: {maker: m1}, delay_s: 3, for_s: 12}
+    - {at_s: 52, do: delay, units: {share: 0.2}, delay_s: 0.8, direction: down, for_s: 12}
+    - {at_s: 74, do: delay, units: {maker: m3}, delay_s: 1, direction: up, for_s: 12}
+maker-trip:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 41, do: trip, units: {maker: m1}, for_s: 30}]
+share-trip:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 41, do: trip, units: {share: 0.15}, for_s: 30}]
+drain:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 41, do: drain, units: {share: 0.15}, to_pct: 0}]
+derate:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 41, do: derate, units: {share: 0.3}, to_pct: 25, for_s: 30}]
+frozen-running-empty:
+  charge_pct: 12
+  activations: [{from_s: 10, to_s: 120, level: 0.9}]
+  events: [{at_s: 5, do: freeze, units: {share: 0.6}}]
+hidden-drain:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events:
+    - {at_s: 38, do: freeze, units: {maker: m3}, for_s: 45}
+    - {at_s: 44, do: drain, units: {maker: m3}, to_pct: 1}
+failover:
+  events:
+    - {at_s: 30, do: pause, node: 0, for_s: 10}
+    - {at_s: 75, do: kill, node: 1, disk: empty, for_s: 10}
+three-failures:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events:
+    - {at_s: 38, do: freeze, units: {maker: m3}, for_s: 45}
+    - {at_s: 41.3, do: silence, units: {maker: m1}, for_s: 30}
+    - {at_s: 44.7, do: drain, units: {maker: m3}, to_pct: 1}
+    - {at_s: 50.7, do: pause, node: 0, for_s: 10}
+slow-sharp-flapping:
+  shape: sharp
+  slow_share: 0.4
+  events:
+    - {at_s: 20, do: flap, units: {share: 0.1}, every_s: 6, for_s: 80}
+    - {at_s: 35, do: silence, units: {share: 0.1}, direction: up, for_s: 20}
+    - {at_s: 70, do: silence, units: {share: 0.1}, direction: down, for_s: 20}
+blinking-cloud:
+  events:
+    - {at_s: 30, do: silence, units: {maker: m2}, for_s: 2}
+    - {at_s: 35, do: silence, units: {maker: m2}, for_s: 3}
+    - {at_s: 41, do: silence, units: {maker: m2}, for_s: 1}
+    - {at_s: 60, do: silence, units: {share: 0.2}, for_s: 2.5}
+    - {at_s: 66, do: silence, units: {share: 0.2}, for_s: 4}
+all-slow: {slow_share: 1}
+all-slow-sharp: {slow_share: 1, shape: sharp}
+far-away:
+  latency_ms: 300
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 41, do: silence, units: {maker: m1}, for_s: 30}]
+weak: {weak_share: 0.8, shape: sharp}
+tight:
+  nameplate_ratio: 1.25
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 41, do: silence, units: {share: 0.05}, for_s: 30}]
+tight-sharp: {nameplate_ratio: 1.3, shape: sharp}
+shortfall:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 45, do: derate, units: {share: 1}, to_pct: 30, for_s: 25}]
+heard-blind:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 41, do: silence, units: {share: 0.7}, direction: up, for_s: 30}]
+tiny-pools: {units: 720, pools: 12, shape: sharp}
+tiny-outage:
+  units: 720
+  pools: 12
+  events: [{at_s: 41, do: silence, units: {maker: m1}, for_s: 30}]
+period-1s: {period_s: 1, shape: sharp}
+period-4s:
+  period_s: 4
+  events: [{at_s: 41, do: silence, units: {maker: m1}, for_s: 30}]
+bad-instruments:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events:
+    - {at_s: 20, do: repeat, units: {share: 0.05}, for_s: 60}
+    - {at_s: 26, do: jump_charge, units: {share: 0.1}, for_s: 60}
+    - {at_s: 32, do: zero_readings, units: {share: 0.1}, for_s: 30}
+    - {at_s: 40, do: misscale, units: {share: 0.02}, factor: -1, for_s: 40}
+    - {at_s: 48, do: misscale, units: {share: 0.02}, factor: 0.001, for_s: 40}
+    - {at_s: 54, do: meter_blip, units: {share: 0.05}, for_s: 30}
+    - {at_s: 60, do: ignore, units: {share: 0.02}, for_s: 30}
+    - {at_s: 68, do: throttle, units: {share: 0.05}, for_s: 30}

@@ -1,0 +1,149 @@
+package tidewell.planner;
+
+import static tidewell.planner.Forecast.STEPS;
+import static tidewell.planner.Forecast.STEP_SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What is wanted of the pool's power over the next seconds, as a cost: stay in the corridor, reach each open target in
+ * time, and otherwise be near the newest one. Power is in bands of the newest target, and counts from that target.
+ */
+final class Course {
+    /** Steering keeps to this share of the band, and leaves the rest for what the forecast gets wrong. */
+    private static final double BAND_SHARE = Tune.of("bandShare", 0.3);
+
+    private static final double EARLY_SECONDS = Tune.of("early", 0.4);
+    private static final double CORRIDOR_WEIGHT = Tune.of("wc", 30);
+    private static final double REACH_WEIGHT = Tune.of("wr", 30);
+
+    /** A target reached this long before its deadline can be proved by the meters in time to spare a notice. */
+    private static final double PROOF_SECONDS = Tune.of("proof", 1.6);
+
+    private static final double PROOF_WEIGHT = Tune.of("wp", 2);
+
+    /** The furthest that the aim leans, in bands, toward covering units that may have tripped. */
+    private static final double HEDGE = Tune.of("hedge", 0.4);
+
+    /** Power should come to {@code level}, moving in the direction of the sign, at some step up to the last. */
+    private record Reach(Targets.Target target, int sign, double level, int lastStep, double weight) {}
+
+    private final Targets.Target target;
+    private final double[] free = new double[STEPS + 1];
+    private final double[] aim = new double[STEPS + 1];
+    private final double[] low = new double[STEPS + 1];
+    private final double[] high = new double[STEPS + 1];
+    private final List<Reach> reaches = new ArrayList<>();
+    private final double scale;
+
+    Course(Survey survey, Targets targets) {
+        target = targets.newest();
+        double furthest = 1;
+        for (int step = 0; step <= STEPS; step++) {
+            double atSeconds = survey.nowSeconds() + step * STEP_SECONDS + EARLY_SECONDS;
+            free[step] = bands(survey.watts()[step]);
+            aim[step] = Math.clamp(survey.doubtfulWatts()[step] / target.bandWatts / 2, -HEDGE, HEDGE);
+            low[step] = bands(targets.edgeWatts(-1, BAND_SHARE, atSeconds)) + Math.min(0, aim[step]);
+            high[step] = bands(targets.edgeWatts(1, BAND_SHARE, atSeconds)) + Math.max(0, aim[step]);
+            furthest = Math.max(furthest, step * STEP_SECONDS < 0.5 ? 0 : Math.abs(free[step]));
+        }
+        scale = furthest;
+        for (Targets.Target open : targets.open(survey.nowSeconds())) {
+            addReach(open, open.deadlineSeconds - EARLY_SECONDS - survey.nowSeconds(), REACH_WEIGHT);
+            addReach(open, open.deadlineSeconds - PROOF_SECONDS - survey.nowSeconds(), PROOF_WEIGHT);
+        }
+    }
+
+    private void addReach(Targets.Target open, double withinSeconds, double weight) {
+        int sign = open.stillToGo(1.5 * BAND_SHARE * open.bandWatts);
+        int lastStep = Math.min(STEPS, (int) (withinSeconds / STEP_SECONDS));
+        if (sign != 0 && lastStep > 0) {
+            double level = bands(open.watts - sign * BAND_SHARE * open.bandWatts);
+            reaches.add(new Reach(open, sign, level, lastStep, weight));
+        }
+    }
+
+    private double bands(double watts) {
+        return (watts - target.watts) / target.bandWatts;
+    }
+
+    /** Power at each step if nothing is moved. */
+    double[] free() {
+        return free;
+    }
+
+    /** How far power has to go, and at least one band. Costs that are divided by it grow in step with the move. */
+    double scale() {
+        return scale;
+    }
+
+    /** Whether power would leave the corridor or miss a target, at a time that a command could still change. */
+    boolean needsSteering() {
+        for (int step = 3; step <= STEPS / 2; step++) {
+            if (Math.abs(outside(free, step)) > 0.1) {
+                return true;
+            }
+        }
+        return reaches.stream().anyMatch(reach -> reach.lastStep < STEPS / 2 && gap(reach, free) > 0.1);
+    }
+
+    /** Stops trying for older targets that this path still misses, and says whether there were any. */
+    boolean giveUp(double[] path) {
+        List<Targets.Target> lost = reaches.stream()
+                .filter(reach -> reach.weight == REACH_WEIGHT && reach.target != target)
+                .filter(reach -> gap(reach, path) * target.bandWatts > 1.5 * reach.target.bandWatts)
+                .map(Reach::target)
+                .toList();
+        return reaches.removeIf(reach -> lost.contains(reach.target));
+    }
+
+    /** The cost of a path. Half its slope and a curvature at each step are written too, for the solver. */
+    double cost(double[] path, double[] slope, double[] curvature) {
+        double cost = 0;
+        for (int step = 0; step <= STEPS; step++) {
+            // What lies far ahead will be planned again, with more moves and better knowledge.
+            double weight = STEP_SECONDS * Math.min(1, 2.2 - 2.0 * step / STEPS);
+            double off = path[step] - aim[step];
+            cost += weight / scale * off * off;
+            slope[step] = weight / scale * off;
+            curvature[step] = weight / scale;
+            cost += penalty(outside(path, step), weight * CORRIDOR_WEIGHT, step, slope, curvature);
+        }
+        for (Reach reach : reaches) {
+            double gap = Math.max(0, gap(reach, path));
+            cost += penalty(-reach.sign * gap, reach.weight, nearestStep(reach, path), slope, curvature);
+        }
+        return cost;
+    }
+
+    /** Quadratic up to a band and linear beyond, so that a miss that cannot be helped does not outweigh all else. */
+    private static double penalty(double excess, double weight, int step, double[] slope, double[] curvature) {
+        if (excess == 0) {
+            return 0;
+        }
+        double root = Math.sqrt(1 + excess * excess);
+        slope[step] += weight * excess / root;
+        curvature[step] += weight / root;
+        return 2 * weight * (root - 1);
+    }
+
+    private double outside(double[] path, int step) {
+        return path[step] - Math.clamp(path[step], low[step], high[step]);
+    }
+
+    private static double gap(Reach reach, double[] path) {
+        return reach.sign * (reach.level - path[nearestStep(reach, path)]);
+    }
+
+    /** The step at which the path comes furthest. If it falls short, only the last can be improved with no haste. */
+    private static int nearestStep(Reach reach, double[] path) {
+        int nearest = reach.lastStep;
+        for (int step = 0; step < reach.lastStep; step++) {
+            if (reach.sign * (path[step] - reach.level) >= 0) {
+                nearest = step;
+            }
+        }
+        return nearest;
+    }
+}

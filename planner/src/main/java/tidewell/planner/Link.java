@@ -1,0 +1,156 @@
+package tidewell.planner;
+
+import tidewell.protocol.unit.Report;
+
+/** What is known of the way to and from one unit: its delays, whether it works, and how far it can be trusted. */
+final class Link {
+    static final double REPORT_PERIOD_SECONDS = 0.5;
+
+    /** Two reports further apart than this, on the unit's clock, have a silence between them. */
+    static final double GAP_SECONDS = 1.25;
+
+    /** A report reaches a replica that does not hold the unit's link up to this much later. */
+    private static final double RELAY_SECONDS = 0.2;
+
+    private static final double LONGEST_PATIENCE_SECONDS = 1.6;
+
+    /** A unit whose reports are this old is silent, however steadily they come. */
+    private static final double STALE_SECONDS = 2.4;
+
+    private static final double CLOCK_DRIFT = 0.001;
+    private static final double FIRST_PROBATION_SECONDS = 3;
+    private static final double LONGEST_PROBATION_SECONDS = 48;
+    private static final double FORGIVEN_SECONDS = 60;
+
+    /** Five commands at once and 1.4 a second stay under 20 in any 10 s, with room for jitter on the way. */
+    private static final int BURST_COMMANDS = 5;
+
+    private static final double SECONDS_PER_COMMAND = 1 / 1.4;
+
+    private long bootId;
+
+    /** Our clock less the unit's, by the quickest report so far. It dates a report however long that was held up. */
+    private double offsetSeconds;
+
+    private double heardSeconds = Double.NEGATIVE_INFINITY;
+    private double reportSeconds = Double.NEGATIVE_INFINITY;
+    private float jitterSeconds = 0.06f;
+    private float latencySeconds = 0.1f;
+    private int commandsTimed;
+    private boolean closed;
+    private boolean deaf;
+    private float probationSeconds;
+    private double trustedFromSeconds = Double.NEGATIVE_INFINITY;
+    private double sentSeconds = Double.NEGATIVE_INFINITY;
+    private double paidUntilSeconds = Double.NEGATIVE_INFINITY;
+
+    boolean isNewBoot(Report report) {
+        return report.getBootId() != bootId;
+    }
+
+    void heard(Report report, double atSeconds) {
+        double clockSeconds = report.getClockMs() / 1e3;
+        double offset = atSeconds - clockSeconds;
+        if (!isNewBoot(report) && everHeard()) {
+            offset = Math.min(offset, offsetSeconds + CLOCK_DRIFT * (atSeconds - heardSeconds));
+            double swingSeconds = (atSeconds - clockSeconds - offsetSeconds) - (heardSeconds - reportSeconds);
+            jitterSeconds += (float) (0.1 * (Math.min(Math.abs(swingSeconds), 0.3) - jitterSeconds));
+        }
+        double madeSeconds = Math.max(reportSeconds, clockSeconds + offset);
+        boolean wasAway = everHeard() && (isNewBoot(report) || madeSeconds - reportSeconds > GAP_SECONDS);
+        bootId = report.getBootId();
+        offsetSeconds = offset;
+        reportSeconds = madeSeconds;
+        heardSeconds = atSeconds;
+        closed = false;
+        if (wasAway) {
+            startProbation();
+        }
+    }
+
+    /** Each failure soon after the last doubles the time that the link must stay up before it is given load again. */
+    private void startProbation() {
+        boolean forgiven = reportSeconds > trustedFromSeconds + FORGIVEN_SECONDS;
+        probationSeconds = (float)
+                (forgiven ? FIRST_PROBATION_SECONDS : Math.min(2 * probationSeconds, LONGEST_PROBATION_SECONDS));
+        trustedFromSeconds = reportSeconds + probationSeconds;
+    }
+
+    void closed() {
+        closed = true;
+    }
+
+    void commandSent(double atSeconds) {
+        sentSeconds = atSeconds;
+        paidUntilSeconds = Math.max(paidUntilSeconds, atSeconds) + SECONDS_PER_COMMAND;
+    }
+
+    void commandApplied(double afterSeconds) {
+        double seconds = Math.clamp(afterSeconds, 0, STALE_SECONDS);
+        boolean changed = seconds > overdueSeconds() || seconds < latencySeconds / 3 - 0.1;
+        commandsTimed = changed ? 1 : Math.min(commandsTimed + 1, 6);
+        latencySeconds += (float) ((seconds - latencySeconds) / commandsTimed);
+        if (deaf) {
+            deaf = false;
+            if (!changed && trusted(reportSeconds)) {
+                startProbation();
+            }
+        }
+    }
+
+    void commandLost() {
+        deaf = true;
+    }
+
+    /** How many commands the unit may be sent now. */
+    int spareCommands(double nowSeconds) {
+        return (int) (BURST_COMMANDS - Math.max(0, paidUntilSeconds - nowSeconds) / SECONDS_PER_COMMAND);
+    }
+
+    boolean answering(double nowSeconds) {
+        return !closed && nowSeconds - heardSeconds <= patienceSeconds() && nowSeconds - reportSeconds <= STALE_SECONDS;
+    }
+
+    double patienceSeconds() {
+        return Math.min(REPORT_PERIOD_SECONDS + RELAY_SECONDS + 5 * jitterSeconds, LONGEST_PATIENCE_SECONDS);
+    }
+
+    /** How long after it was sent a command that has not been applied is taken for lost. */
+    double overdueSeconds() {
+        return commandsTimed == 0 ? 1 : 0.25 + 2.2 * latencySeconds;
+    }
+
+    boolean everHeard() {
+        return heardSeconds > Double.NEGATIVE_INFINITY;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** The unit reports, but the last command that it should have applied never got through. */
+    boolean isDeaf() {
+        return deaf;
+    }
+
+    boolean trusted(double nowSeconds) {
+        return nowSeconds >= trustedFromSeconds;
+    }
+
+    double heardSeconds() {
+        return heardSeconds;
+    }
+
+    /** When the newest report was made, on our clock. */
+    double reportSeconds() {
+        return reportSeconds;
+    }
+
+    double latencySeconds() {
+        return latencySeconds;
+    }
+
+    double sentSeconds() {
+        return sentSeconds;
+    }
+}

@@ -1,0 +1,121 @@
+package tidewell.planner;
+
+import tidewell.protocol.unit.Report;
+
+/**
+ * Judges one unit's meter readings against what its commands should have produced. A plausible reading is believed over
+ * any claim, and one that falls short puts a ceiling on the unit. An implausible one is left out.
+ */
+final class Meter {
+    /** Differences below this share of nameplate are never held against a unit. */
+    private static final double SLACK = 0.015;
+
+    private static final double SHORT_DEVIATIONS = 4.5;
+    private static final double WILD_SHARE = 0.1;
+    private static final double FIRST_RETEST_SECONDS = 8;
+    private static final double LONGEST_RETEST_SECONDS = 64;
+    private static final float NO_CEILING = Float.MAX_VALUE;
+
+    enum Verdict {
+        /** Believed, and fit to learn from. */
+        SOUND,
+        /** Believed, but the unit is not doing what it was asked. */
+        SHORT,
+        /** Not believed: the prediction stands in for it. */
+        REJECTED
+    }
+
+    private final float nameplateWatts;
+
+    /** Spreads the retests of units that failed together. */
+    private final float retestStagger;
+
+    private int lastReadingWatts;
+    private int repeats;
+    private int rejectedInARow;
+    private boolean stuck;
+    private double distrustedUntilSeconds = Double.NEGATIVE_INFINITY;
+    private float upCeilingWatts = NO_CEILING;
+    private float downCeilingWatts = NO_CEILING;
+    private float retestAfterSeconds;
+    private double retestSeconds = Double.NEGATIVE_INFINITY;
+
+    Meter(double nameplateWatts, double phase) {
+        this.nameplateWatts = (float) nameplateWatts;
+        retestStagger = (float) (1 + phase);
+    }
+
+    /**
+     * @param askedWatts how far the unit has lately been asked to go, or already was, in the reading's direction
+     * @param goalWatts where its power should be heading
+     */
+    Verdict judge(Report report, Response.Prediction expected, double askedWatts, double goalWatts, double atSeconds) {
+        int watts = report.getDeliveredW();
+        repeats = watts == lastReadingWatts ? repeats + 1 : 0;
+        lastReadingWatts = watts;
+        double errorWatts = watts - expected.watts();
+        double slackWatts = SLACK * nameplateWatts;
+        stuck = repeats > 0 && (stuck || (repeats > 1 && Math.abs(errorWatts) > slackWatts));
+        if (atSeconds > retestSeconds) {
+            upCeilingWatts = downCeilingWatts = NO_CEILING;
+        }
+        boolean reversed = Math.abs(watts + expected.watts()) < Math.abs(errorWatts) / 4;
+        double excessWatts = Math.abs((double) watts) - 1.3 * askedWatts;
+        if (!report.hasDeliveredW() || excessWatts > (reversed ? 2 * SLACK : WILD_SHARE) * nameplateWatts) {
+            if (++rejectedInARow > 1) {
+                distrustedUntilSeconds = atSeconds + LONGEST_RETEST_SECONDS * retestStagger;
+            }
+            return Verdict.REJECTED;
+        }
+        rejectedInARow = 0;
+        if (isFaulty(atSeconds) || (repeats > 0 && Math.abs(errorWatts) > slackWatts)) {
+            return Verdict.REJECTED;
+        }
+        int sign = goalWatts > 0 ? 1 : -1;
+        if (Math.abs(watts) > ceilingWatts(watts > 0 ? 1 : -1) + slackWatts) {
+            setCeiling(watts > 0 ? 1 : -1, NO_CEILING);
+        } else if (sign * (goalWatts - watts) > slackWatts
+                && sign * expected.watts() > slackWatts
+                && -sign * errorWatts > Math.max(slackWatts, SHORT_DEVIATIONS * expected.deviationWatts())) {
+            fellShort(sign, watts, atSeconds);
+            return Verdict.SHORT;
+        }
+        return Verdict.SOUND;
+    }
+
+    private void fellShort(int sign, int watts, double atSeconds) {
+        if (atSeconds > retestSeconds) {
+            boolean again = atSeconds < retestSeconds + LONGEST_RETEST_SECONDS;
+            retestAfterSeconds =
+                    (float) (again ? Math.min(2 * retestAfterSeconds, LONGEST_RETEST_SECONDS) : FIRST_RETEST_SECONDS);
+        }
+        retestSeconds = atSeconds + retestAfterSeconds * retestStagger;
+        setCeiling(sign, sign * watts > SLACK * nameplateWatts ? sign * watts : 0);
+    }
+
+    private void setCeiling(int sign, float watts) {
+        if (sign > 0) {
+            upCeilingWatts = watts;
+        } else {
+            downCeilingWatts = watts;
+        }
+    }
+
+    /** The most that the unit has shown it will deliver in the direction of the sign. */
+    double ceilingWatts(int sign) {
+        return sign > 0 ? upCeilingWatts : downCeilingWatts;
+    }
+
+    boolean hasCeiling() {
+        return upCeilingWatts < NO_CEILING || downCeilingWatts < NO_CEILING;
+    }
+
+    boolean isStuck() {
+        return stuck;
+    }
+
+    /** The meter says nothing true, so the unit cannot be given load. */
+    boolean isFaulty(double nowSeconds) {
+        return stuck || nowSeconds < distrustedUntilSeconds;
+    }
+}

@@ -1,0 +1,188 @@
+package tidewell.planner;
+
+import java.util.Arrays;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Report;
+
+/**
+ * The recent commands of one unit, oldest first. Those that a report has confirmed carry the times that the unit gave,
+ * and the rest carry the times that are expected.
+ */
+final class Orders {
+    static final int MAX_ORDERS = 12;
+
+    private static final int STAMP = 0;
+    private static final int SENT = 1;
+    private static final int START = 2;
+    private static final int END = 3;
+    private static final int WATTS = 4;
+    private static final int FIELDS = 5;
+
+    /** No fence window is as long as this, so an older command can no longer be applied. */
+    private static final double VOID_AFTER_SECONDS = 3;
+
+    private double[] rows = new double[3 * FIELDS];
+    private int count;
+    private int confirmed;
+    private long confirmedStamp = Stamp.NONE;
+
+    /** Unconfirmed commands up to this one are overdue, and are not counted on. */
+    private long lostStamp = Stamp.NONE;
+
+    void sent(long stamp, int watts, double holdSeconds, double atSeconds, double latencySeconds) {
+        // A replica can hear a report of a command before it learns that the command was committed.
+        if (stamp > confirmedStamp && (count == 0 || stamp > get(count - 1, STAMP))) {
+            double startSeconds = atSeconds + latencySeconds;
+            put(insert(count), stamp, atSeconds, startSeconds, startSeconds + holdSeconds, watts);
+        }
+    }
+
+    /** A reboot ends the setpoint, and voids every command on its way. */
+    void rebooted() {
+        count = 0;
+        confirmed = 0;
+        confirmedStamp = Stamp.NONE;
+    }
+
+    /** Takes in what a report says of its last command, and tells the link how commands are getting through. */
+    void reported(Report report, Link link) {
+        long stamp = Stamp.of(report.getEpoch(), report.getRevision());
+        if (stamp > confirmedStamp) {
+            confirm(stamp, report, link);
+        }
+        double atSeconds = link.reportSeconds();
+        for (int i = confirmed; i < count; i++) {
+            if (atSeconds > get(i, SENT) + link.overdueSeconds() && get(i, STAMP) > lostStamp) {
+                lostStamp = (long) get(i, STAMP);
+                link.commandLost();
+            }
+            double lateSeconds = atSeconds + link.latencySeconds() / 4 - get(i, START);
+            if (lateSeconds > 0 && get(i, STAMP) > lostStamp) {
+                rows[i * FIELDS + START] += lateSeconds;
+                rows[i * FIELDS + END] += lateSeconds;
+            }
+        }
+        while (confirmed < count && atSeconds > get(confirmed, SENT) + VOID_AFTER_SECONDS) {
+            remove(confirmed);
+        }
+    }
+
+    private void confirm(long stamp, Report report, Link link) {
+        double startSeconds = link.reportSeconds() - report.getAppliedAgeMs() / 1e3;
+        while (confirmed < count && get(confirmed, STAMP) < stamp) {
+            if (get(confirmed, STAMP) <= lostStamp) {
+                remove(confirmed);
+            } else {
+                rows[confirmed * FIELDS + START] = Math.min(get(confirmed, START), startSeconds);
+                confirmed++;
+            }
+        }
+        double endSeconds = link.reportSeconds() + report.getHoldLeftMs() / 1e3;
+        if (confirmed < count && get(confirmed, STAMP) == stamp) {
+            link.commandApplied(startSeconds - get(confirmed, SENT));
+            if (report.getHoldLeftMs() == 0) {
+                endSeconds = Math.min(endSeconds, startSeconds + get(confirmed, END) - get(confirmed, START));
+            }
+            put(confirmed, stamp, get(confirmed, SENT), startSeconds, endSeconds, get(confirmed, WATTS));
+        } else {
+            link.commandApplied(link.latencySeconds());
+            put(insert(confirmed), stamp, startSeconds, startSeconds, endSeconds, report.getSetpointW());
+        }
+        confirmed++;
+        confirmedStamp = stamp;
+    }
+
+    /** Forgets the commands that were replaced before this time. */
+    void forgetBefore(double seconds) {
+        while (confirmed > 1 && get(1, START) < seconds) {
+            remove(0);
+        }
+    }
+
+    /**
+     * Writes the setpoint that follows from the confirmed commands and those expected to be applied before a time.
+     *
+     * @param renewedAfterSeconds a last hold that ends after this is taken to be renewed for ever
+     * @return when the last of those commands runs out
+     */
+    double write(Schedule schedule, double appliedBeforeSeconds, double renewedAfterSeconds) {
+        schedule.clear();
+        double endSeconds = Double.NEGATIVE_INFINITY;
+        for (int i = 0; i < count; i++) {
+            if (i < confirmed || (get(i, STAMP) > lostStamp && get(i, START) < appliedBeforeSeconds)) {
+                if (endSeconds < get(i, START)) {
+                    schedule.step(endSeconds, 0);
+                }
+                schedule.step(get(i, START), get(i, WATTS));
+                endSeconds = get(i, END);
+            }
+        }
+        if (endSeconds <= renewedAfterSeconds) {
+            schedule.step(endSeconds, 0);
+        }
+        return endSeconds;
+    }
+
+    /** The furthest setpoint, in the direction of the sign, that may have been in force since a time. */
+    double furthestWatts(int sign, double sinceSeconds) {
+        double furthest = 0;
+        for (int i = 0; i < count; i++) {
+            boolean replaced = i + 1 < confirmed && get(i + 1, START) < sinceSeconds;
+            if (!replaced && get(i, END) > sinceSeconds) {
+                furthest = Math.max(furthest, sign * get(i, WATTS));
+            }
+        }
+        return furthest;
+    }
+
+    /** When every setpoint other than zero has run out, whichever commands were applied. */
+    double allEndedSeconds() {
+        double latest = Double.NEGATIVE_INFINITY;
+        for (int i = 0; i < count; i++) {
+            if (get(i, WATTS) != 0) {
+                latest = Math.max(latest, i + 1 < confirmed ? Math.min(get(i, END), get(i + 1, START)) : get(i, END));
+            }
+        }
+        return latest;
+    }
+
+    /** The setpoint at a time, if the newest command was applied. */
+    double newestWatts(double atSeconds) {
+        return newestEndSeconds() > atSeconds ? get(count - 1, WATTS) : 0;
+    }
+
+    double newestEndSeconds() {
+        return count == 0 ? Double.NEGATIVE_INFINITY : get(count - 1, END);
+    }
+
+    private double get(int order, int field) {
+        return rows[order * FIELDS + field];
+    }
+
+    private void put(int order, long stamp, double sentSeconds, double startSeconds, double endSeconds, double watts) {
+        rows[order * FIELDS + STAMP] = (double) stamp;
+        rows[order * FIELDS + SENT] = sentSeconds;
+        rows[order * FIELDS + START] = startSeconds;
+        rows[order * FIELDS + END] = endSeconds;
+        rows[order * FIELDS + WATTS] = watts;
+    }
+
+    /** Makes room at a place, and returns where that place now is. A full list loses the oldest order it can spare. */
+    private int insert(int order) {
+        int at = order;
+        if (count == MAX_ORDERS) {
+            int spare = confirmed == 1 ? 1 : 0;
+            remove(spare);
+            at -= spare < order ? 1 : 0;
+        } else if (count * FIELDS == rows.length) {
+            rows = Arrays.copyOf(rows, 2 * rows.length);
+        }
+        System.arraycopy(rows, at * FIELDS, rows, (at + 1) * FIELDS, (count++ - at) * FIELDS);
+        return at;
+    }
+
+    private void remove(int order) {
+        System.arraycopy(rows, (order + 1) * FIELDS, rows, order * FIELDS, (--count - order) * FIELDS);
+        confirmed -= order < confirmed ? 1 : 0;
+    }
+}

@@ -1,0 +1,89 @@
+package tidewell.planner;
+
+/**
+ * Commands for units that are out of reach, some of which may hear all the same. Each is told to do what it is presumed
+ * to do anyway, so that it no longer matters whether it hears. Only when the rest of the pool is not enough are they
+ * asked for more, since there is then nothing to lose.
+ */
+final class Outreach {
+    private static final double PROBE_SECONDS = 1;
+    private static final double SLOW_PROBE_SECONDS = 3;
+    private static final double SAME_END_SECONDS = 0.25;
+
+    /** After this long a silent unit's charge, and our reading of its clock, are too old to command it by. */
+    private static final double LONGEST_BLIND_SECONDS = 300;
+
+    private final Commands commands;
+    private final Schedule believed = new Schedule();
+
+    Outreach(Commands commands) {
+        this.commands = commands;
+    }
+
+    void reachOut(Survey survey, Targets.Target target) {
+        int sign = target.watts > 0 ? 1 : -1;
+        double missingWatts = Math.abs(target.watts) - survey.availableWatts(sign);
+        double blindShare = 0;
+        if (missingWatts > target.bandWatts / 2) {
+            double idleWatts = 0;
+            for (TrackedUnit unit : survey.outOfReach) {
+                believe(unit);
+                idleWatts += mayHear(unit, survey) && isIdle(survey) ? unit.usableWatts(sign) : 0;
+            }
+            blindShare = Math.min(1, missingWatts / Math.max(1, idleWatts));
+        }
+        for (TrackedUnit unit : survey.outOfReach) {
+            if (mayHear(unit, survey) && unit.link.spareCommands(survey.nowSeconds()) > 1) {
+                double endSeconds = believe(unit);
+                if (blindShare > 0 && isIdle(survey)) {
+                    askBlind(unit, sign * blindShare * unit.usableWatts(sign), survey.nowSeconds());
+                } else {
+                    confirm(unit, endSeconds, survey);
+                }
+            }
+        }
+    }
+
+    private static boolean mayHear(TrackedUnit unit, Survey survey) {
+        return !unit.link.isClosed() && unit.link.reportSeconds() > survey.nowSeconds() - LONGEST_BLIND_SECONDS;
+    }
+
+    private double believe(TrackedUnit unit) {
+        double endSeconds = unit.orders.write(believed, unit.cutSeconds, Double.POSITIVE_INFINITY);
+        if (unit.presumedTripped) {
+            believed.clear();
+        }
+        return endSeconds;
+    }
+
+    private boolean isIdle(Survey survey) {
+        return believed.wattsAt(survey.nowSeconds() + Survey.TAKES_EFFECT_SECONDS) == 0;
+    }
+
+    private void askBlind(TrackedUnit unit, double goalWatts, double nowSeconds) {
+        int watts = (int) Math.rint(goalWatts / unit.response.gain());
+        double sentWatts = unit.orders.newestWatts(nowSeconds);
+        boolean due = Holds.slackSeconds(unit, unit.orders.newestEndSeconds(), nowSeconds) < Holds.ROUND_SECONDS;
+        if (Math.abs(watts - sentWatts) > 0.01 * Math.abs(watts) || (due && watts != 0)) {
+            commands.add(unit.slot, watts, Holds.seconds(unit, nowSeconds));
+        }
+    }
+
+    private void confirm(TrackedUnit unit, double endSeconds, Survey survey) {
+        double arrivesSeconds = survey.nowSeconds() + Survey.COMMIT_SECONDS + unit.link.latencySeconds();
+        double watts = believed.wattsAt(arrivesSeconds);
+        boolean agrees = unit.orders.newestWatts(arrivesSeconds) == watts
+                && (watts == 0 || Math.abs(unit.orders.newestEndSeconds() - endSeconds) < SAME_END_SECONDS);
+        boolean send;
+        if (survey.isAnswering(unit)) {
+            double probeSeconds =
+                    unit.link.trusted(survey.nowSeconds()) && watts != 0 ? PROBE_SECONDS : SLOW_PROBE_SECONDS;
+            send = !agrees || survey.nowSeconds() > unit.link.sentSeconds() + probeSeconds;
+        } else {
+            send = !agrees && (unit.presumedTripped || survey.isDated(unit));
+        }
+        if (send) {
+            commands.add(unit.slot, (int) watts, watts == 0 ? 0 : endSeconds - arrivesSeconds);
+        }
+    }
+}

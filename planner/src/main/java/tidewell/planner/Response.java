@@ -1,0 +1,167 @@
+package tidewell.planner;
+
+/**
+ * How one unit's power follows its setpoint: a dead time, then a ramp limit and first-order settling, to a share of what
+ * was asked. An extended Kalman filter learns those four from each pair of meter readings.
+ */
+final class Response {
+    /** The standard deviation of a meter reading, as a share of nameplate. */
+    static final double METER_NOISE = 0.003;
+
+    private static final int DEAD = 0;
+    private static final int LOG_TAU = 1;
+    private static final int LOG_RAMP = 2;
+    private static final int GAIN = 3;
+    private static final int TERMS = 4;
+
+    /** Wide enough for every home system measured in laboratories. A unit that is slow in one way tends to be in all. */
+    private static final double[] PRIOR_DEVIATION = {0.45, 0.8, 0.8, 0.06};
+
+    private static final double[] PRIOR_SLOWNESS = {0.65, 0.65, -0.65, 0};
+    private static final double[] WANDER_PER_READING = {0.004, 0.008, 0.008, 0.0015};
+
+    /** A reading this many deviations from its prediction means that the filter was too sure. */
+    private static final double SURPRISE = 3;
+
+    /** Below this share of nameplate a movement is lost in the meter's noise, and teaches only the gain. */
+    private static final double TELLING_MOVE = 0.015;
+
+    private final float nameplateWatts;
+    private final float[] covariance = new float[TERMS * TERMS];
+    private float deadSeconds = 0.4f;
+    private float tauSeconds = 0.35f;
+    private float rampWattsPerSecond;
+    private float gain = 0.99f;
+    private int tauClass = Forecast.tauClass(tauSeconds);
+
+    /** A prediction of one reading, and how it would change with each term. It is scratch space, like a schedule. */
+    static final class Prediction {
+        private final double[] slope = new double[TERMS];
+        private final double[] pull = new double[TERMS];
+        private boolean moving;
+        private double variance;
+        private double watts;
+
+        double watts() {
+            return watts;
+        }
+
+        double deviationWatts() {
+            return Math.sqrt(variance);
+        }
+    }
+
+    Response(double nameplateWatts) {
+        this.nameplateWatts = (float) nameplateWatts;
+        rampWattsPerSecond = 0.9f * this.nameplateWatts;
+        for (int i = 0; i < TERMS; i++) {
+            for (int j = 0; j < TERMS; j++) {
+                double correlation = i == j ? 1 : PRIOR_SLOWNESS[i] * PRIOR_SLOWNESS[j];
+                covariance[i * TERMS + j] = (float) (correlation * PRIOR_DEVIATION[i] * PRIOR_DEVIATION[j]);
+            }
+        }
+    }
+
+    /** Where power is, this long after it set out for a goal. */
+    static double approach(double watts, double goalWatts, double seconds, double tau, double rampWattsPerSecond) {
+        double gapWatts = goalWatts - watts;
+        double rampSeconds = Math.abs(gapWatts) / rampWattsPerSecond - tau;
+        if (rampSeconds <= 0) {
+            return goalWatts - gapWatts * Math.exp(-seconds / tau);
+        }
+        return rampSeconds >= seconds
+                ? watts + Math.copySign(rampWattsPerSecond * seconds, gapWatts)
+                : goalWatts
+                        - Math.copySign(rampWattsPerSecond * tau, gapWatts) * Math.exp((rampSeconds - seconds) / tau);
+    }
+
+    /** The power at the end of a stretch of time. */
+    double follow(Stretch stretch) {
+        return stretch.follow(deadSeconds, tauSeconds, rampWattsPerSecond, gain);
+    }
+
+    /** Slopes are secants over one deviation either way, since a tangent is flat wherever the guess has settled. */
+    void predict(Stretch stretch, Prediction out) {
+        out.watts = follow(stretch);
+        double noiseWatts = METER_NOISE * nameplateWatts;
+        double movedWatts = 0.02 * (out.watts - stretch.startWatts());
+        out.variance = 1.5 * noiseWatts * noiseWatts + movedWatts * movedWatts;
+        out.moving = stretch.moves(deadSeconds, 2 * deviation(DEAD), gain, TELLING_MOVE * nameplateWatts);
+        for (int term = 0; term < TERMS; term++) {
+            out.slope[term] = 0;
+            if (out.moving || term == GAIN) {
+                double step = deviation(term);
+                double above = followShifted(stretch, term, step);
+                double below = out.moving ? followShifted(stretch, term, -step) : 2 * out.watts - above;
+                double bendWatts = above + below - 2 * out.watts;
+                out.slope[term] = (above - below) / (2 * step);
+                out.variance += bendWatts * bendWatts / 2;
+            }
+        }
+        for (int i = 0; i < TERMS; i++) {
+            out.pull[i] = 0;
+            for (int j = 0; j < TERMS; j++) {
+                out.pull[i] += covariance[i * TERMS + j] * out.slope[j];
+            }
+            out.variance += out.slope[i] * out.pull[i];
+        }
+    }
+
+    private double followShifted(Stretch stretch, int term, double shift) {
+        return stretch.follow(
+                term == DEAD ? deadSeconds + shift : deadSeconds,
+                term == LOG_TAU ? tauSeconds * Math.exp(shift) : tauSeconds,
+                term == LOG_RAMP ? rampWattsPerSecond * Math.exp(shift) : rampWattsPerSecond,
+                term == GAIN ? gain + shift : gain);
+    }
+
+    void learn(Prediction prediction, double meteredWatts) {
+        double errorWatts = meteredWatts - prediction.watts;
+        double variance = Math.max(prediction.variance, errorWatts * errorWatts / (SURPRISE * SURPRISE));
+        double[] pull = prediction.pull;
+        double weight = errorWatts / variance;
+        gain = (float) Math.clamp(gain + pull[GAIN] * weight, 0.3, 1.3);
+        if (prediction.moving) {
+            deadSeconds = (float) Math.clamp(deadSeconds + pull[DEAD] * weight, 0, 4);
+            tauSeconds = (float) Math.clamp(tauSeconds * Math.exp(pull[LOG_TAU] * weight), 0.05, 8);
+            rampWattsPerSecond = (float) Math.clamp(
+                    rampWattsPerSecond * Math.exp(pull[LOG_RAMP] * weight), 0.02 * nameplateWatts, 6 * nameplateWatts);
+            tauClass = Forecast.tauClass(tauSeconds);
+        }
+        boolean surprised = variance > prediction.variance;
+        for (int i = 0; i < TERMS; i++) {
+            for (int j = 0; j < TERMS; j++) {
+                covariance[i * TERMS + j] -= (float) (pull[i] * pull[j] / variance);
+            }
+            double own = covariance[i * TERMS + i];
+            if ((prediction.moving || i == GAIN) && own < PRIOR_DEVIATION[i] * PRIOR_DEVIATION[i]) {
+                covariance[i * TERMS + i] +=
+                        (float) (WANDER_PER_READING[i] * WANDER_PER_READING[i] + (surprised ? own : 0));
+            }
+        }
+    }
+
+    private double deviation(int term) {
+        return Math.sqrt(Math.max(covariance[term * TERMS + term], 1e-8));
+    }
+
+    double deadSeconds() {
+        return deadSeconds;
+    }
+
+    double tauSeconds() {
+        return tauSeconds;
+    }
+
+    int tauClass() {
+        return tauClass;
+    }
+
+    double rampWattsPerSecond() {
+        return rampWattsPerSecond;
+    }
+
+    double gain() {
+        return gain;
+    }
+}

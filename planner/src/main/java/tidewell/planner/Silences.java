@@ -1,0 +1,48 @@
+package tidewell.planner;
+
+import java.util.Arrays;
+
+/**
+ * Dates recent silences. Units that were cut off together were last heard evenly over the report period before the cut,
+ * so their mean says when it was, and with that which commands still got through.
+ */
+final class Silences {
+    private static final double BIN_SECONDS = 0.1;
+    private static final int BINS = 40;
+    private static final int NEIGHBOURS = (int) Math.round(Link.REPORT_PERIOD_SECONDS / BIN_SECONDS);
+
+    private final int[] counts = new int[BINS];
+    private final double[] ageSums = new double[BINS];
+    private double nowSeconds;
+
+    void clear(double nowSeconds) {
+        this.nowSeconds = nowSeconds;
+        Arrays.fill(counts, 0);
+        Arrays.fill(ageSums, 0);
+    }
+
+    void add(double lastHeardSeconds) {
+        int bin = bin(lastHeardSeconds);
+        if (bin < BINS) {
+            counts[bin]++;
+            ageSums[bin] += nowSeconds - lastHeardSeconds;
+        }
+    }
+
+    /** When the silence of a unit that was last heard at this time most likely began. */
+    double beganSeconds(double lastHeardSeconds) {
+        int bin = bin(lastHeardSeconds);
+        int count = 0;
+        double ageSum = 0;
+        for (int near = Math.max(0, bin - NEIGHBOURS); near <= Math.min(bin + NEIGHBOURS, BINS - 1); near++) {
+            count += counts[near];
+            ageSum += ageSums[near];
+        }
+        double meanSeconds = count == 0 ? lastHeardSeconds : nowSeconds - ageSum / count;
+        return Math.max(lastHeardSeconds, meanSeconds + Link.REPORT_PERIOD_SECONDS / 2);
+    }
+
+    private int bin(double lastHeardSeconds) {
+        return (int) Math.clamp((nowSeconds - lastHeardSeconds) / BIN_SECONDS, 0, 2 * BINS);
+    }
+}

@@ -1,0 +1,150 @@
+package tidewell.planner;
+
+import static tidewell.planner.Forecast.STEPS;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Chooses how far to move each tier now. It looks for the cheapest few moves of each over the next seconds, by
+ * Gauss-Newton steps, and only the first is made: the rest are planned again when their time comes.
+ */
+final class Steering {
+    private static final int MOVES = Lever.MOVE_SECONDS.length;
+    private static final int MAX_ITERATIONS = 25;
+    private static final int MAX_HALVINGS = 8;
+    private static final double CONVERGED = 0.002;
+    private static final double ALLOCATION_WEIGHT = Tune.of("wa", 3);
+
+    private final Course course;
+    private final List<Lever> levers;
+    private final int size;
+
+    /** The sum of the first moves should lie between these. */
+    private final double leastSum;
+
+    private final double mostSum;
+
+    private final double[] path = new double[STEPS + 1];
+    private final double[] slope = new double[STEPS + 1];
+    private final double[] curvature = new double[STEPS + 1];
+
+    /** For each lever and move, how far the tier then is from its present level. */
+    private double[] offsets;
+
+    Steering(Course course, List<Lever> levers, double leastSum, double mostSum) {
+        this.course = course;
+        this.levers = levers;
+        this.leastSum = leastSum;
+        this.mostSum = mostSum;
+        size = levers.size() * MOVES;
+        offsets = new double[size];
+        Arrays.setAll(offsets, i -> levers.get(i / MOVES).within(0));
+    }
+
+    /** The first move of each lever, in bands. */
+    double[] solve() {
+        descend();
+        if (course.giveUp(path)) {
+            descend();
+        }
+        double[] first = new double[levers.size()];
+        Arrays.setAll(first, lever -> offsets[lever * MOVES]);
+        return first;
+    }
+
+    private void descend() {
+        double cost = cost(offsets);
+        for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
+            double[] step = newtonStep();
+            double[] trial = new double[size];
+            double trialCost = Double.POSITIVE_INFINITY;
+            for (int halvings = 0; halvings < MAX_HALVINGS && !(trialCost < cost); halvings++) {
+                double share = Math.scalb(1.0, -halvings);
+                Arrays.setAll(trial, i -> offsets[i] + share * step[i]);
+                trialCost = cost(trial);
+            }
+            if (!(trialCost < cost)) {
+                cost(offsets);
+                return;
+            }
+            offsets = trial;
+            if (cost - trialCost < CONVERGED * trialCost) {
+                return;
+            }
+            cost = trialCost;
+        }
+    }
+
+    /** Leaves the path of these offsets, and the slope and curvature of its cost, in the fields. */
+    private double cost(double[] trial) {
+        System.arraycopy(course.free(), 0, path, 0, path.length);
+        double cost = ALLOCATION_WEIGHT * Math.pow(sumExcess(trial), 2) / course.scale();
+        for (int lever = 0; lever < levers.size(); lever++) {
+            levers.get(lever).addResponse(trial, lever * MOVES, path);
+            for (int move = 0; move < MOVES; move++) {
+                cost += effortWeight(lever, move) * Math.pow(effort(trial, lever, move), 2);
+            }
+        }
+        return cost + course.cost(path, slope, curvature);
+    }
+
+    private double effort(double[] trial, int lever, int move) {
+        int at = lever * MOVES + move;
+        return trial[at] - (move == 0 ? levers.get(lever).drift() : trial[at - 1]);
+    }
+
+    private double effortWeight(int lever, int move) {
+        return levers.get(lever).effortWeight(move) / course.scale();
+    }
+
+    private double sumExcess(double[] trial) {
+        double sum = 0;
+        for (int at = 0; at < size; at += MOVES) {
+            sum += trial[at];
+        }
+        return sum - Math.clamp(sum, leastSum, mostSum);
+    }
+
+    private double[] newtonStep() {
+        double[][] effects = new double[size][];
+        Arrays.setAll(effects, i -> levers.get(i / MOVES).effect(offsets, i - i % MOVES, i % MOVES));
+        var problem = new BoxedQuadratic(size);
+        double[] weighted = new double[STEPS + 1];
+        double excess = sumExcess(offsets);
+        double sumWeight = excess == 0 ? 0 : ALLOCATION_WEIGHT / course.scale();
+        for (int i = 0; i < size; i++) {
+            Lever lever = levers.get(i / MOVES);
+            problem.bound(i, lever.least() - offsets[i], lever.most() - offsets[i]);
+            problem.addSlope(i, dot(effects[i], slope) + (i % MOVES == 0 ? sumWeight * excess : 0));
+            for (int step = 0; step <= STEPS; step++) {
+                weighted[step] = effects[i][step] * curvature[step];
+            }
+            for (int j = 0; j <= i; j++) {
+                problem.addCurvature(i, j, dot(weighted, effects[j]) + (i % MOVES + j % MOVES == 0 ? sumWeight : 0));
+            }
+            addEffort(problem, i / MOVES, i % MOVES);
+        }
+        return problem.minimum();
+    }
+
+    private void addEffort(BoxedQuadratic problem, int lever, int move) {
+        int at = lever * MOVES + move;
+        double weight = effortWeight(lever, move);
+        problem.addSlope(at, weight * effort(offsets, lever, move));
+        problem.addCurvature(at, at, weight);
+        if (move > 0) {
+            problem.addSlope(at - 1, -weight * effort(offsets, lever, move));
+            problem.addCurvature(at - 1, at - 1, weight);
+            problem.addCurvature(at, at - 1, -weight);
+        }
+    }
+
+    private static double dot(double[] left, double[] right) {
+        double sum = 0;
+        for (int i = 0; i < left.length; i++) {
+            sum += left[i] * right[i];
+        }
+        return sum;
+    }
+}

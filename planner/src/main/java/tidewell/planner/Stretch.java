@@ -1,0 +1,60 @@
+package tidewell.planner;
+
+/** A stretch of one unit's time: where its power began, what it was asked, and what limits it. Scratch space. */
+final class Stretch {
+    final Schedule schedule = new Schedule();
+
+    private double startWatts;
+    private double fromSeconds;
+    private double toSeconds;
+    private double upWatts;
+    private double downWatts;
+
+    void limit(double upWatts, double downWatts) {
+        this.upWatts = upWatts;
+        this.downWatts = downWatts;
+    }
+
+    void span(double startWatts, double fromSeconds, double toSeconds) {
+        this.startWatts = startWatts;
+        this.fromSeconds = fromSeconds;
+        this.toSeconds = toSeconds;
+    }
+
+    double startWatts() {
+        return startWatts;
+    }
+
+    /** Where power settles under a step of the schedule. */
+    double goalWatts(int step, double gain) {
+        return limited(gain * schedule.watts(step));
+    }
+
+    /** The power at the end, for a unit with this response. */
+    double follow(double deadSeconds, double tauSeconds, double rampWattsPerSecond, double gain) {
+        double watts = limited(startWatts);
+        double atSeconds = fromSeconds;
+        for (int step = schedule.stepAt(fromSeconds - deadSeconds); atSeconds < toSeconds; step++) {
+            double untilSeconds = Math.min(schedule.untilSeconds(step) + deadSeconds, toSeconds);
+            watts = Response.approach(
+                    watts, goalWatts(step, gain), untilSeconds - atSeconds, tauSeconds, rampWattsPerSecond);
+            atSeconds = untilSeconds;
+        }
+        return watts;
+    }
+
+    /** Whether power has more than this to go, for any dead time within the doubt. */
+    boolean moves(double deadSeconds, double doubtSeconds, double gain, double leastWatts) {
+        int last = schedule.stepAt(toSeconds - deadSeconds + doubtSeconds);
+        for (int step = schedule.stepAt(fromSeconds - deadSeconds - doubtSeconds); step <= last; step++) {
+            if (Math.abs(goalWatts(step, gain) - startWatts) > leastWatts) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private double limited(double watts) {
+        return watts > upWatts ? upWatts : watts < -downWatts ? -downWatts : watts;
+    }
+}

@@ -1,0 +1,174 @@
+package tidewell.planner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The whole pool at one instant: who can be steered, and where power goes if nothing new is asked of them. */
+final class Survey {
+    /** From a plan to its commands leaving. */
+    static final double COMMIT_SECONDS = 0.02;
+
+    /** A held setpoint counts in a plan if it lasts until the plan's own commands take effect. */
+    static final double TAKES_EFFECT_SECONDS = 0.4;
+
+    /** A unit that has been silent this long, with nothing in force, has come to rest. */
+    private static final double AT_REST_SECONDS = 30;
+
+    final Tier[] tiers = new Tier[2 * Tier.CLASSES];
+
+    /** The units that are silent, or that do not hear their commands. */
+    final List<TrackedUnit> outOfReach = new ArrayList<>();
+
+    private final Substitution substitution;
+    private final Witness witness;
+    private final Stretch stretch = new Stretch();
+    private final Forecast certain = new Forecast();
+    private final Forecast doubtful = new Forecast();
+    private final Silences silences = new Silences();
+
+    private double nowSeconds = Double.NEGATIVE_INFINITY;
+    private double listenedSeconds;
+    private double[] watts = {};
+    private double[] doubtfulWatts = {};
+    private double allocatedWatts;
+    private double heldWatts;
+    private double deafWatts;
+    private boolean urgent;
+
+    Survey(Substitution substitution, Witness witness) {
+        this.substitution = substitution;
+        this.witness = witness;
+        Arrays.setAll(tiers, tier -> new Tier(tier < Tier.CLASSES));
+    }
+
+    /** Silence is judged as of {@code listenedSeconds}, so that a stall of this process is not blamed on the units. */
+    void take(List<TrackedUnit> units, double nowSeconds, double listenedSeconds) {
+        this.nowSeconds = nowSeconds;
+        this.listenedSeconds = listenedSeconds;
+        Arrays.stream(tiers).forEach(Tier::clear);
+        outOfReach.clear();
+        certain.clear(nowSeconds);
+        doubtful.clear(nowSeconds);
+        silences.clear(nowSeconds);
+        witness.startSurvey(nowSeconds);
+        allocatedWatts = heldWatts = deafWatts = 0;
+        urgent = false;
+        for (TrackedUnit unit : units) {
+            boolean answering = isAnswering(unit);
+            if (answering && !unit.link.isDeaf()) {
+                addSteerable(unit);
+            } else {
+                outOfReach.add(unit);
+                if (!answering) {
+                    silences.add(unit.link.heardSeconds());
+                }
+            }
+        }
+        outOfReach.forEach(this::addOutOfReach);
+        witness.finishSurvey();
+        watts = certain.watts();
+        doubtfulWatts = doubtful.watts();
+        Arrays.setAll(watts, step -> watts[step] + doubtfulWatts[step]);
+    }
+
+    boolean isAnswering(TrackedUnit unit) {
+        return unit.link.answering(listenedSeconds) && !unit.maker.isQuiet(listenedSeconds);
+    }
+
+    private void addSteerable(TrackedUnit unit) {
+        double arrivesSeconds = nowSeconds + COMMIT_SECONDS + unit.link.latencySeconds();
+        double endSeconds = unit.orders.write(stretch.schedule, Double.POSITIVE_INFINITY, arrivesSeconds);
+        unit.limit(stretch);
+        double setpointWatts = stretch.schedule.lastWatts();
+        double goalWatts = stretch.goalWatts(stretch.schedule.steps() - 1, unit.response.gain());
+        if (unit.watts() != 0 || stretch.schedule.steps() > 1) {
+            certain.add(unit, stretch);
+            witness.awaited(unit, goalWatts < 0 ? goalWatts : 0, goalWatts > 0 ? goalWatts : 0);
+        }
+        allocatedWatts += setpointWatts;
+        double slackSeconds = Split.slackSeconds(unit, setpointWatts, endSeconds, nowSeconds);
+        int spare = unit.link.spareCommands(nowSeconds);
+        urgent |= slackSeconds < Split.OVERDUE_SECONDS && spare > 0;
+        int standing = unit.link.trusted(nowSeconds) ? 0 : Tier.CLASSES;
+        tiers[standing + Tier.classOf(unit)].add(unit, setpointWatts, goalWatts, slackSeconds, spare);
+    }
+
+    private void addOutOfReach(TrackedUnit unit) {
+        witness.missed(unit);
+        if (!unit.link.everHeard() || unit.link.reportSeconds() < nowSeconds - AT_REST_SECONDS) {
+            unit.cutSeconds = Double.NEGATIVE_INFINITY;
+            return;
+        }
+        boolean answering = isAnswering(unit);
+        if (unit.link.isDeaf()) {
+            unit.cutSeconds = Double.NEGATIVE_INFINITY;
+        } else if (!isDated(unit) || unit.cutSeconds < unit.link.heardSeconds()) {
+            unit.cutSeconds = silences.beganSeconds(unit.link.heardSeconds());
+        }
+        unit.presumedTripped |= !answering && seemsTripped(unit);
+        if (unit.presumedTripped) {
+            return;
+        }
+        unit.orders.write(stretch.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
+        unit.limit(stretch);
+        boolean explained = answering || unit.link.isClosed() || unit.maker.isCloudDown(listenedSeconds);
+        (explained ? certain : doubtful).add(unit, stretch);
+        double setpointWatts = stretch.schedule.wattsAt(nowSeconds + TAKES_EFFECT_SECONDS);
+        if (answering) {
+            deafWatts += setpointWatts;
+        } else {
+            heldWatts += setpointWatts;
+        }
+    }
+
+    private boolean seemsTripped(TrackedUnit unit) {
+        return switch (substitution) {
+            case AT_ONCE -> true;
+            case AT_HOLD_END -> false;
+            case BY_EVIDENCE -> !unit.link.isClosed() && unit.maker.hasLostItsUnits(listenedSeconds);
+        };
+    }
+
+    /** Whether all the units that fell silent together with this one have been noticed by now. */
+    boolean isDated(TrackedUnit unit) {
+        return listenedSeconds > unit.link.heardSeconds() + unit.link.patienceSeconds() + Link.REPORT_PERIOD_SECONDS;
+    }
+
+    double nowSeconds() {
+        return nowSeconds;
+    }
+
+    /** The pool's power at each step of the forecast, if the steerable units' setpoints are only renewed. */
+    double[] watts() {
+        return watts;
+    }
+
+    /** The part of that which comes from units whose silence is unexplained, and so may be a trip. */
+    double[] doubtfulWatts() {
+        return doubtfulWatts;
+    }
+
+    /** The sum of the setpoints in force on answering units. */
+    double allocatedWatts() {
+        return allocatedWatts + deafWatts;
+    }
+
+    /** The sum of the setpoints that silent units are thought still to follow. */
+    double heldWatts() {
+        return heldWatts;
+    }
+
+    /** The most that the pool can deliver in the direction of the sign, while what is held lasts. */
+    double availableWatts(int sign) {
+        return sign * (heldWatts + deafWatts)
+                + Arrays.stream(tiers)
+                        .mapToDouble(tier -> tier.side(sign).usableWatts)
+                        .sum();
+    }
+
+    /** Some unit cannot wait for the next round of renewals. */
+    boolean isUrgent() {
+        return urgent;
+    }
+}

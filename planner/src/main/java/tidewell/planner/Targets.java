@@ -1,0 +1,89 @@
+package tidewell.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The recent targets, and the corridor that they make. */
+final class Targets {
+    private static final int MAX_REMEMBERED = 128;
+
+    static final class Target {
+        final long epoch;
+        final double watts;
+        final double bandWatts;
+        final double dueSeconds;
+        final double deadlineSeconds;
+
+        // The pool's power since this was due, by the best guess. Steering goes by these, and notices do not.
+        private double highWatts = Double.NEGATIVE_INFINITY;
+        private double lowWatts = Double.POSITIVE_INFINITY;
+
+        Target(long epoch, double watts, double bandWatts, double dueSeconds, double deadlineSeconds) {
+            this.epoch = epoch;
+            this.watts = watts;
+            this.bandWatts = bandWatts;
+            this.dueSeconds = dueSeconds;
+            this.deadlineSeconds = deadlineSeconds;
+        }
+
+        /** 1 if power must still rise to come this near, -1 if it must fall, and 0 if it has been there. */
+        int stillToGo(double nearWatts) {
+            return highWatts < watts - nearWatts ? 1 : lowWatts > watts + nearWatts ? -1 : 0;
+        }
+    }
+
+    private final List<Target> targets = new ArrayList<>();
+
+    void add(Target target) {
+        targets.removeIf(known -> known.epoch >= target.epoch);
+        if (targets.isEmpty()) {
+            // Before its first target a pool is at rest, so the way up from there is inside the corridor.
+            targets.add(new Target(-1, 0, 0, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY));
+        } else if (targets.size() == MAX_REMEMBERED) {
+            targets.removeFirst();
+        }
+        targets.add(target);
+    }
+
+    boolean isEmpty() {
+        return targets.isEmpty();
+    }
+
+    Target newest() {
+        return targets.getLast();
+    }
+
+    Optional<Target> find(long epoch) {
+        return targets.reversed().stream()
+                .filter(target -> target.epoch == epoch)
+                .findFirst();
+    }
+
+    /** The targets whose deadline is still to come, newest first. */
+    List<Target> open(double nowSeconds) {
+        return targets.reversed().stream()
+                .takeWhile(target -> target.deadlineSeconds > nowSeconds)
+                .toList();
+    }
+
+    void observe(double watts, double nowSeconds) {
+        for (Target target : open(nowSeconds)) {
+            target.highWatts = Math.max(target.highWatts, watts);
+            target.lowWatts = Math.min(target.lowWatts, watts);
+        }
+    }
+
+    /** The corridor's edge in the direction of the sign, if no new target comes and each band counts by this share. */
+    double edgeWatts(int sign, double bandShare, double atSeconds) {
+        double edge = Double.NEGATIVE_INFINITY;
+        for (int i = targets.size() - 1; i >= 0; i--) {
+            Target target = targets.get(i);
+            edge = Math.max(edge, sign * target.watts + bandShare * target.bandWatts);
+            if (target.deadlineSeconds <= atSeconds) {
+                break;
+            }
+        }
+        return sign * edge;
+    }
+}

@@ -1,0 +1,202 @@
+package tidewell.planner;
+
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+
+/** All that is believed of one unit, kept up to date by its reports and commands. */
+final class TrackedUnit {
+    private static final double GOLDEN_RATIO = 0.618_033_988_749_895;
+
+    /** Commands are remembered this much longer than the dead time, which may itself be wrong. */
+    private static final double MEMORY_SECONDS = 1;
+
+    /** No battery gives more than it is asked, so a gain above this is more likely a meter that reads high. */
+    private static final double HIGHEST_HONEST_GAIN = 1.04;
+
+    final int slot;
+    final Maker maker;
+    final float nameplateWatts;
+    final Link link = new Link();
+    final Orders orders = new Orders();
+    final Response response;
+    final Charge charge;
+    final Meter meter;
+
+    private Unit enrolled;
+    private boolean active;
+    private boolean withdrawn;
+
+    // Delivery at the newest report: the best guess, and the bounds that the meter can vouch for.
+    private float watts;
+    private float leastWatts;
+    private float mostWatts;
+
+    // These follow from the above, and are kept because every survey reads them.
+    private float upWatts;
+    private float downWatts;
+    private float upLimitWatts;
+    private float downLimitWatts;
+
+    /** While the unit is silent: the last moment at which a command is thought to have reached it. */
+    double cutSeconds;
+
+    /** While the unit is silent: whether it is thought to have lost power. */
+    boolean presumedTripped;
+
+    TrackedUnit(Unit unit, Maker maker) {
+        this.maker = maker;
+        enrolled = unit;
+        slot = unit.getSlot();
+        active = unit.getStanding() == Unit.Standing.ACTIVE;
+        nameplateWatts = Math.max(1, Math.max(unit.getDischargeW(), unit.getChargeW()));
+        response = new Response(nameplateWatts);
+        charge = new Charge(unit.getDischargeW(), unit.getChargeW(), unit.getCapacityWh());
+        meter = new Meter(nameplateWatts, phase());
+    }
+
+    /** Takes a change that leaves the battery as it was. Otherwise what was learned is void, and this says false. */
+    boolean amend(Unit unit) {
+        if (!unit.getMaker().equals(enrolled.getMaker())
+                || unit.getDischargeW() != enrolled.getDischargeW()
+                || unit.getChargeW() != enrolled.getChargeW()
+                || unit.getCapacityWh() != enrolled.getCapacityWh()) {
+            return false;
+        }
+        enrolled = unit;
+        active = unit.getStanding() == Unit.Standing.ACTIVE;
+        updateLimits();
+        return true;
+    }
+
+    void heard(Report report, double heardSeconds, Stretch stretch, Response.Prediction expected, Witness witness) {
+        boolean first = !link.everHeard();
+        boolean newBoot = link.isNewBoot(report);
+        double fromSeconds = link.reportSeconds();
+        link.heard(report, heardSeconds);
+        double atSeconds = link.reportSeconds();
+        boolean unbroken = !newBoot && atSeconds - fromSeconds <= Link.GAP_SECONDS;
+        if (!unbroken) {
+            witness.unseen(this, fromSeconds, atSeconds);
+        }
+        if (newBoot && !first) {
+            orders.rebooted();
+        }
+        orders.reported(report, link);
+        presumedTripped = false;
+        withdrawn = report.getWithdrawn();
+        charge.reported(report, watts, first ? 0 : Math.min(atSeconds - fromSeconds, Holds.LONGEST_SECONDS));
+        updateLimits();
+        double fromLeastWatts = leastWatts;
+        double fromMostWatts = mostWatts;
+        if (unbroken) {
+            read(report, fromSeconds, stretch, expected);
+            witness.seen(this, fromSeconds, fromLeastWatts, fromMostWatts);
+        } else {
+            boolean plausible = Math.abs((double) report.getDeliveredW()) <= 2 * nameplateWatts;
+            believe(plausible && !meter.isFaulty(atSeconds) ? report.getDeliveredW() : 0);
+        }
+        orders.forgetBefore(atSeconds - response.deadSeconds() - MEMORY_SECONDS);
+    }
+
+    private void read(Report report, double fromSeconds, Stretch stretch, Response.Prediction expected) {
+        double atSeconds = link.reportSeconds();
+        orders.write(stretch.schedule, atSeconds, Double.POSITIVE_INFINITY);
+        stretch.limit(upLimitWatts, downLimitWatts);
+        stretch.span(watts, fromSeconds, atSeconds);
+        response.predict(stretch, expected);
+        int reading = report.getDeliveredW();
+        int sign = reading > 0 ? 1 : -1;
+        int step = stretch.schedule.stepAt(atSeconds - response.deadSeconds());
+        double askedWatts = Math.max(sign * watts, orders.furthestWatts(sign, Double.NEGATIVE_INFINITY));
+        boolean hadCeiling = meter.hasCeiling();
+        switch (meter.judge(report, expected, askedWatts, stretch.goalWatts(step, response.gain()), atSeconds)) {
+            case SOUND -> {
+                if (!hadCeiling || meter.hasCeiling()) {
+                    response.learn(expected, reading);
+                }
+                boolean atRest = Math.abs(expected.watts()) < noiseWatts() && stretch.schedule.watts(step) == 0;
+                believe(atRest && Math.abs(reading) < 3 * noiseWatts() ? 0 : reading);
+                if (response.gain() > HIGHEST_HONEST_GAIN) {
+                    allow(watts / response.gain());
+                }
+            }
+            case SHORT -> {
+                believe(reading);
+                // A meter that counts in kilowatts looks just like a battery that has stopped.
+                allow(expected.watts());
+            }
+            case REJECTED -> {
+                believe(expected.watts());
+                allow(0);
+            }
+        }
+        if (hadCeiling || meter.hasCeiling()) {
+            updateLimits();
+        }
+    }
+
+    private void believe(double deliveredWatts) {
+        watts = leastWatts = mostWatts = (float) deliveredWatts;
+    }
+
+    private void allow(double possibleWatts) {
+        leastWatts = Math.min(leastWatts, (float) possibleWatts);
+        mostWatts = Math.max(mostWatts, (float) possibleWatts);
+    }
+
+    private void updateLimits() {
+        upLimitWatts = withdrawn ? 0 : (float) Math.min(charge.limitWatts(1), meter.ceilingWatts(1));
+        downLimitWatts = withdrawn ? 0 : (float) Math.min(charge.limitWatts(-1), meter.ceilingWatts(-1));
+        upWatts = isSetAside() ? 0 : (float) Math.min(upLimitWatts, charge.usableWatts(1));
+        downWatts = isSetAside() ? 0 : (float) Math.min(downLimitWatts, charge.usableWatts(-1));
+    }
+
+    /** Writes what limits the unit's power into the stretch. */
+    void limit(Stretch stretch) {
+        stretch.limit(upLimitWatts, downLimitWatts);
+    }
+
+    /** The most that may be asked of the unit in the direction of the sign. */
+    double usableWatts(int sign) {
+        return sign > 0 ? upWatts : downWatts;
+    }
+
+    /** It may answer, but is given no load. */
+    boolean isSetAside() {
+        return !active || withdrawn || meter.isFaulty(link.reportSeconds());
+    }
+
+    boolean isActive() {
+        return active;
+    }
+
+    boolean isWithdrawn() {
+        return withdrawn;
+    }
+
+    Unit enrolled() {
+        return enrolled;
+    }
+
+    double watts() {
+        return watts;
+    }
+
+    double leastWatts() {
+        return leastWatts;
+    }
+
+    double mostWatts() {
+        return mostWatts;
+    }
+
+    double noiseWatts() {
+        return Response.METER_NOISE * nameplateWatts;
+    }
+
+    /** A number from 0 to 1 that is evenly spread over any run of slots. */
+    double phase() {
+        double turns = slot * GOLDEN_RATIO;
+        return turns - (long) turns;
+    }
+}

@@ -1,0 +1,164 @@
+package tidewell.planner;
+
+import java.util.Arrays;
+
+/**
+ * What the meters prove of the pool's power over the last seconds, as a least and a most at each tick. Nothing here
+ * rests on a presumption: a unit that has not reported since a tick may have tripped, or obeyed any command.
+ */
+final class Witness {
+    private static final double TICK_SECONDS = 0.25;
+    private static final int TICKS = 64;
+    private static final double SURE_DEVIATIONS = 3.5;
+
+    /** How far power may stray from a straight line between two readings, as a share of their difference. */
+    private static final double CURVE_SHARE = 0.15;
+
+    /** A unit may settle this much slower than was learned. */
+    private static final double SLOWER = 1.25;
+
+    private static final int[] TICKS_AVERAGED = {1, 4, 8};
+
+    private final double[] least = new double[TICKS];
+    private final double[] most = new double[TICKS];
+    private final double[] variance = new double[TICKS];
+
+    // The same for the units that have not reported since each tick, as of the last survey.
+    private final double[] leastUnheard = new double[TICKS];
+    private final double[] mostUnheard = new double[TICKS];
+    private final double[] leastFrom = new double[TICKS];
+    private final double[] mostFrom = new double[TICKS];
+
+    private long newestTick = Long.MIN_VALUE / 2;
+    private double listeningSinceSeconds = Double.POSITIVE_INFINITY;
+
+    /** The highest that power has surely been, and the lowest. */
+    record Extremes(double highWatts, double lowWatts) {}
+
+    void advanceTo(double nowSeconds) {
+        listeningSinceSeconds = Math.min(listeningSinceSeconds, nowSeconds);
+        long tick = tickBefore(nowSeconds);
+        for (long fresh = Math.max(newestTick, tick - TICKS) + 1; fresh <= tick; fresh++) {
+            least[index(fresh)] = most[index(fresh)] = variance[index(fresh)] = 0;
+        }
+        newestTick = Math.max(newestTick, tick);
+    }
+
+    /** The unit's newest report closely follows one that had these bounds. */
+    void seen(TrackedUnit unit, double fromSeconds, double fromLeastWatts, double fromMostWatts) {
+        if (fromLeastWatts == 0 && fromMostWatts == 0 && unit.leastWatts() == 0 && unit.mostWatts() == 0) {
+            return;
+        }
+        double toSeconds = unit.link.reportSeconds();
+        double curveWatts = CURVE_SHARE * (unit.mostWatts() - fromMostWatts);
+        for (long tick = tickAfter(fromSeconds), last = lastTick(toSeconds); tick <= last; tick++) {
+            double share = (tick * TICK_SECONDS - fromSeconds) / (toSeconds - fromSeconds);
+            least[index(tick)] += fromLeastWatts + share * (unit.leastWatts() - fromLeastWatts);
+            most[index(tick)] += fromMostWatts + share * (unit.mostWatts() - fromMostWatts);
+            variance[index(tick)] += 0.7 * unit.noiseWatts() * unit.noiseWatts() + curveWatts * curveWatts;
+        }
+    }
+
+    /** The unit is back, and did not report between these times. */
+    void unseen(TrackedUnit unit, double fromSeconds, double toSeconds) {
+        bound(unit, fromSeconds, toSeconds, least, most);
+    }
+
+    void startSurvey(double nowSeconds) {
+        advanceTo(nowSeconds);
+        for (double[] sums : new double[][] {leastUnheard, mostUnheard, leastFrom, mostFrom}) {
+            Arrays.fill(sums, 0);
+        }
+    }
+
+    /** Allows for a unit whose next report is on its way. */
+    void awaited(TrackedUnit unit, double leastWatts, double mostWatts) {
+        long tick = tickAfter(unit.link.reportSeconds());
+        if (tick <= newestTick) {
+            leastFrom[index(tick)] += Math.min(leastWatts, unit.leastWatts());
+            mostFrom[index(tick)] += Math.max(mostWatts, unit.mostWatts());
+        }
+    }
+
+    /** Allows for a unit that is out of reach. */
+    void missed(TrackedUnit unit) {
+        bound(unit, unit.link.reportSeconds(), newestTick * TICK_SECONDS, leastUnheard, mostUnheard);
+    }
+
+    void finishSurvey() {
+        double leastWatts = 0;
+        double mostWatts = 0;
+        for (long tick = newestTick - TICKS + 1; tick <= newestTick; tick++) {
+            leastWatts += leastFrom[index(tick)];
+            mostWatts += mostFrom[index(tick)];
+            leastUnheard[index(tick)] += leastWatts;
+            mostUnheard[index(tick)] += mostWatts;
+        }
+    }
+
+    private void bound(TrackedUnit unit, double fromSeconds, double toSeconds, double[] leastSums, double[] mostSums) {
+        Response response = unit.response;
+        double sinceSeconds = fromSeconds - response.deadSeconds();
+        double upWatts = Math.max(unit.mostWatts(), response.gain() * unit.orders.furthestWatts(1, sinceSeconds));
+        double downWatts = Math.max(-unit.leastWatts(), response.gain() * unit.orders.furthestWatts(-1, sinceSeconds));
+        double endSeconds = Math.max(fromSeconds, unit.orders.allEndedSeconds() + SLOWER * response.deadSeconds());
+        if (fromSeconds == Double.NEGATIVE_INFINITY && endSeconds < listeningSinceSeconds + Holds.LONGEST_SECONDS) {
+            // It may be under a command from before this planner began.
+            upWatts = downWatts = unit.nameplateWatts;
+            endSeconds = listeningSinceSeconds + Holds.LONGEST_SECONDS;
+        }
+        double tauSeconds = SLOWER * response.tauSeconds();
+        double ramp = response.rampWattsPerSecond() / SLOWER;
+        double watts = Math.max(upWatts, downWatts);
+        long last = lastTick(Math.min(toSeconds, endSeconds + watts / ramp + 7 * tauSeconds));
+        for (long tick = tickAfter(fromSeconds); tick <= last && watts > 0; tick++) {
+            double afterSeconds = tick * TICK_SECONDS - endSeconds;
+            double share = afterSeconds <= 0 ? 1 : Response.approach(watts, 0, afterSeconds, tauSeconds, ramp) / watts;
+            leastSums[index(tick)] -= share * Math.max(0, downWatts);
+            mostSums[index(tick)] += share * Math.max(0, upWatts);
+        }
+    }
+
+    /** What is proved of a span of time, as of the last survey. A mean over ticks proves an instant among them. */
+    Extremes extremes(double fromSeconds, double toSeconds) {
+        double highWatts = Double.NEGATIVE_INFINITY;
+        double lowWatts = Double.POSITIVE_INFINITY;
+        // A tick mixes readings from a report period either side of it.
+        long first = tickAfter(fromSeconds + Link.REPORT_PERIOD_SECONDS);
+        long last = lastTick(toSeconds - Link.REPORT_PERIOD_SECONDS);
+        for (int ticks : TICKS_AVERAGED) {
+            for (long start = first; start + ticks - 1 <= last; start++) {
+                double readings = Math.max(1, ticks * TICK_SECONDS / Link.REPORT_PERIOD_SECONDS);
+                double doubtWatts = SURE_DEVIATIONS * Math.sqrt(mean(variance, start, ticks) / readings);
+                highWatts =
+                        Math.max(highWatts, mean(least, start, ticks) + mean(leastUnheard, start, ticks) - doubtWatts);
+                lowWatts = Math.min(lowWatts, mean(most, start, ticks) + mean(mostUnheard, start, ticks) + doubtWatts);
+            }
+        }
+        return new Extremes(highWatts, lowWatts);
+    }
+
+    private static double mean(double[] values, long start, int ticks) {
+        double sum = 0;
+        for (long tick = start; tick < start + ticks; tick++) {
+            sum += values[index(tick)];
+        }
+        return sum / ticks;
+    }
+
+    private long tickAfter(double seconds) {
+        return Math.max(tickBefore(seconds), newestTick - TICKS) + 1;
+    }
+
+    private long lastTick(double seconds) {
+        return Math.min(tickBefore(seconds), newestTick);
+    }
+
+    private static long tickBefore(double seconds) {
+        return (long) Math.floor(seconds * (1 / TICK_SECONDS));
+    }
+
+    private static int index(long tick) {
+        return (int) (tick & (TICKS - 1));
+    }
+}
