@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import tidewell.catalog.wire.NodeReport;
 import tidewell.catalog.wire.NodeRow;
@@ -15,10 +16,14 @@ import tidewell.catalog.wire.ReplicaReport;
  * What the catalog's leader has lately heard from each node.
  *
  * @param polls of the nodes that were heard within {@link #FRESH_MILLIS}
+ * @param absent the nodes that this leader has not heard for {@link #ABSENT_MILLIS}
  * @param seated the members of the catalog's own Raft group
  */
-record Census(long nowMillis, Map<Integer, Poll> polls, List<Integer> seated) {
+record Census(long nowMillis, Map<Integer, Poll> polls, Set<Integer> absent, List<Integer> seated) {
     static final long FRESH_MILLIS = 2_000;
+
+    /** Longer than a restart, so that one does not leave a node without its share of new pools. */
+    static final long ABSENT_MILLIS = 15_000;
 
     boolean heard(int node) {
         return polls.containsKey(node);

@@ -1,10 +1,13 @@
 package tidewell.catalog;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolEdit;
@@ -22,13 +25,19 @@ final class PoolEditor {
     private final int defaultReplicas;
     private final Directory directory;
     private final List<NodeRow> homes;
+    private final Set<Integer> absent;
 
-    PoolEditor(Draft draft, Tally tally, int defaultReplicas) {
+    /** A pool's name is also its folder's, and some file systems ignore letter case. */
+    private final Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+    PoolEditor(Draft draft, Tally tally, int defaultReplicas, Set<Integer> absent) {
+        this.absent = absent;
         this.draft = draft;
         this.tally = tally;
         this.defaultReplicas = defaultReplicas;
         directory = draft.base().directory();
         homes = directory.nodeRows().stream().filter(Directory::stays).toList();
+        directory.pools().forEach(pool -> spellings.put(pool.pool(), pool.pool()));
     }
 
     void apply(List<PoolEdit> edits) {
@@ -54,11 +63,9 @@ final class PoolEditor {
             throw refusal(edit, "does not exist. Correct the name, or give sold_kw to create it.");
         }
         String name = edit.getSettings().getName();
-        // A pool's name is also its folder's, and some file systems ignore letter case.
-        for (var other : directory.poolRows()) {
-            if (other.getSettings().getName().equalsIgnoreCase(name)) {
-                throw refusal(edit, "differs from pool " + other.getSettings().getName() + " only in letter case.");
-            }
+        String other = spellings.put(name, name);
+        if (other != null) {
+            throw refusal(edit, "differs from pool " + other + " only in letter case. Choose another name.");
         }
         int possible = Math.min(defaultReplicas, Directory.largestOddUpTo(homes.size()));
         if (!edit.hasReplicas() && possible < defaultReplicas) {
@@ -99,9 +106,15 @@ final class PoolEditor {
 
     private void place(List<PoolRow.Builder> created) {
         var loads = new Loads(directory);
+        var present =
+                homes.stream().filter(node -> !absent.contains(node.getId())).toList();
         created.sort(Comparator.comparingLong(Loads::weight).reversed());
         for (var pool : created) {
-            var nodes = loads.place(pool, homes);
+            var nodes = loads.place(pool, present.size() >= pool.getWantedReplicas() ? present : homes);
+            if (!Collections.disjoint(nodes, absent)) {
+                tally.warn("pool %s starts only once all of nodes %s run"
+                        .formatted(pool.getSettings().getName(), nodes));
+            }
             pool.addAllFounders(nodes).addAllReplicas(nodes);
             tally.changed("created", () -> "create " + pool.getSettings().getName() + " on nodes " + nodes);
         }

@@ -16,7 +16,7 @@ final class Requests {
         var contents = draft.base();
         switch (request.getKindCase()) {
             case POOLS ->
-                new PoolEditor(draft, tally, defaultReplicas)
+                new PoolEditor(draft, tally, defaultReplicas, census.absent())
                         .apply(request.getPools().getEditsList());
             case UNITS -> new UnitEditor(draft, tally, request.getUnits()).apply();
             case NODES -> new NodeEditor(draft, tally).apply(request.getNodes());

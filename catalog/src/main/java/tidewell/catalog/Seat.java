@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Envelope;
 import tidewell.catalog.wire.HandOver;
+import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PageQuery;
 import tidewell.catalog.wire.Pages;
@@ -37,6 +39,7 @@ final class Seat implements AutoCloseable {
     private final Map<Integer, Heard> heard = new HashMap<>();
     private Steward steward;
     private long stewardTerm;
+    private long leadingSinceMillis;
     private long nextStewardMillis;
 
     Seat(Catalog.Config config, boolean joined, Catalog.Means means, Post post, Consumer<Directory> onCommitted) {
@@ -71,17 +74,18 @@ final class Seat implements AutoCloseable {
         long now = clock.nowMillis();
         clerk.tick();
         inbox.tick();
-        heard.values().removeIf(last -> now - last.atMillis() > Census.FRESH_MILLIS);
+        heard.values().removeIf(last -> now - last.atMillis() > Census.ABSENT_MILLIS);
         if (!log.leads()) {
             return;
         }
         if (log.term() != stewardTerm) {
             stewardTerm = log.term();
+            leadingSinceMillis = now;
             steward = new Steward(now);
             // Until every running node has had time to poll, silence means nothing.
             nextStewardMillis = now + Census.FRESH_MILLIS;
         }
-        if (now >= nextStewardMillis && clerk.idle()) {
+        if (now >= nextStewardMillis && clerk.idle() && !rolledBack()) {
             nextStewardMillis = now + STEWARD_GAP_MILLIS;
             tend(steward, census());
         }
@@ -112,6 +116,12 @@ final class Seat implements AutoCloseable {
                 done.accept(Clerk.unavailable("the catalog's leader has lost its majority. Try again."));
                 return;
             }
+            if (rolledBack()) {
+                done.accept(
+                        Clerk.unavailable(
+                                "the catalog's log is older than some node's copy of it: most of its members have lost their disks. Dispatch goes on, but nothing can change until the cluster is restored."));
+                return;
+            }
             var census = census();
             clerk.submit(new Clerk.Job(
                     draft -> Requests.judge(
@@ -137,8 +147,26 @@ final class Seat implements AutoCloseable {
 
     private Census census() {
         var polls = new HashMap<Integer, Poll>();
-        heard.forEach((node, last) -> polls.put(node, last.poll()));
-        return new Census(clock.nowMillis(), polls, List.copyOf(log.members()));
+        long now = clock.nowMillis();
+        heard.forEach((node, last) -> {
+            if (now - last.atMillis() <= Census.FRESH_MILLIS) {
+                polls.put(node, last.poll());
+            }
+        });
+        boolean ledLong = log.term() == stewardTerm && now - leadingSinceMillis > Census.ABSENT_MILLIS;
+        var absent = state.contents().directory().nodeRows().stream()
+                .map(NodeRow::getId)
+                .filter(node -> ledLong && !heard.containsKey(node))
+                .collect(Collectors.toSet());
+        return new Census(now, polls, absent, List.copyOf(log.members()));
+    }
+
+    /**
+     * Some node has a later version than the leader, so a majority of the group lost its disks. A change now would give one version two meanings, and could tell a replica to delete its data.
+     */
+    private boolean rolledBack() {
+        long version = state.contents().directory().version();
+        return heard.values().stream().anyMatch(last -> last.poll().getVersion() > version);
     }
 
     private void applied(ByteString entry, boolean changed) {

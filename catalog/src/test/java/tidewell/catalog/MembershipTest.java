@@ -143,6 +143,33 @@ class MembershipTest {
     }
 
     @Test
+    void newPoolsAvoidANodeThatHasBeenDownForAWhile() {
+        var cluster = new Cluster(root, 4, 1);
+        cluster.run(3_000);
+        cluster.kill(3);
+        cluster.run(Census.ABSENT_MILLIS + 1_000);
+        assertThat(cluster.insist(0, Edits.pools(40, 30, 20, 10)).getWarningsList())
+                .isEmpty();
+        assertThat(cluster.directory().pools())
+                .hasSize(4)
+                .noneMatch(pool -> pool.members().contains(3));
+    }
+
+    @Test
+    void aCatalogThatLostItsHistoryChangesNothingAndDropsNothing() {
+        var cluster = cluster(4);
+        var before = Map.copyOf(cluster.node(3).hosted);
+        for (int member : List.of(0, 1, 2)) {
+            cluster.kill(member);
+            cluster.wipe(member);
+        }
+        List.of(0, 1, 2).forEach(cluster::start);
+        cluster.run(5_000);
+        assertThat(cluster.ask(0, Edits.pools(1, 2, 3)).getProblem()).contains("lost their disks");
+        assertThat(cluster.node(3).hosted).isEqualTo(before).isNotEmpty();
+    }
+
+    @Test
     void aDrainThatWouldLeaveTooFewNodesIsRefused() {
         var cluster = cluster(3);
         assertThat(cluster.insist(0, Edits.state(2, State.DRAINING)).getProblem())

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -18,7 +19,7 @@ import tidewell.catalog.wire.PoolRow;
 class PlacementTest {
     private static Contents after(Contents base, CatalogRequest.Builder request) {
         var draft = new Draft(base);
-        Requests.judge(request.build(), draft, new Census(0, Map.of(), List.of()), 3);
+        Requests.judge(request.build(), draft, new Census(0, Map.of(), Set.of(), List.of()), 3);
         return base.with(draft.delta().orElseThrow());
     }
 

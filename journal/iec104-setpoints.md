@@ -1,0 +1,46 @@
+# Giving an IEC 104 setpoint a seq
+
+## The problem
+
+A pool orders targets by the operator's `seq`, and that is what stops a delayed target from replacing a newer one. An IEC 104
+setpoint has no such number. The master may be connected to several nodes, and switch when one hangs. The hung node then wakes with
+an old setpoint in its socket. This is the paused coordinator again, one step earlier, and the fence does not help: the old value would
+become a new epoch, rightly fenced.
+
+## Options
+
+These were compared by counterexample. Only the last was built.
+
+| seq | fails when |
+| --- | --- |
+| The node's wall clock | A node whose clock is ahead locks out the others. A woken node stamps the old setpoint with the newest time. One setpoint pushes `seq` to 10^12, and locks out an HTTP operator for good. |
+| The time tag of type 63 | Most masters send type 50. |
+| The coordinator gives the next one | Whatever arrives last wins, and a retry makes a second epoch. |
+| The node's last known seq, plus one | A node that is behind sends (11, x) when the log has (11, x) and (12, y). That is a repeat, so it is confirmed while y stays in force. |
+| The current seq, read through the log, plus one, within a time limit | The master sends different values through different nodes faster than the pool's period. |
+
+## The time limit
+
+The master's next value leaves a period after this one. If the read of the current seq *finishes* before then, the next value cannot
+have been committed yet, so it gets the same seq or a higher one. On a tie the pool refuses one of them. The loser may read again
+only inside its own limit, and the older one's is over by then.
+
+That needs the time at which the setpoint was *sent*. The first idea was the time of the socket read, with a check for stalls of the
+event loop. That misses delay in the network. The second was the time of the frame before it, which fails when several delayed frames
+arrive together. What works is causal: the station sends a test frame every 250 ms, and TCP keeps order, so whatever follows the answer
+was sent after that test frame left. It uses one clock, like the fence. The same frames are the watchdog.
+
+With a 2 s period a setpoint has at least 1.5 s, less a round trip, to take its seq. That covers an election. After that it may retry
+the same seq, which is always safe. `SetpointTest` has the paused node and the tie.
+
+## Why t1 stays at 15 s
+
+Shortening t1 and t3 is the obvious watchdog. But a master with default settings acknowledges data only after eight frames or 10 s,
+so a short t1 would drop a healthy master on a quiet pool. Test frames are answered at once whatever the settings, so only they get the
+short limit of 2 s.
+
+## Why the station is written here
+
+j60870 is under the GPL and cannot ship in a closed product. The part of the standard that is needed is small. j60870 1.5.0 serves as
+the independent master in the tests, against the station alone and against four nodes with TLS through the loss of a coordinator.
+No real control system has been connected. 20,000 mangled frames, each cut in two at random, cost at most their connection.
