@@ -7,11 +7,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
+import java.util.Optional;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.concurrent.ConcurrentHashMap;
 import tidewell.input.InputException;
 import tidewell.input.TextFiles;
 import tidewell.input.Yaml;
-import tidewell.web.Json;
 
 /** A node's folder, held for as long as the process lives. Its label says whose it is, and in which format. */
 final class DataFolder implements AutoCloseable {
@@ -19,6 +24,8 @@ final class DataFolder implements AutoCloseable {
     private static final String LABEL = "label.yaml";
     /** Closing any descriptor of a file drops the process's lock on it, so a second one is never opened. */
     private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
+
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private record Label(int format, String cluster, int node) {}
 
@@ -58,10 +65,11 @@ final class DataFolder implements AutoCloseable {
     }
 
     private void checkLabel(NodeConfig config) {
-        if (!Files.exists(path.resolve(LABEL))) {
+        String text = intactLabel().orElse(label(config));
+        if (text.equals(label(config))) {
             return;
         }
-        Yaml yaml = Yaml.read(path.resolve(LABEL));
+        Yaml yaml = Yaml.read(path.resolve(LABEL).toString(), new StringReader(text));
         long format = yaml.get("format").whole(1, Integer.MAX_VALUE);
         if (format != FORMAT) {
             throw refusal(
@@ -76,24 +84,47 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Labels a new folder. It is left until the start can no longer be refused, so that a refused one claims none. */
+    /**
+     * Labels a new folder, or one whose label is damaged: its logs name their owner too, and have checks of their own.
+     * This is left until the start can no longer be refused, so that a refused one claims nothing.
+     */
     void claim(NodeConfig config) {
-        if (Files.exists(path.resolve(LABEL))) {
+        if (intactLabel().isPresent()) {
             return;
+        }
+        if (Files.exists(path.resolve(LABEL))) {
+            LOG.warn("{} was damaged, and is written anew: check the disk", path.resolve(LABEL));
         }
         Path draft = path.resolve(LABEL + ".new");
         try {
-            // JSON is YAML too.
-            Files.write(
-                    draft,
-                    Json.MAPPER.writeValueAsBytes(
-                            new Label(FORMAT, config.cluster(), config.self().id())));
+            Files.writeString(draft, label(config));
             sync(draft);
             Files.move(draft, path.resolve(LABEL), StandardCopyOption.ATOMIC_MOVE);
             sync(path);
             sync(path.resolve(".."));
         } catch (IOException problem) {
             throw TextFiles.unwritable(draft, problem);
+        }
+    }
+
+    private static String label(NodeConfig config) {
+        String cluster = "'" + config.cluster() + "'";
+        return sealed("{format: " + FORMAT + ", cluster: " + cluster + ", node: " + config.self().id() + "}");
+    }
+
+    /** One line of YAML, and its checksum as a comment. Every format keeps this frame. */
+    static String sealed(String line) {
+        var checksum = new CRC32C();
+        checksum.update(line.getBytes(StandardCharsets.UTF_8));
+        return line + "\n# crc32c " + Long.toHexString(checksum.getValue()) + "\n";
+    }
+
+    private Optional<String> intactLabel() {
+        try {
+            String text = Files.readString(path.resolve(LABEL));
+            return text.lines().findFirst().map(DataFolder::sealed).filter(text::equals);
+        } catch (IOException missingOrDamaged) {
+            return Optional.empty();
         }
     }
 

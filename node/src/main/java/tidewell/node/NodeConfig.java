@@ -67,6 +67,9 @@ public record NodeConfig(
     public static NodeConfig read(Path file) {
         Yaml yaml = Yaml.read(file);
         Keys keys = yaml.as(Keys.class);
+        if (!keys.cluster().matches("[A-Za-z0-9._-]{1,64}")) {
+            throw yaml.get("cluster").error("use at most 64 of A-Z, a-z, digits, '.', '_' and '-'.");
+        }
         var taken = new HashSet<String>();
         List<NodeAddress> founders = founders(keys, taken);
         NodeAddress self = self(yaml, keys, founders, taken);

@@ -83,8 +83,28 @@ class StartTest {
             assertThatThrownBy(() -> cluster.start(1)).hasMessageContaining("is held by another node that is running");
             cluster.stop(0);
             assertThatThrownBy(() -> cluster.start(1)).hasMessageContaining("belongs to node 0");
-            Files.writeString(folder.resolve("data0/label.yaml"), "format: 2\n");
+            Files.writeString(folder.resolve("data0/label.yaml"), DataFolder.sealed("{format: 2}"));
             assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("has format 2");
+        }
+    }
+
+    @Test
+    void noFlippedBitInTheLabelKeepsANodeFromStarting() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, null)) {
+            NodeConfig config = NodeConfig.read(cluster.config(0));
+            cluster.start(0);
+            cluster.stop(0);
+            Path label = folder.resolve("data0/label.yaml");
+            byte[] intact = Files.readAllBytes(label);
+            for (int place = 0; place < intact.length; place++) {
+                byte[] damaged = intact.clone();
+                damaged[place] ^= (byte) (1 << (place % Byte.SIZE));
+                Files.write(label, damaged);
+                try (DataFolder held = DataFolder.hold(config)) {
+                    held.claim(config);
+                }
+                assertThat(label).hasBinaryContent(intact);
+            }
         }
     }
 
