@@ -1,19 +1,19 @@
 package tidewell.node;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Set;
 import java.util.Optional;
-import java.io.StringReader;
-import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.ConcurrentHashMap;
 import tidewell.input.InputException;
 import tidewell.input.TextFiles;
 import tidewell.input.Yaml;
@@ -109,7 +109,8 @@ final class DataFolder implements AutoCloseable {
 
     private static String label(NodeConfig config) {
         String cluster = "'" + config.cluster() + "'";
-        return sealed("{format: " + FORMAT + ", cluster: " + cluster + ", node: " + config.self().id() + "}");
+        return sealed("{format: " + FORMAT + ", cluster: " + cluster + ", node: "
+                + config.self().id() + "}");
     }
 
     /** One line of YAML, and its checksum as a comment. Every format keeps this frame. */

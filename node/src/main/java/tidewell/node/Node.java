@@ -2,7 +2,9 @@ package tidewell.node;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -45,6 +47,7 @@ import tidewell.web.WebServer;
  * starts, and a refusal gives back what was taken.
  */
 public final class Node implements AutoCloseable {
+    private static final Duration REPORT_READ_GAP = Duration.ofMillis(20);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -83,13 +86,13 @@ public final class Node implements AutoCloseable {
         Optional<Credentials> credentials = config.tls().map(this::credentials);
         DataFolder folder = own(DataFolder.hold(config));
         Sockets peerSockets = own(new Sockets("peer", Math.clamp(CORES / 4, 1, 2), credentials.orElse(null)));
-        Sockets mqttSockets = own(new Sockets("mqtt", Math.clamp(CORES / 4, 1, 2), credentials.orElse(null)));
+        Sockets mqttSockets =
+                own(new Sockets("mqtt", Math.clamp(CORES / 4, 1, 2), credentials.orElse(null), REPORT_READ_GAP));
         var peers = new Peers(config.cluster(), self, peerSockets, clock, tally);
         var mqtt = new MqttServer(mqttSockets, clock, tally);
         bind("peer_port", config.self().peerPort(), peers::bind);
         bind("mqtt_port", config.self().mqttPort(), address -> mqtt.bind(address, config.maxLinks()));
-        WebServer web = own(bind(
-                "http_port", config.self().httpPort(), address -> WebServer.bind(address, credentials.orElse(null))));
+        bind("http_port", config.self().httpPort(), Node::probe);
         Sockets stationSockets = own(new Sockets("iec104", 1, credentials.orElse(null)));
         var station = new StationPort(stationSockets, clock);
         config.iec104Port().ifPresent(port -> bind("iec104_port", port, station::bind));
@@ -108,7 +111,10 @@ public final class Node implements AutoCloseable {
                 new SelfCheck.Subject(
                         premises, config.data(), pools, catalog, runner::failure, credentials, mqtt::links),
                 station);
-        web.serve(router);
+        TargetRoute.rehearse();
+        // Only now, so that until then an operator is refused at once and turns to another node, rather than waiting.
+        own(bind("http_port", config.self().httpPort(), address -> WebServer.bind(address, credentials.orElse(null))))
+                .serve(router);
         credentials.ifPresent(
                 inUse -> own(new CredentialsWatch(inUse, List.of(peerSockets, mqttSockets, stationSockets))));
     }
@@ -160,6 +166,12 @@ public final class Node implements AutoCloseable {
                             + refused.getMessage() + "). If the port is in use, stop what holds it or choose another."
                             + " If the address is not this machine's, correct host or set listen.",
                     refused);
+        }
+    }
+
+    private static int probe(InetSocketAddress address) throws IOException {
+        try (var socket = new ServerSocket(address.getPort(), 1, address.getAddress())) {
+            return socket.getLocalPort();
         }
     }
 

@@ -10,25 +10,28 @@ import java.util.jar.JarFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.dispatch.PoolReplica;
+import tidewell.node.api.TargetRoute;
 import tidewell.planner.Planner;
 import tidewell.protocol.Loop;
 import tidewell.replication.RaftLog;
-import tidewell.settlement.Archive;
 
 /**
  * Loads the classes of dispatch while the node is still starting. Left to the JVM, they would be loaded by the first
  * target, and by the first failover, which can least afford it.
  */
 final class WarmUp {
-    private static final List<Class<?>> LIBRARIES = List.of(
-            Loop.class, RaftLog.class, RaftNode.class, PoolReplica.class, Planner.class, Archive.class, Node.class);
+    private static final List<Class<?>> LIBRARIES =
+            List.of(Loop.class, RaftLog.class, RaftNode.class, PoolReplica.class, Planner.class, Node.class);
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
     private WarmUp() {}
 
     static void start() {
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> LIBRARIES.forEach(WarmUp::loadAllBeside));
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+            TargetRoute.rehearse();
+            LIBRARIES.forEach(WarmUp::loadAllBeside);
+        });
     }
 
     private static void loadAllBeside(Class<?> member) {

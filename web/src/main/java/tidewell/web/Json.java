@@ -33,7 +33,7 @@ public final class Json {
     private Json() {}
 
     /** Reads what a client sent. A component that may be left out must have a reference type, and is then null. */
-    static <T> T parse(byte[] body, Class<T> type) {
+    public static <T> T parse(byte[] body, Class<T> type) {
         try {
             T value = STRICT.readValue(body, type);
             if (value == null) {

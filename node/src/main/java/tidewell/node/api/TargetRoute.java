@@ -1,12 +1,14 @@
 package tidewell.node.api;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.input.InputException;
 import tidewell.web.Access;
+import tidewell.web.Json;
 import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
@@ -27,6 +29,12 @@ public final class TargetRoute {
     public TargetRoute(Whereabouts whereabouts, Targets targets) {
         this.whereabouts = whereabouts;
         this.targets = targets;
+    }
+
+    /** Takes the JSON library through a target and its answer, which is slow the first time. */
+    public static void rehearse() {
+        Json.parse("{\"seq\":1,\"target_kw\":1.5,\"age_ms\":0}".getBytes(StandardCharsets.UTF_8), Target.class);
+        Reply.response(new Answer.Accepted(1));
     }
 
     public void mount(Router router) {

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -24,6 +25,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +39,7 @@ import tidewell.web.Identity;
 /** The I/O threads and connections of one port, with mutual TLS on each if the node has credentials. */
 public final class Sockets implements AutoCloseable {
     private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int ACCEPTS_AT_ONCE = 128;
     private static final int BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
@@ -46,11 +49,16 @@ public final class Sockets implements AutoCloseable {
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
     public Sockets(String name, int threadCount, @Nullable Credentials credentials) {
+        this(name, threadCount, credentials, Duration.ZERO);
+    }
+
+    /** What arrives may wait {@code readGap} to be read. What is sent never waits. */
+    public Sockets(String name, int threadCount, @Nullable Credentials credentials, Duration readGap) {
         this.credentials = credentials;
         threads = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(name, true),
-                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                PacedIo.around(EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(), readGap));
     }
 
     public boolean secure() {
@@ -73,6 +81,9 @@ public final class Sockets implements AutoCloseable {
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.AUTO_READ, false)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
                 .handler(doorman)
                 .childHandler(initializer(Credentials::serverEngine, setUp))
                 .bind(address)

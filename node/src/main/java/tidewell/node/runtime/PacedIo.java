@@ -1,0 +1,76 @@
+package tidewell.node.runtime;
+
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoRegistration;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks at its sockets at most once in a gap, so that thousands of small reports cost one wake-up and not one each.
+ * Work handed to the thread, such as a command to send, ends the gap at once.
+ */
+final class PacedIo implements IoHandler {
+    private final IoHandler sockets;
+    private final long gapNanos;
+    private long nextLookNanos = System.nanoTime();
+    private volatile @Nullable Thread resting;
+
+    private PacedIo(IoHandler sockets, Duration gap) {
+        this.sockets = sockets;
+        this.gapNanos = gap.toNanos();
+    }
+
+    static IoHandlerFactory around(IoHandlerFactory transport, Duration gap) {
+        return gap.isZero() ? transport : executor -> new PacedIo(transport.newHandler(executor), gap);
+    }
+
+    @Override
+    public int run(IoHandlerContext context) {
+        // Set before the check for work, so that work which comes after the check finds a thread to wake.
+        resting = Thread.currentThread();
+        if (context.canBlock()) {
+            LockSupport.parkNanos(nextLookNanos - System.nanoTime());
+        }
+        resting = null;
+        nextLookNanos = System.nanoTime() + gapNanos;
+        return sockets.run(context);
+    }
+
+    @Override
+    public void wakeup() {
+        Thread thread = resting;
+        if (thread != null) {
+            LockSupport.unpark(thread);
+        }
+        sockets.wakeup();
+    }
+
+    @Override
+    public void initialize() {
+        sockets.initialize();
+    }
+
+    @Override
+    public IoRegistration register(IoHandle handle) throws Exception {
+        return sockets.register(handle);
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> type) {
+        return sockets.isCompatible(type);
+    }
+
+    @Override
+    public void prepareToDestroy() {
+        sockets.prepareToDestroy();
+    }
+
+    @Override
+    public void destroy() {
+        sockets.destroy();
+    }
+}
