@@ -81,7 +81,7 @@ final class Drill {
                 var operator = new Operator(rig.remote().nodes(), rig.remote().watch(), this::reachableCutOffSides)) {
             try {
                 play(operator, options);
-                operator.firstFinalRefusal().ifPresent(progress::warn);
+                operator.firstMistake().ifPresent(progress::warn);
                 drain();
             } finally {
                 operator.writeHistory(folder);

@@ -123,7 +123,7 @@ public final class OperateCommand implements Subcommand {
                 WallClock.sleepUntil(times.at(times.endSeconds()));
                 tasks.finish();
                 operator.writeHistory(out);
-                operator.firstFinalRefusal().ifPresent(progress::warn);
+                operator.firstMistake().ifPresent(progress::warn);
             } finally {
                 senders.forEach(NodeClient::close);
             }

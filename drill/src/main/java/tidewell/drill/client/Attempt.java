@@ -25,14 +25,25 @@ record Attempt(DueTarget target, int node, long sentMicros, long answeredMicros,
     static final Duration TIMEOUT = Duration.ofSeconds(4);
 
     private static final int FORBIDDEN = 403;
+    private static final int CONFLICT = 409;
     private static final int UNAVAILABLE = 503;
 
     sealed interface Outcome {}
 
     record Accepted(long epoch) implements Outcome {}
 
-    /** The node said so, or nothing was sent. {@code forGood}: no other node would answer otherwise. */
-    record Refused(String reason, boolean forGood) implements Outcome {}
+    /** The node said so, with this HTTP status, or nothing was sent. */
+    record Refused(int status, String reason) implements Outcome {
+        /** No other node would answer otherwise. */
+        boolean forGood() {
+            return status != UNAVAILABLE;
+        }
+
+        /** A conflict is not: an attempt that was held up may find that a later target has passed it. */
+        boolean isMistake() {
+            return forGood() && status != CONFLICT;
+        }
+    }
 
     record Unknown(String reason) implements Outcome {}
 
@@ -58,7 +69,7 @@ record Attempt(DueTarget target, int node, long sentMicros, long answeredMicros,
                 return read(response.statusCode(), Json.MAPPER.readTree(body.readAllBytes()));
             }
         } catch (ConnectException | HttpConnectTimeoutException nothingSent) {
-            return new Refused("no connection", false);
+            return new Refused(UNAVAILABLE, "no connection");
         } catch (IOException | JacksonException problem) {
             return new Unknown(problem.toString());
         }
@@ -68,13 +79,13 @@ record Attempt(DueTarget target, int node, long sentMicros, long answeredMicros,
         String reason = json.path("reason").asString(json.path("error").asString("status " + status));
         return switch (json.path("answer").asString("")) {
             case "accepted" -> new Accepted(json.required("epoch").asLong());
-            case "refused" -> new Refused(reason, status != UNAVAILABLE);
-            default -> status == FORBIDDEN ? new Refused(reason, true) : new Unknown(reason);
+            case "refused" -> new Refused(status, reason);
+            default -> status == FORBIDDEN ? new Refused(status, reason) : new Unknown(reason);
         };
     }
 
     boolean endsRetries() {
-        return outcome instanceof Accepted || (outcome instanceof Refused refused && refused.forGood);
+        return outcome instanceof Accepted || (outcome instanceof Refused refused && refused.forGood());
     }
 
     void writeTo(TableWriter table) {

@@ -117,10 +117,10 @@ public final class Operator implements AutoCloseable {
         return answered;
     }
 
-    /** Why a target was refused for good, if one was. That is a fault of the scenario or the setup. */
-    public Optional<String> firstFinalRefusal() {
+    /** Why a target was refused through a mistake in the scenario or the setup, if one was. */
+    public Optional<String> firstMistake() {
         return attempts.stream()
-                .flatMap(attempt -> attempt.outcome() instanceof Attempt.Refused refused && refused.forGood()
+                .flatMap(attempt -> attempt.outcome() instanceof Attempt.Refused refused && refused.isMistake()
                         ? Stream.of("%s refused target %s: %s"
                                 .formatted(
                                         attempt.target().pool(),
