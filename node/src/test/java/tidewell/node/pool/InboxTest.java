@@ -1,0 +1,79 @@
+package tidewell.node.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import tidewell.node.mqtt.Link;
+import tidewell.node.mqtt.Links;
+import tidewell.protocol.Loop;
+
+class InboxTest implements Loop {
+    private static final ByteString MEGABYTE = ByteString.copyFrom(new byte[1 << 20]);
+
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final List<Inbox.Item> taken = new ArrayList<>();
+    private final Inbox inbox = new Inbox(this, taken::add);
+    private final Link link = Links.unconnected();
+
+    @Override
+    public void schedule(Runnable task, long delayMillis) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Test
+    void manyReportsWakeThePoolOnceAndKeepTheirOrder() {
+        var sent = new ArrayList<Inbox.Item>();
+        for (int i = 0; i < 500; i++) {
+            sent.add(new Inbox.Reported(link, ByteString.EMPTY, i));
+            inbox.offer(sent.getLast());
+        }
+        assertThat(tasks).hasSize(1);
+        tasks.remove().run();
+        assertThat(taken).isEqualTo(sent);
+        assertThat(tasks).isEmpty();
+    }
+
+    @Test
+    void aBacklogYieldsThePoolsThreadBetweenSlices() {
+        fill(link);
+        tasks.remove().run();
+        assertThat(taken).hasSize(1);
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+        assertThat(taken).hasSize(Inbox.MAX_LINK_BYTES >> 20);
+        assertThat(link.inboxBytes()).hasValue(0);
+    }
+
+    @Test
+    void aFloodingLinkCrowdsOutOnlyItselfAndAClosingAlwaysGetsIn() {
+        int accepted = fill(link);
+        assertThat(inbox.offer(new Inbox.Reported(Links.unconnected(), ByteString.EMPTY, 0)))
+                .isTrue();
+        for (int others = 0; others < 10; others++) {
+            accepted += fill(Links.unconnected());
+        }
+        assertThat(accepted).isEqualTo(Inbox.MAX_BYTES >> 20);
+        assertThat(inbox.offer(new Inbox.Closed(link))).isTrue();
+        inbox.discard();
+        assertThat(link.inboxBytes()).hasValue(0);
+    }
+
+    private int fill(Link from) {
+        int accepted = 0;
+        while (inbox.offer(new Inbox.Reported(from, MEGABYTE, 0))) {
+            accepted++;
+        }
+        return accepted;
+    }
+}
