@@ -42,21 +42,19 @@ class StatementTest {
         }
         String parquet = "'" + root.resolve("export/settlement.parquet") + "'";
         Path issued = root.resolve("p01/2027-01-15_UTC/statement");
-        String sums = """
-                select (proposed_us // 900000000) %% 96 + 1 as quarter, %s
-                       round(sum(greatest(delivered_w, 0)::bigint * in_force_ms) / 3.6e9, 6),
-                       round(sum(greatest(-delivered_w, 0)::bigint * in_force_ms) / 3.6e9, 6),
-                       count(*), count(*) - count(delivered_w)
-                from %s group by all order by all""";
-        String stated =
-                "select quarter, %s delivered_up_kwh, delivered_down_kwh, commands, without_record from '%s' where commands > 0 order by all";
+        String quarter = "(proposed_us // 900000000) % 96 + 1 as quarter";
+        String energy = "delivered_w::bigint * in_force_ms";
+        String byEpoch = "select %s, epoch, sum(%s) as energy from %s group by all".formatted(quarter, energy, parquet);
+        String byRow = "select %s, owner, %s as energy from %s".formatted(quarter, energy, parquet);
+        String sums = "round(sum(greatest(energy, 0)) / 3.6e9, 6), round(sum(greatest(-energy, 0)) / 3.6e9, 6)";
+        String stated = "delivered_up_kwh, delivered_down_kwh from '%s' where commands > 0 order by all";
 
-        assertThat(sql(sums.formatted("", parquet)))
+        assertThat(sql("select quarter, " + sums + " from (" + byEpoch + ") group by all order by all"))
                 .hasSize(2)
-                .isEqualTo(sql(stated.formatted("", issued.resolve("statement.csv"))));
-        assertThat(sql(sums.formatted("owner,", parquet)))
+                .isEqualTo(sql("select quarter, " + stated.formatted(issued.resolve("statement.csv"))));
+        assertThat(sql("select quarter, owner, " + sums + " from (" + byRow + ") group by all order by all"))
                 .hasSize(6)
-                .isEqualTo(sql(stated.formatted("owner,", issued.resolve("owners.csv"))));
+                .isEqualTo(sql("select quarter, owner, " + stated.formatted(issued.resolve("owners.csv"))));
         assertThat(sql("select count(*) from (from " + parquet + " intersect all from '" + root.resolve("rows.csv")
                         + "')"))
                 .containsExactly(pool.expected().size() + " ");

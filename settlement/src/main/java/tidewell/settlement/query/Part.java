@@ -8,7 +8,7 @@ import tidewell.settlement.segment.Segment;
 
 /** A segment as a scan meets it, with the late records that may concern it, oldest segment first. */
 public record Part(Segment segment, List<Deliveries> late) {
-    public Slice slice(int block) throws IOException {
+    Slice slice(int block) throws IOException {
         return new Slice(
                 segment.revisions(), segment.names(block), segment.block(block), block * Block.MAX_UNITS, late);
     }

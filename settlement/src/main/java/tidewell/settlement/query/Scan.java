@@ -33,6 +33,11 @@ public final class Scan {
         void visit(T value) throws IOException;
     }
 
+    /** Prepares for a part, and gives what is to take its blocks. It runs ahead of the blocks of earlier parts. */
+    public interface PartReader {
+        Visitor<Slice> begin(Part part) throws IOException;
+    }
+
     /** A segment whose evidence may concern the commands from this stamp on. */
     private record Reach(long stamp, long number) {}
 
@@ -107,7 +112,7 @@ public final class Scan {
         return numbers;
     }
 
-    public void parts(Visitor<Part> visitor) throws IOException {
+    private void parts(Visitor<Part> visitor) throws IOException {
         var waiting = new ArrayDeque<>(reaches);
         NavigableMap<Long, Deliveries> late = new TreeMap<>();
         if (unsealed != null) {
@@ -134,24 +139,43 @@ public final class Scan {
         }
     }
 
-    /** By segment, within it by slot, and then by stamp. */
-    public void rows(Slice.RowVisitor<IOException> visitor) throws IOException {
-        Optional<UnitFinder> finder = selection.unit().map(UnitFinder::new);
+    /** Every block, in order. */
+    public void slices(PartReader reader) throws IOException {
+        var ahead = new ReadAhead();
         parts(part -> {
-            boolean[] selected = part.selected(selection);
-            if (finder.isPresent()) {
-                for (int slot : finder.get().slotsIn(part.segment())) {
-                    part.slice(slot / Block.MAX_UNITS).visit(slot % Block.MAX_UNITS, selected, visitor);
-                }
-                return;
-            }
+            Visitor<Slice> visitor = reader.begin(part);
             for (int block = 0; block < part.segment().blocks(); block++) {
-                Slice slice = part.slice(block);
+                ahead.add(part, block, visitor);
+            }
+        });
+        ahead.finish();
+    }
+
+    /** By segment, within it by slot, and then by stamp. */
+    public void rows(Slice.RowVisitor visitor) throws IOException {
+        if (selection.unit().isPresent()) {
+            rowsOf(new UnitFinder(selection.unit().get()), visitor);
+            return;
+        }
+        slices(part -> {
+            boolean[] selected = part.selected(selection);
+            return slice -> {
                 for (int unit = 0; unit < slice.block().units(); unit++) {
                     slice.visit(unit, selected, visitor);
                 }
+            };
+        });
+    }
+
+    private void rowsOf(UnitFinder finder, Slice.RowVisitor visitor) throws IOException {
+        var ahead = new ReadAhead();
+        parts(part -> {
+            boolean[] selected = part.selected(selection);
+            for (int slot : finder.slotsIn(part.segment())) {
+                ahead.add(part, slot / Block.MAX_UNITS, slice -> slice.visit(slot % Block.MAX_UNITS, selected, visitor));
             }
         });
+        ahead.finish();
     }
 
     public void revisions(Visitor<Revision> visitor) throws IOException {

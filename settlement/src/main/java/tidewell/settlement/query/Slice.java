@@ -1,5 +1,6 @@
 package tidewell.settlement.query;
 
+import java.io.IOException;
 import java.util.List;
 import tidewell.protocol.log.Deliveries;
 import tidewell.settlement.segment.Block;
@@ -10,8 +11,8 @@ import tidewell.settlement.wire.Names;
 /** One block of one segment, with every late record put beside its command. */
 public final class Slice {
     /** The arguments are positions in the slice's block. */
-    public interface RowVisitor<X extends Exception> {
-        void visit(Slice slice, int unit, int row, Outcome outcome) throws X;
+    public interface RowVisitor {
+        void visit(Slice slice, int unit, int row, Outcome outcome) throws IOException;
     }
 
     private final Revisions revisions;
@@ -56,7 +57,7 @@ public final class Slice {
         return names.getOwners(unit).isEmpty() ? name(unit) : names.getOwners(unit);
     }
 
-    <X extends Exception> void visit(int unit, boolean[] selected, RowVisitor<X> visitor) throws X {
+    void visit(int unit, boolean[] selected, RowVisitor visitor) throws IOException {
         int end = block.starts()[unit + 1];
         int nextRecord = -1;
         for (int row = block.starts()[unit]; row < end; row++) {

@@ -1,54 +1,58 @@
 package tidewell.settlement.segment;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 
-/** Stores each column of a block as varints of the change from the row before, under zstd. */
+/**
+ * Stores a block as what its rows' models fail to predict. The models are part of the format: every constant in them
+ * is fixed for this {@link #VERSION}. Java's floating-point arithmetic gives the same bits on every machine.
+ */
 final class BlockCodec {
+    private static final byte VERSION = 1;
+    private static final int MAX_ROWS = 1 << 25;
+
     private BlockCodec() {}
 
-    static byte[] encode(Block block) throws IOException {
-        var bytes = new ByteArrayOutputStream();
-        var out = CodedOutputStream.newInstance(bytes);
-        out.writeUInt32NoTag(block.starts().length);
-        write(block.starts(), out);
-        for (int[] column : columns(block)) {
-            write(column, out);
-        }
-        out.writeRawBytes(block.report());
-        out.flush();
-        return Compression.pack(bytes.toByteArray());
+    static byte[] encode(Block block, Revisions revisions) throws IOException {
+        var encoder = new Encoder();
+        codeStarts(encoder, block.starts());
+        codeRows(encoder, block, revisions);
+        byte[] coded = encoder.finish();
+        byte[] section = Arrays.copyOf(coded, coded.length + 1);
+        section[coded.length] = VERSION;
+        return section;
     }
 
-    static Block decode(byte[] section) throws IOException {
-        var in = CodedInputStream.newInstance(Compression.unpack(section));
-        int[] starts = new int[in.readUInt32()];
-        read(starts, in);
-        Block block = Block.allocate(starts);
-        for (int[] column : columns(block)) {
-            read(column, in);
+    static Block decode(byte[] section, Revisions revisions) throws IOException {
+        if (section[section.length - 1] != VERSION) {
+            throw new IOException("its coding is of version " + section[section.length - 1] + ", which needs a newer release");
         }
-        System.arraycopy(in.readRawBytes(block.rows()), 0, block.report(), 0, block.rows());
+        var decoder = new Decoder(section);
+        int[] starts = codeStarts(decoder, new int[Block.MAX_UNITS + 1]);
+        if (starts[starts.length - 1] > MAX_ROWS) {
+            throw new IOException("it claims more than " + MAX_ROWS + " rows");
+        }
+        Block block = Block.allocate(starts);
+        codeRows(decoder, block, revisions);
         return block;
     }
 
-    private static int[][] columns(Block block) {
-        return new int[][] {
-            block.revision(), block.setpointWatts(), block.holdMillis(), block.deliveredWatts(), block.inForceMillis()
-        };
-    }
-
-    private static void write(int[] column, CodedOutputStream out) throws IOException {
-        for (int i = 0; i < column.length; i++) {
-            out.writeSInt32NoTag(column[i] - (i == 0 ? 0 : column[i - 1]));
+    private static int[] codeStarts(Coder coder, int[] starts) {
+        int units = coder.code(Contexts.COUNT, starts.length - 1);
+        int rows = 0;
+        for (int unit = 0; unit < units; unit++) {
+            rows = coder.code(Contexts.COUNT, starts[unit + 1] - starts[unit], rows);
+            starts[unit + 1] = starts[unit] + rows;
         }
+        return Arrays.copyOf(starts, units + 1);
     }
 
-    private static void read(int[] column, CodedInputStream in) throws IOException {
-        for (int i = 0; i < column.length; i++) {
-            column[i] = in.readSInt32() + (i == 0 ? 0 : column[i - 1]);
+    private static void codeRows(Coder coder, Block block, Revisions revisions) {
+        var commands = new CommandModel(coder, block, revisions);
+        var records = new RecordModel(coder, block, commands.millis);
+        for (int unit = 0; unit < block.units(); unit++) {
+            commands.code(block.starts()[unit], block.starts()[unit + 1]);
+            records.code(block.starts()[unit], block.starts()[unit + 1]);
         }
     }
 }

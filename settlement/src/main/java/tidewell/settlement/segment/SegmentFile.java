@@ -29,8 +29,8 @@ public final class SegmentFile implements Segment {
     private static final int EVIDENCE = 1;
     private static final int FIRST_BLOCK = 2;
 
-    private interface Decoder<T> {
-        T decode(byte[] section) throws IOException;
+    private interface Parser<T> {
+        T parse(byte[] section) throws IOException;
     }
 
     private final Path path;
@@ -39,9 +39,9 @@ public final class SegmentFile implements Segment {
     /** Where each section starts, and then where the file ends. Empty in a stub. */
     private final long[] offsets;
 
-    private @Nullable Contents contents;
-    private @Nullable Revisions revisions;
-    private @Nullable Evidence evidence;
+    private volatile @Nullable Contents contents;
+    private volatile @Nullable Revisions revisions;
+    private volatile @Nullable Evidence evidence;
 
     /** {@code number} names the segment in messages. It is for the caller to compare the link with what it expects. */
     public SegmentFile(Path path, long number) throws IOException {
@@ -72,7 +72,7 @@ public final class SegmentFile implements Segment {
         sections.add(Compression.pack(segment.evidence().toByteArray()));
         for (int block = 0; block < segment.blocks(); block++) {
             sections.add(Compression.pack(segment.names(block).toByteArray()));
-            sections.add(BlockCodec.encode(segment.block(block)));
+            sections.add(BlockCodec.encode(segment.block(block), segment.revisions()));
         }
         var table = ByteBuffer.allocate(sections.size() * Integer.BYTES);
         sections.forEach(section -> table.putInt(section.length));
@@ -129,7 +129,8 @@ public final class SegmentFile implements Segment {
 
     @Override
     public Block block(int block) throws IOException {
-        return section(FIRST_BLOCK + 2 * block + 1, BlockCodec::decode);
+        Revisions times = revisions();
+        return section(FIRST_BLOCK + 2 * block + 1, bytes -> BlockCodec.decode(bytes, times));
     }
 
     /** Finds what a failing disk does. */
@@ -165,7 +166,7 @@ public final class SegmentFile implements Segment {
         throw new DamageException(number, "is altered: its units' rows do not match their hash");
     }
 
-    private <T> T section(int section, Decoder<T> decoder) throws IOException {
+    private <T> T section(int section, Parser<T> parser) throws IOException {
         if (isStub()) {
             throw new DamageException(number, "is a stub: its rows are not here");
         }
@@ -174,10 +175,10 @@ public final class SegmentFile implements Segment {
             case EVIDENCE -> "late records and notices";
             default -> (section % 2 == 0 ? "names" : "rows") + " of block " + (section - FIRST_BLOCK) / 2;
         };
-        return read(offsets[section], name, decoder);
+        return read(offsets[section], name, parser);
     }
 
-    private <T> T read(long offset, String name, Decoder<T> decoder) throws IOException {
+    private <T> T read(long offset, String name, Parser<T> parser) throws IOException {
         try (var file = new RandomAccessFile(path.toFile(), "r")) {
             var frame = ByteBuffer.allocate(MAGIC.length + FRAME_BYTES);
             file.readFully(frame.array(), 0, MAGIC.length);
@@ -192,7 +193,7 @@ public final class SegmentFile implements Segment {
             if (crc(payload) != frame.getInt(MAGIC.length + Integer.BYTES)) {
                 throw new IOException("the checksum is wrong");
             }
-            return decoder.decode(payload);
+            return parser.parse(payload);
         } catch (IOException | RuntimeException problem) {
             // A decoder that is fed forged bytes may fail in any way.
             throw new DamageException(number, "is altered or unreadable in its " + name + " (" + problem + ")");

@@ -14,9 +14,9 @@ final class Energy {
         return Math.rint(wattMillis / WATT_MILLIS_PER_KWH * DECIMALS) / DECIMALS;
     }
 
-    void add(long watts, long millis) {
-        upWattMillis += Math.max(watts, 0) * millis;
-        downWattMillis -= Math.min(watts, 0) * millis;
+    void add(long wattMillis) {
+        upWattMillis += Math.max(wattMillis, 0);
+        downWattMillis -= Math.min(wattMillis, 0);
     }
 
     void write(TableWriter table) {

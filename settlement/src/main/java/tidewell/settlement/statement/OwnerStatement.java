@@ -48,7 +48,7 @@ public final class OwnerStatement {
             long fromMicros = quarters.fromMicros() + quarter * Quarters.MICROS;
             Scan scan = scanner.scan(Selection.period(fromMicros, fromMicros + Quarters.MICROS));
             var statement = new OwnerStatement(onlyOwner);
-            scan.parts(part -> statement.read(part, part.selected(scan.selection())));
+            scan.slices(part -> statement.begin(part, part.selected(scan.selection())));
             String label = quarters.label(quarter);
             for (var entry : new TreeMap<>(statement.accounts).entrySet()) {
                 if (entry.getValue().commands > 0) {
@@ -74,20 +74,17 @@ public final class OwnerStatement {
                 .endRow();
     }
 
-    private void read(Part part, boolean[] selected) throws IOException {
+    private Scan.Visitor<Slice> begin(Part part, boolean[] selected) throws IOException {
         PoolSettings settings = part.segment().contents().getSettings();
-        double floorWatts =
-                Pools.bandWatts(settings, 0) / Math.max(1, part.segment().units());
-        for (int block = 0; block < part.segment().blocks(); block++) {
-            Slice slice = part.slice(block);
+        var band = new Band(settings.getBandPct() / 100, Pools.bandWatts(settings, 0) / Math.max(1, part.segment().units()));
+        return slice -> {
             for (int unit = 0; unit < slice.block().units(); unit++) {
                 String owner = slice.owner(unit);
                 if (onlyOwner.map(owner::equals).orElse(true)) {
-                    var band = new Band(settings.getBandPct() / 100, floorWatts);
                     add(accounts.computeIfAbsent(owner, _ -> new Account()), slice.block(), unit, selected, band);
                 }
             }
-        }
+        };
     }
 
     /** The pool's band, with its floor shared equally among the units. */
@@ -113,8 +110,8 @@ public final class OwnerStatement {
             long millis = Integer.toUnsignedLong(block.inForceMillis()[row]);
             Corridor corridor =
                     band.between(block.setpointWatts()[Math.max(first, row - 1)], block.setpointWatts()[row]);
-            account.requested.add(block.setpointWatts()[row], millis);
-            account.delivered.add(watts, millis);
+            account.requested.add(block.setpointWatts()[row] * millis);
+            account.delivered.add(watts * millis);
             account.requestedMillis += millis;
             account.inBandMillis += corridor.contains(watts) ? millis : 0;
             account.shortWattMillis += corridor.shortWatts(watts) * (double) millis;

@@ -3,7 +3,9 @@ package tidewell.settlement.statement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.PoolSettings;
@@ -12,7 +14,6 @@ import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
-import tidewell.settlement.wire.Revision;
 
 /**
  * What a pool was asked for and delivered over a day, and over a quarter-hour on each side, which the scores look
@@ -29,6 +30,13 @@ final class PoolDay {
     /** A target, in force from its due time until the next one's, or until the pool stops keeping it. */
     record Request(long fromMicros, long toMicros, long watts, PoolSettings settings) {}
 
+    private record EpochInQuarter(long epoch, int quarter) {}
+
+    /** Units that pull against each other deliver nothing to the grid, so a pool's direction is that of their sum. */
+    private static final class Net {
+        long wattMillis;
+    }
+
     final long fromMicros;
     final int quarters;
     final List<Request> requests = new ArrayList<>();
@@ -38,6 +46,7 @@ final class PoolDay {
 
     final long[] withoutRecord;
 
+    private final Map<EpochInQuarter, Net> netByEpoch = new HashMap<>();
     /** By tick: the change of the pool's power. */
     private final long[] stepWatts;
     /** By slot: when its last record ended, and its power. */
@@ -63,7 +72,8 @@ final class PoolDay {
     }
 
     void read(Scan scan) throws IOException {
-        scan.parts(this::read);
+        scan.slices(this::begin);
+        netByEpoch.forEach((key, net) -> delivered.get(key.quarter()).add(net.wattMillis));
     }
 
     /** By second, from each record's mean. What a unit did within one command is not known. */
@@ -77,28 +87,32 @@ final class PoolDay {
         return watts;
     }
 
-    private void read(Part part) throws IOException {
+    private Scan.Visitor<Slice> begin(Part part) throws IOException {
         var segment = part.segment();
         boolean[] selected = part.selected(selection());
         int[] startTick = new int[selected.length];
+        Net[] nets = new Net[selected.length];
         for (int i = 0; i < selected.length; i++) {
-            Revision revision = segment.revisions().all().get(i);
-            startTick[i] =
-                    selected[i] ? (int) ((revision.getAllocation().getProposedUs() - fromMicros) / TICK_MICROS) : -1;
-            if (revision.getAllocation().getRevision() == 0) {
-                request(revision.getAllocation(), segment.contents().getSettings());
+            Allocation revision = segment.revisions().all().get(i).getAllocation();
+            startTick[i] = selected[i] ? (int) ((revision.getProposedUs() - fromMicros) / TICK_MICROS) : -1;
+            nets[i] = netByEpoch.computeIfAbsent(new EpochInQuarter(revision.getEpoch(), quarterOf(startTick[i])), _ -> new Net());
+            if (revision.getRevision() == 0) {
+                request(revision, segment.contents().getSettings());
             }
         }
         if (endTick.length < segment.blocks() * Block.MAX_UNITS) {
             endTick = Arrays.copyOf(endTick, segment.blocks() * Block.MAX_UNITS);
             lastWatts = Arrays.copyOf(lastWatts, endTick.length);
         }
-        for (int block = 0; block < segment.blocks(); block++) {
-            Slice slice = part.slice(block);
+        return slice -> {
             for (int unit = 0; unit < slice.block().units(); unit++) {
-                add(slice.block(), unit, slice.slot(unit), startTick);
+                add(slice.block(), unit, slice.slot(unit), startTick, nets);
             }
-        }
+        };
+    }
+
+    private static int quarterOf(int tick) {
+        return tick / (Quarters.SECONDS * TICKS_PER_SECOND);
     }
 
     private void request(Allocation target, PoolSettings settings) {
@@ -113,13 +127,13 @@ final class PoolDay {
                 new Request(dueMicros, dueMicros + settings.getKeepTargetMs() * 1_000L, target.getTargetW(), settings));
     }
 
-    private void add(Block block, int unit, int slot, int[] startTick) {
+    private void add(Block block, int unit, int slot, int[] startTick, Net[] nets) {
         for (int row = block.starts()[unit]; row < block.starts()[unit + 1]; row++) {
             int start = startTick[block.revision()[row]];
             if (start < 0) {
                 continue;
             }
-            int quarter = start / (Quarters.SECONDS * TICKS_PER_SECOND);
+            int quarter = quarterOf(start);
             commands[quarter]++;
             if (block.report()[row] == Block.NO_RECORD) {
                 withoutRecord[quarter]++;
@@ -127,7 +141,7 @@ final class PoolDay {
             }
             int watts = block.deliveredWatts()[row];
             long millis = Integer.toUnsignedLong(block.inForceMillis()[row]);
-            delivered.get(quarter).add(watts, millis);
+            nets[block.revision()[row]].wattMillis += watts * millis;
             if (endTick[slot] + HANDOVER_TICKS >= start) {
                 stepWatts[endTick[slot]] += lastWatts[slot];
                 stepWatts[start] -= lastWatts[slot];

@@ -64,7 +64,7 @@ public final class PoolStatement {
             long endMillis = Math.min(toMicros, (quarter + 1) * Quarters.MICROS) / 1_000;
             requested
                     .get((int) quarter)
-                    .add(request.watts(), endMillis - Math.max(fromMicros, quarter * Quarters.MICROS) / 1_000);
+                    .add(request.watts() * (endMillis - Math.max(fromMicros, quarter * Quarters.MICROS) / 1_000));
         }
         double bandWatts = Pools.bandWatts(request.settings(), request.watts());
         long lingersMicros = toMicros + request.settings().getDeadlineMs() * 1_000L;

@@ -1,0 +1,77 @@
+package tidewell.settlement.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
+
+class BlockCodecTest {
+    private static final int[] EDGES = {0, 1, -1, Integer.MAX_VALUE, Integer.MIN_VALUE};
+
+    @Test
+    void anyRowsComeBackExactly() throws IOException {
+        for (int seed = 0; seed < 300; seed++) {
+            var random = new Random(seed);
+            int shift = random.nextInt(32);
+            Revisions revisions = revisions(random.nextInt(60), () -> random.nextInt() >> shift);
+            IntSupplier values = () -> random.nextInt(9) == 0 ? EDGES[random.nextInt(EDGES.length)] : random.nextInt() >> shift;
+            Block block = block(random, 1 + random.nextInt(seed % 50 == 0 ? Block.MAX_UNITS : 20), revisions, values);
+
+            Block decoded = BlockCodec.decode(BlockCodec.encode(block, revisions), revisions);
+
+            assertThat(columns(decoded)).as("seed " + seed).isEqualTo(columns(block));
+        }
+    }
+
+    /** If this fails, a model has changed and sealed segments can no longer be read. A new model needs a new version. */
+    @Test
+    void theCodingNeverChanges() throws IOException {
+        var random = new Random(1);
+        Revisions revisions = revisions(200, () -> 300_000 + random.nextInt(400_000));
+        Block block = block(random, 50, revisions, () -> 1_000 + 10 * random.nextInt(300));
+
+        byte[] coded = BlockCodec.encode(block, revisions);
+
+        // The tables at the start are under zstd, whose bytes may change with its version.
+        assertThat(Hash.of(Arrays.copyOfRange(coded, coded.length - 10_000, coded.length))).hasToString("050fe8e2168f2b9f1f905137542184df53a8446fb0204e1fa82ae2407a20f38a");
+    }
+
+    private static Revisions revisions(int count, IntSupplier values) {
+        var revisions = new Revisions(List.of(), new long[count], new long[count], new long[count]);
+        for (int i = 0; i < count; i++) {
+            revisions.stamps()[i] = (1L + i / 4) << 16 | i % 4;
+            revisions.proposedMicros()[i] = (i == 0 ? 0 : revisions.proposedMicros()[i - 1]) + values.getAsInt();
+            revisions.targetWatts()[i] = values.getAsInt();
+        }
+        return revisions;
+    }
+
+    private static Block block(Random random, int units, Revisions revisions, IntSupplier values) {
+        int[] starts = new int[units + 1];
+        for (int unit = 0; unit < units; unit++) {
+            starts[unit + 1] = starts[unit] + random.nextInt(revisions.size() / 2 + 1);
+        }
+        Block block = Block.allocate(starts);
+        for (int unit = 0; unit < units; unit++) {
+            for (int row = starts[unit]; row < starts[unit + 1]; row++) {
+                block.revision()[row] = 2 * (row - starts[unit]) + random.nextInt(2);
+                block.setpointWatts()[row] = values.getAsInt();
+                block.holdMillis()[row] = values.getAsInt();
+                if (random.nextInt(8) > 0) {
+                    block.setRecord(row, random.nextInt(20) == 0, values.getAsInt(), values.getAsInt());
+                }
+            }
+        }
+        return block;
+    }
+
+    private static Object[] columns(Block block) {
+        return new Object[] {
+            block.starts(), block.revision(), block.setpointWatts(), block.holdMillis(), block.report(), block.deliveredWatts(), block.inForceMillis()
+        };
+    }
+}
