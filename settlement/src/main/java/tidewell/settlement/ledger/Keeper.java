@@ -83,8 +83,8 @@ final class Keeper {
                     Tail.Built built = tail.build(cut);
                     outcome = new Outcome(built.link(), built.seal(), false);
                     folder.write(cut.getNumber(), built.file());
-// The log is trimmed on the strength of this file, so it must read back as what was hashed.
-folder.open(cut.getNumber()).checkHashes();
+                    // The log is trimmed on the strength of this file, so it must read back as what was hashed.
+                    folder.open(cut.getNumber()).checkHashes();
                     outcome = new Outcome(built.link(), built.seal(), true);
                     nextBuildMillis = Long.MIN_VALUE;
                     problem = null;

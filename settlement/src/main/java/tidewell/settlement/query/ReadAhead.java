@@ -15,8 +15,8 @@ final class ReadAhead {
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
     private static final int MAX_BLOCKS = 2 * THREADS;
-    private static final ExecutorService DECODERS =
-            Executors.newFixedThreadPool(THREADS, Thread.ofPlatform().name("archive-decoder-", 0).daemon().factory());
+    private static final ExecutorService DECODERS = Executors.newFixedThreadPool(
+            THREADS, Thread.ofPlatform().name("archive-decoder-", 0).daemon().factory());
 
     private record Awaited(Future<Slice> slice, Scan.Visitor<Slice> visitor) {}
 

@@ -172,7 +172,8 @@ public final class Scan {
         parts(part -> {
             boolean[] selected = part.selected(selection);
             for (int slot : finder.slotsIn(part.segment())) {
-                ahead.add(part, slot / Block.MAX_UNITS, slice -> slice.visit(slot % Block.MAX_UNITS, selected, visitor));
+                ahead.add(
+                        part, slot / Block.MAX_UNITS, slice -> slice.visit(slot % Block.MAX_UNITS, selected, visitor));
             }
         });
         ahead.finish();

@@ -25,7 +25,8 @@ final class BlockCodec {
 
     static Block decode(byte[] section, Revisions revisions) throws IOException {
         if (section[section.length - 1] != VERSION) {
-            throw new IOException("its coding is of version " + section[section.length - 1] + ", which needs a newer release");
+            throw new IOException(
+                    "its coding is of version " + section[section.length - 1] + ", which needs a newer release");
         }
         var decoder = new Decoder(section);
         int[] starts = codeStarts(decoder, new int[Block.MAX_UNITS + 1]);

@@ -75,11 +75,23 @@ final class CommandModel {
         int endMillis = 0;
         for (int row = from; row < to; row++) {
             int renewal = revisionNear[Math.clamp((endMillis - leadMillis) >> tickShift, 0, TICKS - 1)];
-            int revision = choose(Contexts.REVISION_CHOICE + revisionChoice, block.revision()[row], nextEpoch[previous + 1], renewal, lastSuccessor[previous + 1], previous + 1);
+            int revision = choose(
+                    Contexts.REVISION_CHOICE + revisionChoice,
+                    block.revision()[row],
+                    nextEpoch[previous + 1],
+                    renewal,
+                    lastSuccessor[previous + 1],
+                    previous + 1);
             revision = correct(Contexts.REVISION_MISS + choice / 2, block.revision()[row], revision);
             revisionChoice = choice;
             int leftMillis = endMillis - millis[revision];
-            int guess = choose(Contexts.HOLD_CHOICE + revisionChoice, block.holdMillis()[row], like(hold, leftMillis + cycleMillis), like(hold, leftMillis), hold, lastHold[revision]);
+            int guess = choose(
+                    Contexts.HOLD_CHOICE + revisionChoice,
+                    block.holdMillis()[row],
+                    like(hold, leftMillis + cycleMillis),
+                    like(hold, leftMillis),
+                    hold,
+                    lastHold[revision]);
             hold = correct(Contexts.HOLD_MISS + choice / 2, block.holdMillis()[row], guess);
             if (row > from && hold - leftMillis > RENEWAL_MILLIS) {
                 cycleMillis = hold - leftMillis;
@@ -108,7 +120,9 @@ final class CommandModel {
             float targetStep = targetWatts[revision] - targetThen;
             int following = watts + (int) (covariance / variance * targetStep);
             int withOthers = watts + (int) (usualStep[revision] * meanStep);
-            int context = Contexts.SETPOINT_CHOICE + 2 * Math.min(Contexts.CHOICES - 1, (int) (4 * Math.abs(usualStep[revision]))) + moved;
+            int context = Contexts.SETPOINT_CHOICE
+                    + 2 * Math.min(Contexts.CHOICES - 1, (int) (4 * Math.abs(usualStep[revision])))
+                    + moved;
             int guess = choose(context, block.setpointWatts()[row], watts, following, withOthers, earlierWatts);
             int next = correct(Contexts.SETPOINT_MISS + Contexts.scale(meanMiss), block.setpointWatts()[row], guess);
             block.setpointWatts()[row] = next;
@@ -131,7 +145,9 @@ final class CommandModel {
     /** Codes which guess is nearest and whether it is exact, leaves that in {@link #choice}, and gives the guess. */
     private int choose(int context, int value, int first, int second, int third, int fourth) {
         if (coder instanceof Encoder) {
-            long best = Math.min(Math.min(rank(value, first, 0), rank(value, second, 1)), Math.min(rank(value, third, 2), rank(value, fourth, 3)));
+            long best = Math.min(
+                    Math.min(rank(value, first, 0), rank(value, second, 1)),
+                    Math.min(rank(value, third, 2), rank(value, fourth, 3)));
             choice = 2 * (int) (best & 3) + (best > 3 ? 1 : 0);
         }
         choice = coder.code(context, choice);

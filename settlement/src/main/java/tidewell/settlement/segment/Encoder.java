@@ -50,10 +50,11 @@ final class Encoder implements Coder {
                 words[--firstWord] = (char) state;
                 state >>>= WORD_BITS;
             }
-            state = (state / frequency << PROBABILITY_BITS) + state % frequency + starts[symbols[i]];
+            state = ((state / frequency) << PROBABILITY_BITS) + state % frequency + starts[symbols[i]];
         }
         byte[] packed = Compression.pack(tables.array());
-        var out = ByteBuffer.allocate(packed.length + (3 + lowWords) * Integer.BYTES + (words.length - firstWord) * Character.BYTES);
+        var out = ByteBuffer.allocate(
+                packed.length + (3 + lowWords) * Integer.BYTES + (words.length - firstWord) * Character.BYTES);
         out.putInt(packed.length).put(packed).putInt(lowWords);
         Arrays.stream(lowBits, 0, lowWords).forEach(out::putInt);
         out.putInt(state).asCharBuffer().put(words, firstWord, words.length - firstWord);
@@ -63,7 +64,10 @@ final class Encoder implements Coder {
     /** Scales one context's counts to their fixed sum, and leaves every token that occurs at least 1. */
     private void normalise(int base, int[] starts) {
         long total = Arrays.stream(counts, base, base + TOKENS).asLongStream().sum();
-        long shared = (1 << PROBABILITY_BITS) - Arrays.stream(counts, base, base + TOKENS).filter(count -> count > 0).count();
+        long shared = (1 << PROBABILITY_BITS)
+                - Arrays.stream(counts, base, base + TOKENS)
+                        .filter(count -> count > 0)
+                        .count();
         long before = 0;
         int start = 0;
         for (int symbol = base; symbol < base + TOKENS; symbol++) {

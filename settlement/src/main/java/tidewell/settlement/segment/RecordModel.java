@@ -52,7 +52,8 @@ final class RecordModel {
                 continue;
             }
             int guess = gap - (int) lateMillis;
-            block.inForceMillis()[row] = coder.code(Contexts.IN_FORCE + Contexts.scale(meanMiss), block.inForceMillis()[row], guess);
+            block.inForceMillis()[row] =
+                    coder.code(Contexts.IN_FORCE + Contexts.scale(meanMiss), block.inForceMillis()[row], guess);
             float miss = (float) (block.inForceMillis()[row] - guess);
             lateMillis = miss * (1 - pace(row - from + 2, 16));
             meanMiss += (Math.abs(miss) - meanMiss) * pace(row - from + 3, 20);
@@ -82,7 +83,8 @@ final class RecordModel {
             float meanWatts = setpoint + behindWatts;
             float expected = noiseWatts * (0.3f + 1500 / (spanMillis + 150)) + doubt * Math.abs(behindWatts);
             int guess = (int) (gain * meanWatts);
-            block.deliveredWatts()[row] = coder.code(Contexts.DELIVERED + Contexts.scale(expected), block.deliveredWatts()[row], guess);
+            block.deliveredWatts()[row] =
+                    coder.code(Contexts.DELIVERED + Contexts.scale(expected), block.deliveredWatts()[row], guess);
 
             // Least squares for each parameter alone, with every row weighed by its expected error.
             float inverse = 1 / expected;

@@ -76,7 +76,9 @@ public final class OwnerStatement {
 
     private Scan.Visitor<Slice> begin(Part part, boolean[] selected) throws IOException {
         PoolSettings settings = part.segment().contents().getSettings();
-        var band = new Band(settings.getBandPct() / 100, Pools.bandWatts(settings, 0) / Math.max(1, part.segment().units()));
+        var band = new Band(
+                settings.getBandPct() / 100,
+                Pools.bandWatts(settings, 0) / Math.max(1, part.segment().units()));
         return slice -> {
             for (int unit = 0; unit < slice.block().units(); unit++) {
                 String owner = slice.owner(unit);

@@ -95,7 +95,8 @@ final class PoolDay {
         for (int i = 0; i < selected.length; i++) {
             Allocation revision = segment.revisions().all().get(i).getAllocation();
             startTick[i] = selected[i] ? (int) ((revision.getProposedUs() - fromMicros) / TICK_MICROS) : -1;
-            nets[i] = netByEpoch.computeIfAbsent(new EpochInQuarter(revision.getEpoch(), quarterOf(startTick[i])), _ -> new Net());
+            nets[i] = netByEpoch.computeIfAbsent(
+                    new EpochInQuarter(revision.getEpoch(), quarterOf(startTick[i])), _ -> new Net());
             if (revision.getRevision() == 0) {
                 request(revision, segment.contents().getSettings());
             }

@@ -18,7 +18,8 @@ class BlockCodecTest {
             var random = new Random(seed);
             int shift = random.nextInt(32);
             Revisions revisions = revisions(random.nextInt(60), () -> random.nextInt() >> shift);
-            IntSupplier values = () -> random.nextInt(9) == 0 ? EDGES[random.nextInt(EDGES.length)] : random.nextInt() >> shift;
+            IntSupplier values =
+                    () -> random.nextInt(9) == 0 ? EDGES[random.nextInt(EDGES.length)] : random.nextInt() >> shift;
             Block block = block(random, 1 + random.nextInt(seed % 50 == 0 ? Block.MAX_UNITS : 20), revisions, values);
 
             Block decoded = BlockCodec.decode(BlockCodec.encode(block, revisions), revisions);
@@ -37,7 +38,8 @@ class BlockCodecTest {
         byte[] coded = BlockCodec.encode(block, revisions);
 
         // The tables at the start are under zstd, whose bytes may change with its version.
-        assertThat(Hash.of(Arrays.copyOfRange(coded, coded.length - 10_000, coded.length))).hasToString("050fe8e2168f2b9f1f905137542184df53a8446fb0204e1fa82ae2407a20f38a");
+        assertThat(Hash.of(Arrays.copyOfRange(coded, coded.length - 10_000, coded.length)))
+                .hasToString("050fe8e2168f2b9f1f905137542184df53a8446fb0204e1fa82ae2407a20f38a");
     }
 
     private static Revisions revisions(int count, IntSupplier values) {
@@ -71,7 +73,13 @@ class BlockCodecTest {
 
     private static Object[] columns(Block block) {
         return new Object[] {
-            block.starts(), block.revision(), block.setpointWatts(), block.holdMillis(), block.report(), block.deliveredWatts(), block.inForceMillis()
+            block.starts(),
+            block.revision(),
+            block.setpointWatts(),
+            block.holdMillis(),
+            block.report(),
+            block.deliveredWatts(),
+            block.inForceMillis()
         };
     }
 }
