@@ -39,9 +39,7 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
                 .filter(mayRead)
                 .sorted()
                 .map(name -> {
-                    PoolView best = views.getOrDefault(name, List.of()).stream()
-                            .max(TRUST)
-                            .orElse(null);
+                    PoolView best = best(views.getOrDefault(name, List.of()));
                     Condition condition = Condition.of(best, noticesByPool.getOrDefault(name, List.of()));
                     return new Pool(name, condition.name().toLowerCase(Locale.ROOT), best);
                 })
@@ -52,6 +50,18 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
                         .toList();
         return new Overview(
                 site.self(), pools, nodes, notices.stream().limit(MAX_NOTICES).toList());
+    }
+
+    /** The replica that is best now may have been cut off a minute ago, so the fullest history is taken apart. */
+    private static @Nullable PoolView best(List<PoolView> replicas) {
+        List<PoolView.Sample> fullest = replicas.stream()
+                .map(PoolView::history)
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+        return replicas.stream()
+                .max(TRUST)
+                .map(view -> view.withHistory(fullest))
+                .orElse(null);
     }
 
     /** Newest first. Every replica tells of the same notice. */

@@ -42,4 +42,9 @@ public record PoolView(
                 status.figures(),
                 history);
     }
+
+    PoolView withHistory(List<Sample> other) {
+        return new PoolView(
+                pool, node, ageMs, replicas, coordinator, token, ready, epoch, soldWatts, targetWatts, figures, other);
+    }
 }

@@ -69,6 +69,17 @@ class OverviewTest {
         assertThat(recorder.last("a", 1_000, 1_000_000)).hasSize(298).allMatch(sample -> sample.bandWatts() == 45_000);
     }
 
+    @Test
+    void aCoordinatorThatWasAwayBorrowsAnotherReplicasHistory() {
+        var history = List.of(new PoolView.Sample(9_000, 1, 1, 1, 0));
+        var follower = new NodeView(1, List.of(PoolView.of(1, seen("a", 0, 2, true, 0), history)), List.of());
+        Overview overview = Overview.of(cluster, List.of(view(0, seen("a", 0, 2, true, 0)), follower), _ -> true);
+
+        assertThat(overview.pools().getFirst().view())
+                .extracting("node", "history")
+                .containsExactly(0, history);
+    }
+
     private String condition(Site.Seen pool, Site.Heard... notices) {
         return Overview.of(cluster, List.of(view(0, pool, notices)), _ -> true)
                 .pools()
