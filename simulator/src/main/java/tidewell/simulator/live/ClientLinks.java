@@ -19,6 +19,9 @@ final class ClientLinks {
     private static final int CLOUD_LINKS_PER_NODE = 2;
 
     private static final int MAX_UNITS_PER_HELLO = 10_000;
+    /** Leaving a busy node sooner would close the connection on its answer, and make the next node busier. */
+    private static final int HELLOS_PER_NODE = 5;
+
     private static final long HELLO_AGAIN_MICROS = 1_000_000;
     /** With no holder in reach for this long, the shards may have moved unannounced. */
     private static final long LOST_AFTER_MICROS = 5_000_000;
@@ -34,6 +37,7 @@ final class ClientLinks {
         Link guide;
 
         int turn = ThreadLocalRandom.current().nextInt(1 << 20);
+        int hellos;
         boolean admitted;
         long helloAtMicros;
 
@@ -137,8 +141,16 @@ final class ClientLinks {
             standing.helloAtMicros = nowMicros + HELLO_AGAIN_MICROS;
             List<Address> holders = all.route(standing.pool).allHolders();
             List<Address> nodes = standing.admitted || holders.isEmpty() ? all.nodes : holders;
-            Link guide = link(standing, nodes.get(standing.turn++ % nodes.size()));
-            standing.guide = guide;
+            Link guide = standing.guide;
+            if (guide == null
+                    || !guide.isUp()
+                    || !nodes.contains(guide.address)
+                    || standing.hellos == HELLOS_PER_NODE) {
+                guide = link(standing, nodes.get(standing.turn++ % nodes.size()));
+                standing.guide = guide;
+                standing.hellos = 0;
+            }
+            standing.hellos++;
             hello(standing.pool, guide);
             closeUnused();
         }

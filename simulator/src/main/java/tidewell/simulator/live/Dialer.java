@@ -16,20 +16,24 @@ import java.util.concurrent.TimeUnit;
 import tidewell.input.InputException;
 import tidewell.simulator.Client;
 
-/** Opens connections. Clouds and direct units have a thread each, so that thousands of dials delay no cloud's read. */
+/** Opens connections. Clouds have a thread of their own, so that thousands of dials delay no cloud's read. */
 final class Dialer implements AutoCloseable {
+    /** Leaves a thread mostly idle, since a read that waits for it is counted as the dispatcher's latency. */
+    private static final int DIRECT_UNITS_PER_THREAD = 2_000;
+
     private static final int MAX_PACKET_BYTES = 16 << 20;
     private static final WriteBufferWaterMark CLOUD_BACKLOG = new WriteBufferWaterMark(2 << 20, 4 << 20);
     private static final WriteBufferWaterMark UNIT_BACKLOG = new WriteBufferWaterMark(8 << 10, 16 << 10);
 
     private final Inbox inbox;
     private final Identities identities;
-    private final EventLoopGroup clouds = thread("cloud-sockets");
-    private final EventLoopGroup units = thread("unit-sockets");
+    private final EventLoopGroup clouds = threads("cloud-sockets", 1);
+    private final EventLoopGroup units;
 
-    Dialer(Inbox inbox, Identities identities) {
+    Dialer(Inbox inbox, Identities identities, long directUnits) {
         this.inbox = inbox;
         this.identities = identities;
+        units = threads("unit-sockets", (int) (directUnits / DIRECT_UNITS_PER_THREAD) + 1);
     }
 
     Connection dial(Client client, String clientId, Address address, Connection.Listener listener) {
@@ -72,7 +76,7 @@ final class Dialer implements AutoCloseable {
         }
     }
 
-    private static EventLoopGroup thread(String name) {
-        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    private static EventLoopGroup threads(String name, int count) {
+        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 }

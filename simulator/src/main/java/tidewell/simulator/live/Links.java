@@ -34,7 +34,7 @@ final class Links implements Network {
     private final Map<String, Route> routes = new HashMap<>();
     private final Set<Address> cut = new HashSet<>();
     private final List<Link> unflushed = new ArrayList<>();
-    private String lastProblem = "no node has answered";
+    private String lastProblem = "no connection has failed";
     private long tickedMicros;
     private int nextClient;
 

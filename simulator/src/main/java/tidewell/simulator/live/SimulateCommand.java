@@ -79,9 +79,12 @@ public final class SimulateCommand implements Subcommand, Runnable {
         checkStart();
         Scenario scenario = part.load(scenarioFile);
         Identities identities = pkiFolder == null ? Identities.NONE : Identities.load(pkiFolder, scenario.fleet());
+        long directUnits = scenario.fleet().stream()
+                .filter(unit -> unit.nameplate().direct())
+                .count();
         var inbox = new Inbox();
         var flushed = new CompletableFuture<Boolean>();
-        try (var dialer = new Dialer(inbox, identities);
+        try (var dialer = new Dialer(inbox, identities, directUnits);
                 HistoryFiles files = outFolder == null ? null : new HistoryFiles(outFolder, part.index());
                 inbox) {
             History history = files == null ? new History() {} : files;
