@@ -33,7 +33,9 @@ import tidewell.node.pool.Premises;
 import tidewell.node.pool.Switchboard;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.Sockets;
+import tidewell.node.runtime.StallWatch;
 import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.ThreadLoop;
 import tidewell.protocol.Clock;
 import tidewell.settlement.Archive;
 import tidewell.settlement.SettlementRoutes;
@@ -125,7 +127,7 @@ public final class Node implements AutoCloseable {
         var calls = new Calls(premises.peers());
         var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
         var selfCheck = new SelfCheck(parts);
-        var targets = new Targets(parts.pools(), calls, clock, metrics::answered);
+        var targets = new Targets(parts.pools(), calls, clock, watchForStalls(), metrics::answered);
         new TargetRoute(whereabouts, targets).mount(router);
         station.serve(new ClusterPlant(catalog, parts.pools(), premises.notices(), targets, calls, clock));
         new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool)).mount(router);
@@ -140,6 +142,14 @@ public final class Node implements AutoCloseable {
                 request -> premises.archive()
                         .find(request.path("pool"))
                         .orElseThrow(() -> whereabouts.elsewhere(request)));
+    }
+
+    private StallWatch watchForStalls() {
+        var stalls = new StallWatch(clock);
+        var loop = new ThreadLoop("stalls", failure -> LOG.error("the watch for stalls failed", failure));
+        opened.push(() -> loop.stop(() -> {}));
+        stalls.keepWatch(loop);
+        return stalls;
     }
 
     private Credentials credentials(Path folder) {

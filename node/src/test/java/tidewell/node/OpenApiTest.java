@@ -112,6 +112,9 @@ class OpenApiTest {
     }
 
     private void assertTarget(String body, int status, String said) throws Exception {
+        Eventually.holds(
+                "the node is available",
+                () -> call("post", TARGETS, "", JSON, body).statusCode() < 503);
         HttpResponse<String> response = call("post", TARGETS, "", JSON, body);
         assertThat(response.statusCode()).as(body).isEqualTo(status);
         assertThat(response.body()).contains(said);

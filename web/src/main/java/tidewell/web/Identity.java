@@ -82,6 +82,6 @@ public record Identity(Role role, String name, Set<String> pools) {
 
     @Override
     public String toString() {
-        return role.word() + " " + name;
+        return role == Role.LOCAL ? "a local client" : role.word() + " " + name;
     }
 }

@@ -13,6 +13,7 @@ import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.runtime.RateLimit;
+import tidewell.node.runtime.StallWatch;
 import tidewell.protocol.Clock;
 
 /** Takes a target for any pool, whichever interface it came by, and has an answer within about 3 s. */
@@ -25,6 +26,9 @@ public final class Targets {
 
     private static final Duration FORWARD_PATIENCE = REPLICA_PATIENCE.plusMillis(250);
 
+    private static final Answer AGE_UNKNOWN =
+            unavailable("this node has just stood still, so the target may be older than it says: send it again");
+
     private record Forwarded(String pool, Offer offer) {}
 
     private static final Calls.Kind<Forwarded, Reply> FORWARD =
@@ -36,13 +40,15 @@ public final class Targets {
     private final HostedPools pools;
     private final Calls calls;
     private final Clock clock;
+    private final StallWatch stalls;
     private final Consumer<Answered> observer;
     private final Map<String, RateLimit> rates = new ConcurrentHashMap<>();
 
-    public Targets(HostedPools pools, Calls calls, Clock clock, Consumer<Answered> observer) {
+    public Targets(HostedPools pools, Calls calls, Clock clock, StallWatch stalls, Consumer<Answered> observer) {
         this.pools = pools;
         this.calls = calls;
         this.clock = clock;
+        this.stalls = stalls;
         this.observer = observer;
         calls.answer(
                 FORWARD,
@@ -54,7 +60,9 @@ public final class Targets {
         long arrivedMillis = clock.nowMillis();
         String pool = placement.pool();
         Answer answer;
-        if (!withinRate(pool, arrivedMillis)) {
+        if (stalls.justWoke()) {
+            answer = AGE_UNKNOWN;
+        } else if (!withinRate(pool, arrivedMillis)) {
             answer =
                     unavailable("more than " + PER_POOL_AND_SECOND + " targets a second came for this pool: slow down");
         } else if (holds(placement)) {
@@ -83,6 +91,9 @@ public final class Targets {
     }
 
     private CompletableFuture<Answer> offerHere(String pool, Offer offer) {
+        if (stalls.justWoke()) {
+            return CompletableFuture.completedFuture(AGE_UNKNOWN);
+        }
         return pools.find(pool)
                 .map(hosted -> hosted.offer(offer))
                 .orElseGet(() -> CompletableFuture.completedFuture(

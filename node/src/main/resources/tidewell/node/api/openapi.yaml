@@ -932,6 +932,7 @@ components:
         process: {type: string}
         pools: {type: array, items: {type: string}}
         coordinates: {type: array, items: {type: string}}
+        only_replica_of: {type: array, items: {type: string}}
         load: {type: integer, format: int64}
         direct_sockets: {type: integer, format: int64}
     Nodes:

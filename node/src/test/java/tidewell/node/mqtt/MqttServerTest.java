@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Random;
@@ -50,7 +51,7 @@ class MqttServerTest implements Uplink {
 
     private final ProcessClock clock = new ProcessClock();
     private final Tally tally = new Tally();
-    private final Sockets sockets = new Sockets("test", 1, null);
+    private final Sockets sockets = new Sockets("test", 1, null, Duration.ofMillis(1));
     private final MqttServer server = new MqttServer(sockets, clock, tally);
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
     private final BlockingQueue<Link> closed = new LinkedBlockingQueue<>();

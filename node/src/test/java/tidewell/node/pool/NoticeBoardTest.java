@@ -4,27 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import tidewell.protocol.Clock;
+import tidewell.node.ManualClock;
 import tidewell.protocol.log.Notice;
 
-class NoticeBoardTest implements Clock {
-    private final NoticeBoard board = new NoticeBoard(this, (_, _) -> {});
-    private long nowMillis;
-
-    @Override
-    public long nowMillis() {
-        return nowMillis;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
+class NoticeBoardTest {
+    private final ManualClock clock = new ManualClock();
+    private final NoticeBoard board = new NoticeBoard(clock, (_, _) -> {});
 
     @Test
     void itKeepsTheNewestAndItsNumbersShowWhatIsGone() throws InterruptedException {
         for (int i = 0; i < NoticeBoard.KEPT + 5; i++) {
-            nowMillis += 1_000;
+            clock.advance(1_000);
             board.post("p", Notice.getDefaultInstance());
         }
         assertThat(board.after(0, Duration.ZERO))

@@ -1,0 +1,116 @@
+package tidewell.node.oncall;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidewell.catalog.NodeAddress;
+import tidewell.catalog.Placement;
+import tidewell.planner.Figures;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Pools;
+import tidewell.web.Json;
+import tools.jackson.databind.DeserializationFeature;
+
+class DiagnosisTest {
+    private static final List<Integer> NODES = List.of(0, 1, 2);
+    private static final Map<String, Object> AMPLE = way(900, true);
+
+    private List<String> pools = List.of("p1", "p2");
+    private final Map<String, Object> view = new HashMap<>(Map.of(
+            "ready",
+            true,
+            "units",
+            100,
+            "answering",
+            100,
+            "epoch",
+            5,
+            "target_kw",
+            500,
+            "band_kw",
+            15,
+            "up",
+            AMPLE,
+            "down",
+            AMPLE,
+            "makers",
+            List.of(new Figures.Maker("acme", 98, 2, 0))));
+
+    @Test
+    void aHealthyClusterHasNoFindings() {
+        assertThat(screen(0, 1, 2))
+                .startsWith("All is well. Node 0 sees 3 of 3 nodes, and 200 of 200 units answering.");
+    }
+
+    @Test
+    void aDeadNodeIsNamedOnceWithThePoolsThatHaveNoSpare() {
+        assertThat(screen(0, 1))
+                .contains("0 critical, 2 to watch", "node 2 (h:2) does not answer")
+                .contains("one more failed replica would stop dispatch (p1, p2)");
+    }
+
+    @Test
+    void aMakersOutageIsSummedOverPools() {
+        view.put("makers", List.of(new Figures.Maker("acme", 10, 90, 0)));
+        assertThat(screen(0, 1, 2)).contains("180 of the 200 units of maker acme are silent");
+    }
+
+    @Test
+    void lostCoverWarnsAndAShortfallIsCritical() {
+        view.put("up", way(550, false));
+        assertThat(screen(0, 1, 2))
+                .contains("WARNING   the reserve would not cover")
+                .doesNotContain("CRITICAL");
+        view.put("up", way(400, false));
+        assertThat(screen(0, 1, 2)).contains("CRITICAL  the target is more than");
+        view.put("target_age_ms", 3_600_000);
+        assertThat(screen(0, 1, 2)).contains("the operator has fallen silent").doesNotContain("CRITICAL");
+    }
+
+    @Test
+    void twoHundredPoolsInTroubleStillFitOneScreen() {
+        pools = IntStream.range(0, 200).mapToObj(number -> "p" + number).toList();
+        view.put("ready", false);
+        assertThat(screen(0))
+                .contains("no coordinator", "and 192 more", "188 more pools")
+                .satisfies(text -> assertThat(text.lines()).hasSizeLessThan(36));
+    }
+
+    private static Map<String, Object> way(double usableKw, boolean covered) {
+        return Map.of("usable_kw", usableKw, "covered", covered);
+    }
+
+    private String screen(int... answering) {
+        var lenient = Json.MAPPER
+                .rebuild()
+                .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .build();
+        var views = pools.stream()
+                .map(pool -> {
+                    view.put("pool", pool);
+                    return lenient.convertValue(view, PoolView.class);
+                })
+                .toList();
+        var answers = new HashMap<Integer, NodeStatus>();
+        for (int node : answering) {
+            answers.put(node, new NodeStatus(node, "", true, 0, 0, 0, 0, 0, 0, 0, views, List.of()));
+        }
+        var layout = new Layout(
+                1, NODES.stream().map(node -> new Layout.Holder(node, "")).toList());
+        Overview overview = Diagnosis.of(
+                answers.values().iterator().next(),
+                true,
+                NODES.stream()
+                        .map(node -> new NodeAddress(node, "h", node, 80, 1883))
+                        .toList(),
+                pools.stream()
+                        .map(pool -> new Placement(Pools.defaults(pool, 1_000_000), layout, NODES, NODES, List.of()))
+                        .toList(),
+                answers);
+        return String.join("\n", new StatusScreen(overview, false).lines());
+    }
+}
