@@ -55,7 +55,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Below the range that the system hands to outgoing connections, so a stopped node's port stays free. */
-    private int freePort() {
+    int freePort() {
         while (true) {
             int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
             if (!ports.contains(port) && isFree(port)) {
@@ -63,6 +63,27 @@ final class TestCluster implements AutoCloseable {
                 return port;
             }
         }
+    }
+
+    /** Writes the config of the next node, as one that joins the founders, and returns the options that describe it. */
+    List<String> configureJoiner(int id) throws IOException {
+        List<Integer> own = List.of(freePort(), freePort(), freePort());
+        String founder = Files.readString(config(0));
+        Files.writeString(
+                config(id),
+                "node: %d\ndata: data%d\njoins: {host: 127.0.0.1, peer_port: %d, http_port: %d, mqtt_port: %d}\n%s"
+                        .formatted(
+                                id,
+                                id,
+                                own.get(0),
+                                own.get(1),
+                                own.get(2),
+                                founder.substring(founder.indexOf("nodes:"))));
+        return List.of(
+                "--host=127.0.0.1",
+                "--peer-port=" + own.get(0),
+                "--http-port=" + own.get(1),
+                "--mqtt-port=" + own.get(2));
     }
 
     static boolean isFree(int port) {

@@ -918,7 +918,7 @@ components:
     Node:
       type: object
       required: [id, host, peer_port, http_port, mqtt_port, state, catalog_member, heard, ready, pools, coordinates,
-        load, direct_sockets]
+        only_replica_of, load, direct_sockets]
       properties:
         id: {type: integer}
         host: {type: string}

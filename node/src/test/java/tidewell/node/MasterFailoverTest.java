@@ -1,14 +1,13 @@
-package tidewell.node.iec104;
+package tidewell.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,8 +17,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,8 +33,6 @@ import org.openmuc.j60870.ie.IeQualifierOfSetPointCommand;
 import org.openmuc.j60870.ie.IeShortFloat;
 import tidewell.input.Table;
 import tidewell.input.TextFiles;
-import tidewell.node.Node;
-import tidewell.node.NodeConfig;
 import tidewell.web.Authority;
 import tidewell.web.Identity;
 import tidewell.web.NodeClient;
@@ -47,7 +42,7 @@ import tidewell.web.Role;
 @Timeout(120)
 class MasterFailoverTest {
     private static final int NODES = 4;
-    private static final int PORTS_EACH = 4;
+
     private static final int ECHO = 104;
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final Identity OPERATOR = new Identity(Role.OPERATOR, "tso", Set.of("north"));
@@ -59,8 +54,8 @@ class MasterFailoverTest {
     @TempDir
     Path root;
 
-    private final List<Node> nodes = new ArrayList<>();
-    private final List<Integer> ports = new ArrayList<>();
+    private final List<Integer> stationPorts = new ArrayList<>();
+    private TestCluster cluster;
     private Authority authority;
 
     /** Like a control system, it dials again whenever its connection is lost. */
@@ -81,7 +76,7 @@ class MasterFailoverTest {
                 connection = new ClientConnectionBuilder(LOOPBACK)
                         .setSocketFactory(
                                 authority.credentials(OPERATOR).sslContext().getSocketFactory())
-                        .setPort(port(node, 3))
+                        .setPort(stationPorts.get(node))
                         .build();
                 connection.startDataTransfer(this, 10_000);
             }
@@ -138,38 +133,23 @@ class MasterFailoverTest {
     @BeforeEach
     void start() throws IOException {
         authority = Authority.create(root.resolve("pki"));
-        var held = new ArrayList<ServerSocket>();
-        while (held.size() < NODES * PORTS_EACH) {
-            held.add(new ServerSocket(0, 1, LOOPBACK));
-        }
-        for (var socket : held) {
-            ports.add(socket.getLocalPort());
-            socket.close();
-        }
-        String founders = IntStream.range(0, NODES)
-                .mapToObj(id -> "{id: %d, host: 127.0.0.1, peer_port: %d, http_port: %d, mqtt_port: %d}"
-                        .formatted(id, port(id, 0), port(id, 1), port(id, 2)))
-                .collect(Collectors.joining(", "));
+        cluster = new TestCluster(root, NODES, root.resolve("pki"));
         for (int id = 0; id < NODES; id++) {
-            String config = "{node: %d, data: data%d, iec104_port: %d, tls: '%s', nodes: [%s]}"
-                    .formatted(id, id, port(id, 3), authority.issue(Identity.node(id), List.of("127.0.0.1")), founders);
-            nodes.add(Node.start(NodeConfig.read(Files.writeString(root.resolve(id + ".yaml"), config))));
+            authority.issue(Identity.node(id), List.of("127.0.0.1"));
+            stationPorts.add(cluster.freePort());
+            Files.writeString(
+                    cluster.config(id), "iec104_port: " + stationPorts.getLast() + "\n", StandardOpenOption.APPEND);
+            cluster.start(id);
         }
     }
 
     @AfterEach
     void stop() {
-        nodes.forEach(Node::close);
-    }
-
-    private int port(int node, int which) {
-        return ports.get(node * PORTS_EACH + which);
+        cluster.close();
     }
 
     private NodeClient admin(int node) {
-        return new NodeClient(
-                URI.create("https://127.0.0.1:" + port(node, 1)),
-                authority.credentials(new Identity(Role.ADMIN, "desk", Set.of())));
+        return new NodeClient(cluster.address(node), authority.credentials(new Identity(Role.ADMIN, "desk", Set.of())));
     }
 
     private int coordinator() throws InterruptedException {
@@ -217,7 +197,7 @@ class MasterFailoverTest {
             active.insist(100);
             active.insist(200);
             assertThat(active.offer(2, 5)).as("another operator's pool").isFalse();
-            nodes.get(coordinator).close();
+            cluster.stop(coordinator);
             assertThat(active.offer(1, 250)).isFalse();
             standby.insist(300);
             standby.insist(-400);

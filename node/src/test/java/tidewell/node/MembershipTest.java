@@ -1,0 +1,87 @@
+package tidewell.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tidewell.catalog.desk.NodesCommand;
+
+/** The membership commands against three real nodes. */
+@Timeout(180)
+class MembershipTest {
+    private final TestCluster cluster;
+    private final StringWriter printed = new StringWriter();
+
+    MembershipTest(@TempDir Path folder) throws Exception {
+        cluster = new TestCluster(folder, 3, null);
+        cluster.start(0, 1, 2);
+        cluster.enrol(null);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    private int nodes(int asked, List<String> options, String... words) {
+        var arguments = Stream.of(List.of(words), options, List.of("--node=" + cluster.address(asked)))
+                .flatMap(List::stream);
+        return new CommandLine(new NodesCommand())
+                .setOut(new PrintWriter(printed, true))
+                .execute(arguments.toArray(String[]::new));
+    }
+
+    @Test
+    void theSuccessorOfADeadNodeHasTheRecordAndCountsTowardTheMajority() throws Exception {
+        long epoch = cluster.accepted(0, "up", 1, 12.5);
+        cluster.stop(0);
+        List<String> address = cluster.configureJoiner(3);
+        cluster.start(3);
+
+        assertThat(nodes(1, address, "replace", "0", "3")).isZero();
+        assertThat(printed.toString()).contains("up: units are leaving node 0").endsWith("Done.\n");
+
+        cluster.stop(1);
+        assertThat(cluster.accepted(3, "up", 1, 12.5)).isEqualTo(epoch);
+        assertThat(cluster.accepted(3, "up", 2, 13)).isEqualTo(epoch + 1);
+        assertThat(nodes(3, List.of(), "list")).isZero();
+    }
+
+    @Test
+    void aRollingRestartRestsTheNodeFirstAndOutlastsTheNodeThatItAsked() throws Exception {
+        var restart =
+                CompletableFuture.supplyAsync(() -> nodes(0, List.of(), "restart", "0"), Thread::startVirtualThread);
+        Eventually.holds("it is time", () -> printed.toString().contains("Restart node 0 now"));
+        assertThat(TestCluster.json(cluster.get(0, "/v1/nodes"))
+                        .at("/nodes/0/state")
+                        .asString())
+                .isEqualTo("resting");
+        cluster.stop(0);
+        Eventually.holds("the node is missed", () -> printed.toString().contains("node 0 is silent"));
+        assertThat(restart).isNotDone();
+
+        cluster.start(0);
+        assertThat(restart.get()).isZero();
+        assertThat(TestCluster.json(cluster.get(0, "/v1/nodes"))
+                        .at("/nodes/0/state")
+                        .asString())
+                .isEqualTo("active");
+    }
+
+    @Test
+    void aFailedRestartCommandStopsTheRound() throws Exception {
+        assertThat(nodes(0, List.of("--with", "exit $NODE_ID"), "restart", "2", "1"))
+                .isNotZero();
+        assertThat(TestCluster.json(cluster.get(0, "/v1/nodes")).findValuesAsString("state"))
+                .containsExactly("active", "active", "resting");
+    }
+}
