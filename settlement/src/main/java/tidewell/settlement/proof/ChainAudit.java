@@ -87,8 +87,8 @@ public final class ChainAudit {
             throw new AuditFailure(name + " is altered: its signature is wrong");
         }
         if (number > chain.head().number()) {
-            throw new AuditFailure(
-                    "segment " + (chain.head().number() + 1) + " is missing: " + name + " vouches for it");
+            throw new AuditFailure("segment " + (chain.head().number() + 1) + " is missing: " + name
+                    + " vouches for it. If the checkpoint is newer than this copy, give an older one or copy again");
         }
         if (number < first && number > 0) {
             throw new AuditFailure(name + " ends before segment " + first
