@@ -74,7 +74,11 @@ with 200 pools, and about 30 bytes more for each added node. Both are local, and
 The limits that come first are not in the catalog. A pool is never split, so the largest must fit one node, with at most about 27,000
 direct units. And with 200 pools only 600 nodes can have work at all.
 
-## A mistake that is guarded against
+## Two holes in the first version
+
+Nodes only ever asked, and a node with an empty disk knows only the founders in its config. Once every founder had been replaced, it could
+never find the cluster. The leader now sends the directory, unasked, to up to eight silent nodes a second. In such a cluster an empty disk
+therefore needs a leader, and about three seconds.
 
 If most members lose their disks, the group starts again from version 0 while other nodes hold version 500. Its changes would be
 ignored until it passed 500, and then be mixed into an unrelated history, where a row could tell a replica to delete its data. So a leader

@@ -1,14 +1,18 @@
 package tidewell.catalog;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Envelope;
 import tidewell.catalog.wire.HandOver;
+import tidewell.catalog.wire.News;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PageQuery;
@@ -24,6 +28,8 @@ import tidewell.replication.RaftLog;
 /** This node's replica of the catalog's Raft group, and the work that falls to it while it leads. */
 final class Seat implements AutoCloseable {
     private static final long STEWARD_GAP_MILLIS = 250;
+    private static final long CALL_GAP_MILLIS = 1_000;
+    private static final int MAX_CALLED_AT_ONCE = 8;
 
     private record Heard(Poll poll, long atMillis) {}
 
@@ -41,12 +47,15 @@ final class Seat implements AutoCloseable {
     private long stewardTerm;
     private long leadingSinceMillis;
     private long nextStewardMillis;
+    private long nextCallMillis;
+    private final RandomGenerator random;
 
     Seat(Catalog.Config config, boolean joined, Catalog.Means means, Post post, Consumer<Directory> onCommitted) {
         this.config = config;
         this.clock = means.clock();
         this.loop = means.loop();
         this.post = post;
+        random = means.random();
         this.onCommitted = onCommitted;
         var founding = Contents.founding(config.founders());
         state = new CatalogState(founding, (entry, changed) -> loop.execute(() -> applied(entry, changed)));
@@ -59,6 +68,7 @@ final class Seat implements AutoCloseable {
         inbox = new Inbox(clock, post, this::serve);
         steward = new Steward(clock.nowMillis());
         nextStewardMillis = clock.nowMillis();
+        nextCallMillis = nextStewardMillis;
     }
 
     RaftLog log() {
@@ -88,6 +98,29 @@ final class Seat implements AutoCloseable {
         if (now >= nextStewardMillis && clerk.idle() && !rolledBack()) {
             nextStewardMillis = now + STEWARD_GAP_MILLIS;
             tend(steward, census());
+        }
+        if (now >= nextCallMillis) {
+            nextCallMillis = now + CALL_GAP_MILLIS;
+            callTheSilent();
+        }
+    }
+
+    /** A node with an empty disk knows only the founders. If they have all gone, it cannot ask, and must be told. */
+    private void callTheSilent() {
+        var directory = state.contents().directory();
+        var census = census();
+        var silent = new ArrayList<>(directory.nodeRows().stream()
+                .map(NodeRow::getId)
+                .filter(node -> !census.heard(node))
+                .toList());
+        Collections.shuffle(silent, random);
+        for (int node : silent.subList(0, Math.min(MAX_CALLED_AT_ONCE, silent.size()))) {
+            post.send(
+                    node,
+                    Envelope.newBuilder()
+                            .setNews(News.newBuilder()
+                                    .setDelta(directory.since(0))
+                                    .setLeader(config.self())));
         }
     }
 

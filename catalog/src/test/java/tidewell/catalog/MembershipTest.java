@@ -170,6 +170,29 @@ class MembershipTest {
     }
 
     @Test
+    void aNodeFindsTheClusterAfterEveryFounderHasGone() {
+        var cluster = cluster(3);
+        for (int founder = 0; founder < 3; founder++) {
+            int old = founder;
+            cluster.start(old + 3);
+            var replace = Edits.add(old + 3);
+            replace.getNodesBuilder().putStates(old, State.LEAVING);
+            cluster.insist(2, replace);
+            cluster.await(() -> state(cluster, old) == State.REMOVED, 120_000);
+            cluster.kill(old);
+        }
+        cluster.run(3_000);
+        cluster.kill(4);
+        cluster.wipe(4);
+        cluster.start(4);
+        cluster.await(() -> cluster.node(4).hosted.size() == 8, 5_000);
+        cluster.start(6);
+        cluster.insist(4, Edits.add(6));
+        cluster.await(() -> state(cluster, 6) == State.ACTIVE, 120_000);
+        assertThat(cluster.node(6).hosted).isNotEmpty();
+    }
+
+    @Test
     void aDrainThatWouldLeaveTooFewNodesIsRefused() {
         var cluster = cluster(3);
         assertThat(cluster.insist(0, Edits.state(2, State.DRAINING)).getProblem())
