@@ -41,9 +41,10 @@ public record NodeConfig(
         Optional<Integer> iec104Port) {
 
     private static final int MAX_PORT = 65_535;
+    private static final int MAX_NODE_ID = 1_000_000;
 
     private record Keys(
-            @Range(max = 9_999) int node,
+            @Range(max = MAX_NODE_ID) int node,
             String data,
             Yaml nodes,
             @Nullable Yaml joins,
@@ -105,7 +106,7 @@ public record NodeConfig(
     private static List<NodeAddress> founders(Keys keys, Set<String> taken) {
         var founders = new ArrayList<NodeAddress>();
         for (Yaml item : keys.nodes().items()) {
-            int id = (int) item.get("id").whole(0, 9_999);
+            int id = (int) item.get("id").whole(0, MAX_NODE_ID);
             if (founders.stream().anyMatch(other -> other.id() == id)) {
                 throw item.error("two nodes have the id " + id + ". Give each its own.");
             }

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -109,6 +112,15 @@ class OpenApiTest {
         try (var listener = new NoticeListener(new NodeClient(cluster.address(0), null), "from the start")) {
             assertValid(description.at("/components/schemas/Notice"), listener.next());
         }
+    }
+
+    @Test
+    void theExampleAlertsNameOnlyMetricsThatExist() throws Exception {
+        String metrics = cluster.get(0, "/metrics").body();
+        var named = Pattern.compile("tidewell_\\w+").matcher(Files.readString(Path.of("../packaging/alerts.yml")));
+        assertThat(named.results().map(MatchResult::group))
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
     }
 
     private void assertTarget(String body, int status, String said) throws Exception {

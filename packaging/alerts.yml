@@ -1,0 +1,74 @@
+# Example alert rules for Prometheus. They assume that one job, named tidewell, scrapes every node of one cluster.
+groups:
+  - name: tidewell
+    rules:
+      - alert: PoolHasNoCoordinator
+        expr: max by (pool) (tidewell_pool_coordinator) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pool }} refuses targets. Run `tidewell status`, and bring its replicas back."
+      - alert: PoolFallsShort
+        expr: max by (pool) (increase(tidewell_notices_total{kind="short"}[1m])) > 2
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pool }} is missing targets. Check silent units and charge."
+      - alert: NodeFindsItselfInTrouble
+        expr: tidewell_findings{severity="critical"} > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has a failing disk, a stuck replica or a dead certificate. Run `tidewell status`."
+      - alert: NodeDown
+        expr: up{job="tidewell"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart no other node until it is back."
+      - alert: ReplicaWaitsAfterRestart
+        expr: max by (instance) (tidewell_pool_waiting_for) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} waits to hear from another node. `tidewell status` says which."
+      - alert: NodeNeedsAttention
+        expr: tidewell_findings{severity="warning"} > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a warning, such as an expiring certificate. Run `tidewell status`."
+      - alert: MakerOutage
+        expr: |
+          sum by (maker) (tidewell_pool_units{state="silent"}) / sum by (maker) (tidewell_pool_units) > 0.25
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "More than a quarter of the units of {{ $labels.maker }} are silent. Call the maker."
+      - alert: ReserveDoesNotCover
+        expr: max by (pool, direction) (tidewell_pool_covered) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pool }} could not make up for its largest maker. Enrol more units, or sell less."
+      - alert: OperatorSilent
+        expr: min by (pool) (tidewell_pool_target_age_seconds) > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pool }} has had no target for a minute. Check the operator's connection."
+      - alert: TargetsAreSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(tidewell_target_accept_seconds_bucket[5m]))) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow to accept targets. Check its disk, CPU and network."
+      - alert: ReportsAreShed
+        expr: increase(tidewell_report_messages_shed_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep up with reports. Add cores or nodes."
+      - alert: DiskFills
+        expr: predict_linear(tidewell_disk_free_bytes[6h], 7 * 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a week. Enlarge it, or set retention_days."
