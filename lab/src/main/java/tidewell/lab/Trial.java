@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.agent.Outcome;
 import tidewell.input.FleetRow;
@@ -42,7 +43,7 @@ final class Trial implements History {
     private static final int COLD_LEAD_MILLIS = 2_000;
 
     private final PoolCase pool;
-    private final Contender contender;
+    private final Supplier<Planner> newPlanner;
     private final PoolSettings settings;
     private final SplittableRandom random;
     private final Recording recording = new Recording();
@@ -66,20 +67,25 @@ final class Trial implements History {
     private long resumeMillis = Long.MIN_VALUE / 2;
     private boolean takingOver;
 
-    private Trial(PoolCase pool, Contender contender) {
-        this.pool = pool;
-        this.contender = contender;
+    private Trial(PoolCase pool, Supplier<Planner> newPlanner, boolean toldTheTruth) {
+ this.pool = pool;
+ this.newPlanner = newPlanner;
         settings = Pools.defaults(pool.pool().name(), pool.pool().soldWatts());
         random = new SplittableRandom(pool.seed());
         tickPhaseMillis = STEP_MILLIS * random.nextInt(TICK_MILLIS / STEP_MILLIS);
         startMillis = nowMillis = Math.min(0, pool.dueMillis(0)) - LEAD_IN_MILLIS;
         holder = new Holder(settings.getName(), pool.units().size(), () -> nowMillis);
         fleet = new Fleet(pool.seed(), pool.units(), nowMillis * 1000, holder, this);
-        oracle = contender == Contender.ORACLE ? new Oracle(pool) : null;
+        oracle = toldTheTruth ? new Oracle(pool) : null;
     }
 
     static Recording run(PoolCase pool, Contender contender) {
-        return new Trial(pool, contender).run();
+        return new Trial(pool, contender::create, contender == Contender.ORACLE).run();
+    }
+
+    /** Runs a planner that the caller can go on to ask. */
+    static Recording run(PoolCase pool, Planner planner) {
+        return new Trial(pool, () -> planner, false).run();
     }
 
     private Recording run() {
@@ -121,7 +127,7 @@ final class Trial implements History {
     private Planner enrolled() {
         List<Unit> units = new ArrayList<>();
         pool.units().forEach(unit -> units.add(enrolment(unit.nameplate(), units.size())));
-        Planner planner = contender.create();
+        Planner planner = newPlanner.get();
         planner.enrol(settings, units);
         return planner;
     }

@@ -1,79 +1,128 @@
 package tidewell.planner;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /** Works out a pool's figures for the people who watch it. */
 final class Census {
     private static final double DROPOUT_CHANCE = 0.01;
     private static final double PROBATION_DROPOUT_CHANCE = 0.25;
     private static final double QUARTER_HOUR_SECONDS = 900;
-    private static final double FOUR_HOURS_SECONDS = 4 * 3600;
+    private static final double HOUR_SECONDS = 3600;
 
-    private Census() {}
+    private final Survey survey;
+    private final int[] answering;
+    private final int[] silent;
+    private final int[] setAside;
+    private final List<Figures.Suspect> suspects = new ArrayList<>();
+    private final Side up;
+    private final Side down;
+    private double deliveredWatts;
+    private double baselineWatts;
 
-    static Figures figures(List<TrackedUnit> units, Collection<Maker> makers, Survey survey, double targetWatts) {
-        var counts = new java.util.LinkedHashMap<Maker, int[]>();
-        makers.forEach(maker -> counts.put(maker, new int[3]));
-        double deliveredWatts = 0;
-        double baselineWatts = 0;
-        for (TrackedUnit unit : units) {
-            if (unit.enrolled().getStanding() == tidewell.protocol.log.Unit.Standing.RETIRED) {
-                continue;
-            }
-            int[] count = counts.computeIfAbsent(unit.maker, _ -> new int[3]);
-            if (survey.isAnswering(unit)) {
-                count[0]++;
-                count[2] += unit.isSetAside() || unit.meter.hasCeiling() ? 1 : 0;
-                deliveredWatts += unit.watts();
-                baselineWatts += unit.charge.baselineWatts();
-            } else {
-                count[1]++;
-            }
+    private static final class Side {
+        private final int sign;
+        private final Reserve now;
+        private final Reserve quarterHour;
+        private final Reserve fourHours;
+        private double usableWatts;
+        private double joules;
+
+        Side(int sign, int makers) {
+            this.sign = sign;
+            now = new Reserve(makers);
+            quarterHour = new Reserve(makers);
+            fourHours = new Reserve(makers);
         }
-        List<Figures.Maker> byMaker = counts.entrySet().stream()
-                .map(e -> new Figures.Maker(e.getKey().name, e.getValue()[0], e.getValue()[1], e.getValue()[2]))
-                .toList();
-        return new Figures(
-                byMaker.stream()
-                        .mapToInt(maker -> maker.answering() + maker.silent())
-                        .sum(),
-                byMaker.stream().mapToInt(Figures.Maker::answering).sum(),
-                Math.round(deliveredWatts),
-                Math.round(baselineWatts),
-                Math.round(survey.heldWatts()),
-                direction(survey, 1, targetWatts),
-                direction(survey, -1, targetWatts),
-                byMaker);
+
+        void add(TrackedUnit unit, double dropoutChance) {
+            double watts = unit.usableWatts(sign);
+            double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
+            usableWatts += watts;
+            joules += unitJoules;
+            now.add(unit.maker.number, watts, dropoutChance);
+            quarterHour.add(unit.maker.number, Math.min(watts, unitJoules / QUARTER_HOUR_SECONDS), dropoutChance);
+            fourHours.add(unit.maker.number, Math.min(watts, unitJoules / (4 * HOUR_SECONDS)), dropoutChance);
+        }
+
+        Figures.Direction figures(double targetWatts) {
+            double usedWatts = Math.max(0, sign * targetWatts);
+            return new Figures.Direction(
+                    Math.round(usableWatts),
+                    now.firmWatts(),
+                    Math.round(Math.max(0, usableWatts - usedWatts)),
+                    now.firmWatts() >= Math.round(usedWatts),
+                    Math.round(joules / HOUR_SECONDS),
+                    quarterHour.firmWatts(),
+                    fourHours.firmWatts());
+        }
     }
 
-    private static Figures.Direction direction(Survey survey, int sign, double targetWatts) {
-        var now = new Reserve();
-        var quarterHour = new Reserve();
-        var fourHours = new Reserve();
-        double usableWatts = 0;
-        double joules = 0;
-        for (Tier tier : survey.tiers) {
-            double chance = tier.trusted ? DROPOUT_CHANCE : PROBATION_DROPOUT_CHANCE;
-            usableWatts += tier.side(sign).usableWatts;
-            for (int row = 0; row < tier.count; row++) {
-                TrackedUnit unit = tier.units[row];
-                double watts = unit.usableWatts(sign);
-                double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
-                joules += unitJoules;
-                now.add(unit.maker, watts, chance);
-                quarterHour.add(unit.maker, Math.min(watts, unitJoules / QUARTER_HOUR_SECONDS), chance);
-                fourHours.add(unit.maker, Math.min(watts, unitJoules / FOUR_HOURS_SECONDS), chance);
-            }
+    private Census(Survey survey, int makers) {
+        this.survey = survey;
+        answering = new int[makers];
+        silent = new int[makers];
+        setAside = new int[makers];
+        up = new Side(1, makers);
+        down = new Side(-1, makers);
+    }
+
+    static Figures figures(List<TrackedUnit> units, Collection<Maker> makers, Survey survey, double targetWatts) {
+        var census = new Census(survey, makers.size());
+        units.forEach(census::add);
+        List<Figures.Maker> byMaker = makers.stream()
+                .map(maker -> new Figures.Maker(
+                        maker.name, census.answering[maker.number], census.silent[maker.number], census.setAside[maker.number]))
+                .toList();
+        return new Figures(
+                byMaker.stream().mapToInt(maker -> maker.answering() + maker.silent()).sum(),
+                byMaker.stream().mapToInt(Figures.Maker::answering).sum(),
+                Math.round(census.deliveredWatts),
+                Math.round(census.baselineWatts),
+                Math.round(survey.heldWatts()),
+                census.up.figures(targetWatts),
+                census.down.figures(targetWatts),
+                byMaker,
+                List.copyOf(census.suspects));
+    }
+
+    private void add(TrackedUnit unit) {
+        if (unit.isRetired()) {
+            return;
         }
-        double usedWatts = Math.max(0, sign * targetWatts);
-        return new Figures.Direction(
-                Math.round(usableWatts),
-                now.firmWatts(),
-                Math.round(Math.max(0, usableWatts - usedWatts)),
-                now.firmWatts() >= usedWatts,
-                Math.round(joules / 3600),
-                quarterHour.firmWatts(),
-                fourHours.firmWatts());
+        if (!survey.isAnswering(unit)) {
+            silent[unit.maker.number]++;
+            return;
+        }
+        answering[unit.maker.number]++;
+        deliveredWatts += unit.watts();
+        baselineWatts += unit.charge.baselineWatts();
+        setAside[unit.maker.number] += unit.isSetAside() || unit.link.isDeaf() ? 1 : 0;
+        if (suspects.size() < Figures.MAX_SUSPECTS) {
+            trouble(unit).ifPresent(trouble -> suspects.add(new Figures.Suspect(unit.name(), trouble)));
+        }
+        if (!unit.link.isDeaf()) {
+            double chance = unit.link.trusted(survey.nowSeconds()) ? DROPOUT_CHANCE : PROBATION_DROPOUT_CHANCE;
+            up.add(unit, chance);
+            down.add(unit, chance);
+        }
+    }
+
+    private static Optional<Figures.Trouble> trouble(TrackedUnit unit) {
+        if (unit.meter.isFaulty(unit.link.reportSeconds())) {
+            return Optional.of(unit.meter.isStuck() ? Figures.Trouble.METER_STUCK : Figures.Trouble.METER_WRONG);
+        }
+        if (unit.meter.hasCeiling()) {
+            return Optional.of(Figures.Trouble.NOT_FOLLOWING);
+        }
+        if (unit.link.isDeaf()) {
+            return Optional.of(Figures.Trouble.COMMANDS_LOST);
+        }
+        if (unit.metersHigh()) {
+            return Optional.of(Figures.Trouble.METER_HIGH);
+        }
+        return unit.charge.isStale() ? Optional.of(Figures.Trouble.CHARGE_STALE) : Optional.empty();
     }
 }

@@ -23,6 +23,10 @@ final class Commands {
         holdMillis[slot] = Math.max(SHORTEST_HOLD_MILLIS, 10 * (int) Math.rint(holdSeconds * 100));
     }
 
+    void clear() {
+        slots.clear();
+    }
+
     /** Returns the commands, and starts afresh. */
     Setpoints take() {
         Setpoints.Builder setpoints = Setpoints.newBuilder();

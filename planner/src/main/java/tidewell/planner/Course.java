@@ -24,7 +24,7 @@ final class Course {
     private static final double PROOF_WEIGHT = Tune.of("wp", 2);
 
     /** The furthest that the aim leans, in bands, toward covering units that may have tripped. */
-    private static final double HEDGE = Tune.of("hedge", 0.4);
+    private static final double HEDGE = Tune.of("hedge", 0.5);
 
     /** Power should come to {@code level}, moving in the direction of the sign, at some step up to the last. */
     private record Reach(Targets.Target target, int sign, double level, int lastStep, double weight) {}
@@ -86,6 +86,18 @@ final class Course {
             }
         }
         return reaches.stream().anyMatch(reach -> reach.lastStep < STEPS / 2 && gap(reach, free) > 0.1);
+    }
+
+    /** How far a path goes beyond the share of the band that steering keeps to, in band-seconds, or falls short. */
+    double risk(double[] path) {
+        double risk = 0;
+        for (int step = 0; step <= STEPS; step++) {
+            risk += STEP_SECONDS * Math.abs(outside(path, step));
+        }
+        for (Reach reach : reaches) {
+            risk += reach.weight == REACH_WEIGHT ? Math.max(0, gap(reach, path)) : 0;
+        }
+        return risk;
     }
 
     /** Stops trying for older targets that this path still misses, and says whether there were any. */

@@ -11,7 +11,34 @@ public record Figures(
         long heldWatts,
         Direction up,
         Direction down,
-        List<Maker> makers) {
+        List<Maker> makers,
+        List<Suspect> suspects) {
+
+    /** No more suspects than this are named. */
+    public static final int MAX_SUSPECTS = 20;
+
+    /** Figures that name no suspect. */
+    public Figures(int units, int answering, long deliveredWatts, long baselineWatts, long heldWatts, Direction up, Direction down, List<Maker> makers) {
+        this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of());
+    }
+
+    /** An answering unit that someone should look at. */
+    public record Suspect(String unit, Trouble trouble) {}
+
+    public enum Trouble {
+        /** The meter repeats one value while the setpoint changes. The unit gets no load. */
+        METER_STUCK,
+        /** The meter has the wrong sign or scale. The unit gets no load. */
+        METER_WRONG,
+        /** The meter shows more than was asked. The excess does not count as proof of a target. */
+        METER_HIGH,
+        /** It acknowledges commands, but delivers less. It is asked only for what it has metered. */
+        NOT_FOLLOWING,
+        /** It reports, but commands do not reach it. */
+        COMMANDS_LOST,
+        /** Its charge readings do not follow its meter, so its charge is reckoned instead. */
+        CHARGE_STALE
+    }
 
     /**
      * What the pool can do one way. All are positive.

@@ -39,6 +39,21 @@ final class Forecast {
         Arrays.fill(used, false);
     }
 
+    /** Adds a unit whose row is enough: it has one change of setpoint at most, and stays under its ramp limit. */
+    void add(Sheet sheet, int slot) {
+        double watts = sheet.value(slot, Sheet.WATTS);
+        double firstGoalWatts = sheet.value(slot, Sheet.FIRST_GOAL_WATTS);
+        int tauClass = sheet.tauClass(slot);
+        startWatts += watts;
+        used[tauClass] = true;
+        deposit(jumps, tauClass * BINS, sheet.seconds(slot, Sheet.REPORTED), firstGoalWatts - watts);
+        deposit(
+                jumps,
+                tauClass * BINS,
+                sheet.seconds(slot, Sheet.TURNS_TO_GOAL),
+                sheet.value(slot, Sheet.GOAL_WATTS) - firstGoalWatts);
+    }
+
     /** Adds a unit that follows the stretch's schedule and limits from its last report on. */
     void add(TrackedUnit unit, Stretch stretch) {
         Response response = unit.response;

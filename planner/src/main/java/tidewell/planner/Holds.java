@@ -8,24 +8,38 @@ final class Holds {
     /** Renewals go out in rounds this far apart. */
     static final double ROUND_SECONDS = Tune.of("round", 0.5);
 
-    private static final double CYCLE_SECONDS = Tune.of("cycle", 2);
+    private static final double CYCLE_SECONDS = Tune.of("cycle", 1.75);
 
     /** The least that is left of a hold at its renewal. It rides out a failover, and delays the cover for a trip. */
-    private static final double MARGIN_SECONDS = Tune.of("margin", 1.4);
+    private static final double MARGIN_SECONDS = Tune.of("margin", 1.35);
 
     static final double LONGEST_SECONDS = ROUND_SECONDS + CYCLE_SECONDS + MARGIN_SECONDS;
 
+    /** A renewal that is this late does not wait for a round. */
+    static final double OVERDUE_SECONDS = 0.35;
+
+    private static final double GOLDEN_RATIO = 0.618_033_988_749_895;
+
+    /** A turn this share of a cycle after a round is taken in that round, so that jitter never renews a unit twice. */
+    private static final double JITTER_SHARE = 0.03;
+
     private Holds() {}
 
-    /** The hold for a command that leaves now. It lasts past the unit's next turn in a later round. */
-    static double seconds(TrackedUnit unit, double nowSeconds) {
-        double turns = (nowSeconds + ROUND_SECONDS) / CYCLE_SECONDS - unit.phase();
-        double turnSeconds = (Math.floor(turns + 0.03) + 1 + unit.phase()) * CYCLE_SECONDS;
-        return turnSeconds - nowSeconds + MARGIN_SECONDS;
+    /** A number from 0 to 1 that is evenly spread over any run of slots. */
+    static double phase(int slot) {
+        double turns = slot * GOLDEN_RATIO;
+        return turns - Math.floor(turns);
     }
 
-    /** How long a renewal can still wait. */
-    static double slackSeconds(TrackedUnit unit, double holdEndSeconds, double nowSeconds) {
-        return holdEndSeconds - unit.link.latencySeconds() - MARGIN_SECONDS - nowSeconds;
+    /** The hold for a command that leaves now. It lasts past the unit's next turn in a later round. */
+    static double seconds(int slot, double nowSeconds) {
+        double phase = phase(slot);
+        double turns = (nowSeconds + ROUND_SECONDS) * (1 / CYCLE_SECONDS) - phase;
+        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS - nowSeconds + MARGIN_SECONDS;
+    }
+
+    /** When the command that renews this hold should leave. */
+    static double renewBySeconds(Link link, double holdEndSeconds) {
+        return holdEndSeconds - link.latencySeconds() - MARGIN_SECONDS;
     }
 }

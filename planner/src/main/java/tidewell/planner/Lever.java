@@ -12,21 +12,21 @@ final class Lever {
     /** When the planned moves are made, from now. */
     static final double[] MOVE_SECONDS = {0, 0.5, 1, 2};
 
-    private static final double EFFORT = Tune.of("effort", 0.15);
+    private static final double EFFORT = Tune.of("effort", 0.2);
     private static final double LATER_EFFORT = Tune.of("later", 1.5);
 
     /** The price of a move grows with the tier's lag to this power: a slow tail is hard to predict, and to cancel. */
     private static final double LAG_EXPONENT = Tune.of("lagExp", 2.5);
 
-    private static final double PROBATION_EFFORT = Tune.of("probEffort", 10);
+    private static final double PROBATION_EFFORT = Tune.of("probEffort", 100);
 
     /** In one round a tier goes this share of the way to its fair level, but no further than so many bands. */
     private static final double DRIFT_SHARE = Tune.of("driftShare", 0.2);
 
-    private static final double DRIFT_BANDS = Tune.of("driftBands", 0.4);
+    private static final double DRIFT_BANDS = Tune.of("driftBands", 0.6);
 
-    /** Units on probation are left idle until the others are loaded to this share. */
-    private static final double TRUSTED_LOAD = 0.9;
+    /** A tier that lags the quick ones by this much drifts half as fast. */
+    private static final double DRIFT_LAG_SECONDS = Tune.of("driftLag", 0.25);
 
     /** The units of a tier start to move over about this long. */
     private static final double SPREAD_SECONDS = 0.2;
@@ -43,12 +43,12 @@ final class Lever {
     private final double effortWeight;
     private final double drift;
 
-    private Lever(Tier tier, double bandWatts, double effortWeight, double driftWatts) {
+    private Lever(Tier tier, double bandWatts, double effortWeight, double drift) {
         this.tier = tier;
         this.effortWeight = effortWeight;
         least = -tier.down.roomWatts / bandWatts;
         most = Math.max(least, tier.up.roomWatts / bandWatts);
-        drift = within(Math.clamp(driftWatts / bandWatts, -DRIFT_BANDS, DRIFT_BANDS));
+        this.drift = within(drift);
         settling = -Math.expm1(-STEP_SECONDS / tier.tauSeconds());
         rampPerStep = tier.rampWattsPerSecond() * STEP_SECONDS / bandWatts;
         backlog = (tier.levelWatts - tier.meteredWatts) / bandWatts;
@@ -63,45 +63,24 @@ final class Lever {
         System.arraycopy(still, 0, unmoved, 0, still.length);
     }
 
-    /** A lever for each tier that can be moved. In a round of renewals each also drifts toward its fair level. */
-    static List<Lever> of(Tier[] tiers, Targets.Target target, boolean round) {
-        List<Tier> movable =
-                Arrays.stream(tiers).filter(tier -> tier.swingWatts() > 0).toList();
-        double pull = movable.stream().mapToDouble(Lever::pull).sum();
+    /** A lever for each of these tiers. In a round of renewals each also drifts toward where it should rest. */
+    static List<Lever> of(List<Tier> tiers, Targets.Target target, Duties duties, boolean round) {
+        double pull = tiers.stream().mapToDouble(Lever::pull).sum();
+        double quickLagSeconds = Duties.quickLagSeconds(tiers);
         List<Lever> levers = new ArrayList<>();
-        for (Tier tier : movable) {
-            double driftWatts = round ? DRIFT_SHARE * (fairWatts(tier, tiers, target.watts) - tier.levelWatts) : 0;
-            levers.add(new Lever(tier, target.bandWatts, EFFORT * pull / pull(tier), driftWatts));
+        for (Tier tier : tiers) {
+            double away = (duties.restingWatts(tier) - tier.levelWatts) / target.bandWatts;
+            // While a tier drifts, the sum of setpoints runs ahead of power by the drift over the tier's extra lag.
+            double most = DRIFT_BANDS / (1 + Math.max(0, tier.lagSeconds() - quickLagSeconds) / DRIFT_LAG_SECONDS);
+            double drift = round ? Math.clamp(DRIFT_SHARE * away, -most, most) : 0;
+            levers.add(new Lever(tier, target.bandWatts, EFFORT * pull / pull(tier), drift));
         }
         return levers;
     }
 
     /** A tier's claim on a move, against the others'. */
     private static double pull(Tier tier) {
-        return tier.swingWatts()
-                / Math.pow(tier.delaySeconds() + tier.tauSeconds(), LAG_EXPONENT)
-                / (tier.trusted ? 1 : PROBATION_EFFORT);
-    }
-
-    /** At rest every trusted tier carries its share, which keeps the same share of the quick ones free as reserve. */
-    private static double fairWatts(Tier tier, Tier[] tiers, double targetWatts) {
-        int sign = targetWatts > 0 ? 1 : -1;
-        double trustedWatts = 0;
-        double peersWatts = 0;
-        double peersPreferredWatts = 0;
-        for (Tier other : tiers) {
-            trustedWatts += other.trusted ? other.side(sign).usableWatts : 0;
-            if (other.trusted == tier.trusted) {
-                peersWatts += other.side(sign).usableWatts;
-                peersPreferredWatts += other.side(sign).preferredWatts;
-            }
-        }
-        double onTrustedWatts = Math.min(Math.abs(targetWatts), TRUSTED_LOAD * trustedWatts);
-        double watts = tier.trusted ? onTrustedWatts : Math.abs(targetWatts) - onTrustedWatts;
-        Tier.Side side = tier.side(sign);
-        double first = Math.min(1, watts / Math.max(1, peersPreferredWatts));
-        double second = Math.clamp((watts - peersPreferredWatts) / Math.max(1, peersWatts - peersPreferredWatts), 0, 1);
-        return sign * ((first - second) * side.preferredWatts + second * side.usableWatts);
+        return tier.swingWatts() / Math.pow(tier.lagSeconds(), LAG_EXPONENT) / (tier.trusted ? 1 : PROBATION_EFFORT);
     }
 
     /** Adds to the path what these offsets, one for each move from {@code first} on, change in the tier's power. */

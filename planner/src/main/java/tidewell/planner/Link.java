@@ -17,7 +17,9 @@ final class Link {
     /** A unit whose reports are this old is silent, however steadily they come. */
     private static final double STALE_SECONDS = 2.4;
 
-    private static final double CLOCK_DRIFT = 0.001;
+    private static final double SKEW_SHARE = Tune.of("skew", 0.35);
+ private static final double TIMED_SECONDS = 1;
+ private static final double CLOCK_DRIFT = 0.001;
     private static final double FIRST_PROBATION_SECONDS = 3;
     private static final double LONGEST_PROBATION_SECONDS = 48;
     private static final double FORGIVEN_SECONDS = 60;
@@ -37,7 +39,8 @@ final class Link {
     private float jitterSeconds = 0.06f;
     private float latencySeconds = 0.1f;
     private int commandsTimed;
-    private boolean closed;
+    private boolean timed;
+ private boolean closed;
     private boolean deaf;
     private float probationSeconds;
     private double trustedFromSeconds = Double.NEGATIVE_INFINITY;
@@ -58,7 +61,8 @@ final class Link {
         }
         double madeSeconds = Math.max(reportSeconds, clockSeconds + offset);
         boolean wasAway = everHeard() && (isNewBoot(report) || madeSeconds - reportSeconds > GAP_SECONDS);
-        bootId = report.getBootId();
+        timed &= !isNewBoot(report);
+ bootId = report.getBootId();
         offsetSeconds = offset;
         reportSeconds = madeSeconds;
         heardSeconds = atSeconds;
@@ -90,21 +94,42 @@ final class Link {
         boolean changed = seconds > overdueSeconds() || seconds < latencySeconds / 3 - 0.1;
         commandsTimed = changed ? 1 : Math.min(commandsTimed + 1, 6);
         latencySeconds += (float) ((seconds - latencySeconds) / commandsTimed);
-        if (deaf) {
-            deaf = false;
-            if (!changed && trusted(reportSeconds)) {
-                startProbation();
-            }
+        timed |= seconds < TIMED_SECONDS;
+        // A command that was only late has made the unit a slower one, and not an unreliable one.
+        if (deaf && !changed && trusted(reportSeconds)) {
+            startProbation();
         }
+        deaf = false;
+    }
+
+    /** The unit applied a command that this planner has not been told of. */
+    void unknownCommandApplied() {
+        deaf = false;
     }
 
     void commandLost() {
         deaf = true;
     }
 
-    /** How many commands the unit may be sent now. */
-    int spareCommands(double nowSeconds) {
-        return (int) (BURST_COMMANDS - Math.max(0, paidUntilSeconds - nowSeconds) / SECONDS_PER_COMMAND);
+    /** A unit may be sent as many commands now as this says, rounded down. */
+    static double spareCommands(double paidUntilSeconds, double nowSeconds) {
+        return BURST_COMMANDS - (paidUntilSeconds - nowSeconds) * (1 / SECONDS_PER_COMMAND);
+    }
+
+    /** When the commands sent so far will have been earned, at the steady rate. */
+    double paidUntilSeconds() {
+        return paidUntilSeconds;
+    }
+
+    /** Until this time there is no doubt of the link, even if no further report comes. */
+    double soundUntilSeconds() {
+        return closed || deaf || !timed
+                ? Double.NEGATIVE_INFINITY
+                : Math.min(heardSeconds + patienceSeconds(), reportSeconds + GAP_SECONDS);
+    }
+
+    double trustedFromSeconds() {
+        return trustedFromSeconds;
     }
 
     boolean answering(double nowSeconds) {
@@ -115,6 +140,16 @@ final class Link {
         return Math.min(REPORT_PERIOD_SECONDS + RELAY_SECONDS + 5 * jitterSeconds, LONGEST_PATIENCE_SECONDS);
     }
 
+    /** How much later than they happened the unit's events are dated: its quickest way up, a part of the round trip. */
+    double skewSeconds() {
+        return SKEW_SHARE * latencySeconds;
+    }
+
+    /** A command has come back quickly enough to show that the reports are not all older than they look. */
+    boolean isTimed() {
+        return timed;
+    }
+
     /** How long after it was sent a command that has not been applied is taken for lost. */
     double overdueSeconds() {
         return commandsTimed == 0 ? 1 : 0.25 + 2.2 * latencySeconds;
@@ -122,6 +157,11 @@ final class Link {
 
     boolean everHeard() {
         return heardSeconds > Double.NEGATIVE_INFINITY;
+    }
+
+    /** The newest report was held up so long that a command would miss its fence window. */
+    boolean isBackedUp() {
+        return heardSeconds - reportSeconds > LONGEST_PATIENCE_SECONDS;
     }
 
     boolean isClosed() {

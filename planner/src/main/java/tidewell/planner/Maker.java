@@ -3,12 +3,28 @@ package tidewell.planner;
 /** One maker's units in a pool. They fail together, so their silence as a whole is evidence that no one unit's is. */
 final class Maker {
     private static final int FEWEST_TELLING_UNITS = 8;
-    private static final double RELAY_SECONDS = Tune.of("makerRelay", 0.35);
+    private static final double RELAY_SECONDS = 0.35;
+
+    /** A cloud speaks every 250 ms, so a longer pause is a break in its link. */
+    private static final double BREAK_SECONDS = 0.35;
+
+    /** For this long after a break, the link is the likelier cause of any silence. */
+    private static final double SHAKY_SECONDS = 3;
+
+    /** Among this many reports' worth of time, the chance that none comes is under one in a thousand. */
+    private static final int TELLING_GAPS = 8;
+
+    private static final double SMOOTHING = 0.02;
 
     final String name;
 
+ /** The makers of a pool are numbered from 0. */
+ final int number;
+
     private double cloudSeconds = Double.NEGATIVE_INFINITY;
+    private double brokeSeconds = Double.NEGATIVE_INFINITY;
     private double reportSeconds = Double.NEGATIVE_INFINITY;
+    private double heardSeconds = Double.NEGATIVE_INFINITY;
 
     /** A running mean of the time between reports from any of the units. */
     private double reportGapSeconds = Link.REPORT_PERIOD_SECONDS;
@@ -16,36 +32,56 @@ final class Maker {
     /** A running mean of a report's age when it is heard. */
     private double ageSeconds;
 
-    Maker(String name) {
-        this.name = name;
+    // As of the last call of judge.
+    private boolean quiet;
+    private boolean lostItsUnits;
+    private boolean cloudDown;
+
+    Maker(String name, int number) {
+ this.name = name;
+ this.number = number;
     }
 
     void cloudHeard(double atSeconds) {
+        if (atSeconds > cloudSeconds + BREAK_SECONDS) {
+            brokeSeconds = atSeconds;
+        }
         cloudSeconds = Math.max(cloudSeconds, atSeconds);
     }
 
     void unitHeard(Link link) {
         double gapSeconds = Math.clamp(link.reportSeconds() - reportSeconds, 0, Link.REPORT_PERIOD_SECONDS);
-        reportGapSeconds += 0.02 * (gapSeconds - reportGapSeconds);
-        ageSeconds += 0.02 * (Math.min(link.heardSeconds() - link.reportSeconds(), Link.GAP_SECONDS) - ageSeconds);
+        reportGapSeconds += SMOOTHING * (gapSeconds - reportGapSeconds);
+        ageSeconds += SMOOTHING * (Math.min(link.heardSeconds() - link.reportSeconds(), Link.GAP_SECONDS) - ageSeconds);
         reportSeconds = Math.max(reportSeconds, link.reportSeconds());
+        heardSeconds = Math.max(heardSeconds, link.heardSeconds());
+    }
+
+    void judge(double nowSeconds) {
+        quiet = reportGapSeconds < Link.REPORT_PERIOD_SECONDS / FEWEST_TELLING_UNITS
+                && nowSeconds - reportSeconds > RELAY_SECONDS + ageSeconds + TELLING_GAPS * reportGapSeconds;
+        cloudDown = cloudSeconds > Double.NEGATIVE_INFINITY && nowSeconds - cloudSeconds > 2 * BREAK_SECONDS;
+        // Reports that were on their way prove nothing of the cloud. Only a later message without any does.
+        lostItsUnits = quiet && !cloudDown && cloudSeconds > heardSeconds && nowSeconds > brokeSeconds + SHAKY_SECONDS;
     }
 
     /** None of many units has reported for far longer than chance explains. That shows sooner than one unit's silence. */
-    boolean isQuiet(double nowSeconds) {
-        return reportGapSeconds < Link.REPORT_PERIOD_SECONDS / FEWEST_TELLING_UNITS
-                && nowSeconds - reportSeconds > RELAY_SECONDS + ageSeconds + 8 * reportGapSeconds;
+    boolean isQuiet() {
+        return quiet;
     }
 
-    /** The cloud still speaks, well after its units stopped. So it is not the link that failed. */
-    boolean hasLostItsUnits(double nowSeconds) {
-        return isQuiet(nowSeconds)
-                && cloudSeconds > reportSeconds + ageSeconds + 0.25
-                && cloudSeconds > nowSeconds - 0.5;
+    /** It has just gone quiet, and its holds have not run out yet. */
+    boolean isFading(double nowSeconds) {
+        return quiet && nowSeconds < reportSeconds + Holds.LONGEST_SECONDS;
+    }
+
+    /** The cloud still speaks, and all its units are gone. So it is not the link that failed. */
+    boolean hasLostItsUnits() {
+        return lostItsUnits;
     }
 
     /** The cloud has stopped speaking, which explains any silence of its units. */
-    boolean isCloudDown(double nowSeconds) {
-        return cloudSeconds > Double.NEGATIVE_INFINITY && nowSeconds - cloudSeconds > 0.6;
+    boolean isCloudDown() {
+        return cloudDown;
     }
 }

@@ -85,7 +85,7 @@ final class Orders {
             }
             put(confirmed, stamp, get(confirmed, SENT), startSeconds, endSeconds, get(confirmed, WATTS));
         } else {
-            link.commandApplied(link.latencySeconds());
+            link.unknownCommandApplied();
             put(insert(confirmed), stamp, startSeconds, startSeconds, endSeconds, report.getSetpointW());
         }
         confirmed++;

@@ -33,7 +33,7 @@ final class Outreach {
             blindShare = Math.min(1, missingWatts / Math.max(1, idleWatts));
         }
         for (TrackedUnit unit : survey.outOfReach) {
-            if (mayHear(unit, survey) && unit.link.spareCommands(survey.nowSeconds()) > 1) {
+            if (mayHear(unit, survey) && Link.spareCommands(unit.link.paidUntilSeconds(), survey.nowSeconds()) >= 2) {
                 double endSeconds = believe(unit);
                 if (blindShare > 0 && isIdle(survey)) {
                     askBlind(unit, sign * blindShare * unit.usableWatts(sign), survey.nowSeconds());
@@ -63,9 +63,9 @@ final class Outreach {
     private void askBlind(TrackedUnit unit, double goalWatts, double nowSeconds) {
         int watts = (int) Math.rint(goalWatts / unit.response.gain());
         double sentWatts = unit.orders.newestWatts(nowSeconds);
-        boolean due = Holds.slackSeconds(unit, unit.orders.newestEndSeconds(), nowSeconds) < Holds.ROUND_SECONDS;
+        boolean due = Holds.renewBySeconds(unit.link, unit.orders.newestEndSeconds()) < nowSeconds + Holds.ROUND_SECONDS;
         if (Math.abs(watts - sentWatts) > 0.01 * Math.abs(watts) || (due && watts != 0)) {
-            commands.add(unit.slot, watts, Holds.seconds(unit, nowSeconds));
+            commands.add(unit.slot, watts, Holds.seconds(unit.slot, nowSeconds));
         }
     }
 

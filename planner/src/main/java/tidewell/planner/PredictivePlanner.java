@@ -19,24 +19,27 @@ final class PredictivePlanner implements Planner {
     /** A stall of this process up to this long is not taken for the units' silence. */
     private static final double LONGEST_STALL_SECONDS = 0.5;
 
-    /** Between rounds, a correction smaller than this share of the band is not worth a revision. */
-    private static final double LEAST_CORRECTION = Tune.of("leastCorrection", 0.2);
+    private static final double LEAST_REVISION_GAP_SECONDS = Tune.of("gap", 0.12);
+    private static final double CALM_SURVEY_SECONDS = Tune.of("calmSurvey", 0.25);
 
-    private static final double LEAST_REVISION_GAP_SECONDS = Tune.of("gap", 0.15);
+    /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
+    private static final double ALARM_BANDS = 0.15;
 
-    /** Revision 0 keeps its setpoints within this share of the band where it can, to spare the operator a notice. */
-    private static final double ALLOCATED_BAND_SHARE = 0.7;
+    /** After a move of this many bands the pool is watched closely. */
+    private static final double LARGE_MOVE_BANDS = 5;
+
+    /** An outlook before the last call may rest on a survey this old. */
+    private static final double OUTLOOK_SURVEY_SECONDS = 0.55;
 
     private final List<TrackedUnit> units = new ArrayList<>();
     private final Map<String, Maker> makers = new TreeMap<>();
     private final Targets targets = new Targets();
-    private final Witness witness = new Witness();
+    private final Sheet sheet = new Sheet();
+ private final Witness witness = new Witness();
     private final Stretch stretch = new Stretch();
     private final Response.Prediction prediction = new Response.Prediction();
-    private final Commands commands = new Commands();
-    private final Split split = new Split(commands);
-    private final Outreach outreach = new Outreach(commands);
     private final Survey survey;
+    private final Allocator allocator;
 
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private boolean started;
@@ -46,13 +49,21 @@ final class PredictivePlanner implements Planner {
     private double roundSeconds = Double.NEGATIVE_INFINITY;
     private boolean surveyOutdated;
 
+    /** How far the readings since the last survey were from their predictions, summed. */
+    private double surprisedWatts;
+
+    /** Whether the last survey found the pool off its course. */
+    private boolean offCourse;
+
     PredictivePlanner(Substitution substitution) {
-        survey = new Survey(substitution, witness);
+        survey = new Survey(substitution, sheet, witness);
+        allocator = new Allocator(survey, targets);
     }
 
     @Override
     public void enrol(PoolSettings settings, List<Unit> changed) {
         this.settings = settings;
+        allocator.sold(settings.getSoldW());
         surveyOutdated = true;
         for (Unit unit : changed) {
             while (units.size() <= unit.getSlot()) {
@@ -67,10 +78,15 @@ final class PredictivePlanner implements Planner {
                 units.set(unit.getSlot(), track(unit));
             }
         }
+        sheet.grow(units.size());
+        for (TrackedUnit unit : units) {
+            unit.sold(settings.getSoldW());
+            sheet.outdate(unit.slot);
+        }
     }
 
     private TrackedUnit track(Unit unit) {
-        return new TrackedUnit(unit, makers.computeIfAbsent(unit.getMaker(), Maker::new));
+        return new TrackedUnit(unit, makers.computeIfAbsent(unit.getMaker(), name -> new Maker(name, makers.size())));
     }
 
     @Override
@@ -81,8 +97,9 @@ final class PredictivePlanner implements Planner {
             witness.advanceTo(atSeconds);
         }
         TrackedUnit unit = units.get(report.getSlot());
-        unit.heard(report, atSeconds, stretch, prediction, witness);
+        surprisedWatts += unit.heard(report, atSeconds, stretch, prediction, witness);
         unit.maker.unitHeard(unit.link);
+ sheet.write(unit, stretch, atSeconds);
     }
 
     @Override
@@ -96,12 +113,12 @@ final class PredictivePlanner implements Planner {
     @Override
     public void linkClosed(int slot, long nowMillis) {
         units.get(slot).link.closed();
+ sheet.outdate(slot);
     }
 
     @Override
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
         commandedSeconds = seconds(nowMillis);
-        surveyOutdated = true;
         for (int i = 0; i < setpoints.getSlotsCount(); i++) {
             TrackedUnit unit = units.get(setpoints.getSlots(i));
             unit.link.commandSent(commandedSeconds);
@@ -111,6 +128,7 @@ final class PredictivePlanner implements Planner {
                     setpoints.getHoldMs(i) / 1e3,
                     commandedSeconds,
                     unit.link.latencySeconds());
+ sheet.write(unit, stretch, commandedSeconds);
         }
     }
 
@@ -131,68 +149,46 @@ final class PredictivePlanner implements Planner {
         survey(nowSeconds, 0);
         // Renewals would only delay a new target's commands, unless they are late already.
         boolean round = nowSeconds > roundSeconds + 1.5 * Holds.ROUND_SECONDS;
-        List<Lever> levers = Lever.of(survey.tiers, targets.newest(), round);
-        return split(levers, steer(new Course(survey, targets), levers, true), round);
+        var course = new Course(survey, targets);
+        offCourse = course.scale() > LARGE_MOVE_BANDS;
+        return finish(allocator.first(course, round), round);
     }
 
     @Override
     public Optional<Plan> revise(long nowMillis) {
         double nowSeconds = seconds(nowMillis);
         boolean round = nowSeconds > roundSeconds + Holds.ROUND_SECONDS - Forecast.STEP_SECONDS / 2;
-        if (targets.isEmpty() || (!round && nowSeconds < commandedSeconds + LEAST_REVISION_GAP_SECONDS)) {
+        if (targets.isEmpty() || !(round || isWorthALook(nowSeconds))) {
             return Optional.empty();
         }
         survey(nowSeconds, 0);
         var course = new Course(survey, targets);
-        if (!round && !survey.isUrgent() && !course.needsSteering()) {
+        offCourse = course.needsSteering();
+        boolean renewing = round || survey.isUrgent();
+        if (!renewing && !offCourse) {
             return Optional.empty();
         }
-        List<Lever> levers = Lever.of(survey.tiers, targets.newest(), round);
-        double[] moves = steer(course, levers, false);
-        if (!round
-                && !survey.isUrgent()
-                && Math.abs(java.util.Arrays.stream(moves).sum()) < LEAST_CORRECTION) {
-            return Optional.empty();
-        }
-        return Optional.of(split(levers, moves, round))
+        return allocator
+                .correction(course, round, renewing)
+                .map(plan -> finish(plan, round))
                 .filter(plan -> plan.setpoints().getSlotsCount() > 0);
     }
 
-    private double[] steer(Course course, List<Lever> levers, boolean firstRevision) {
-        Targets.Target target = targets.newest();
-        double toTarget = (target.watts - survey.allocatedWatts()) / target.bandWatts;
-        double lostToGain = 0;
-        for (Tier tier : survey.tiers) {
-            lostToGain += tier.levelWatts;
-        }
-        lostToGain = (survey.allocatedWatts() - lostToGain) / target.bandWatts;
-        boolean keepSum = firstRevision && Math.abs(lostToGain) + Math.abs(survey.heldWatts()) / target.bandWatts < 1;
-        double slack = keepSum ? ALLOCATED_BAND_SHARE : Double.POSITIVE_INFINITY;
-        return new Steering(course, levers, toTarget - slack, toTarget + slack).solve();
+    /** A survey reads every unit, so between rounds one is taken only at a slow pace or for a reason. */
+    private boolean isWorthALook(double nowSeconds) {
+        judgeMakers(nowSeconds);
+        return nowSeconds > commandedSeconds + LEAST_REVISION_GAP_SECONDS
+                && (offCourse
+                        || makers.values().stream().anyMatch(maker -> maker.isFading(nowSeconds))
+                        || nowSeconds > survey.nowSeconds() + CALM_SURVEY_SECONDS
+                        || Math.abs(surprisedWatts) > ALARM_BANDS * targets.newest().bandWatts);
     }
 
-    private Plan split(List<Lever> levers, double[] moves, boolean round) {
-        Targets.Target target = targets.newest();
-        double allocatedWatts = survey.allocatedWatts();
-        for (Tier tier : survey.tiers) {
-            double moveWatts = 0;
-            for (int lever = 0; lever < levers.size(); lever++) {
-                moveWatts += levers.get(lever).tier == tier ? moves[lever] * target.bandWatts : 0;
-            }
-            if (tier.count > 0) {
-                allocatedWatts += split.share(tier, moveWatts, round, target.bandWatts, survey.nowSeconds());
-            }
-        }
-        outreach.reachOut(survey, target);
+    private Plan finish(Plan plan, boolean round) {
         if (round) {
             roundSeconds = survey.nowSeconds();
         }
-        double restWatts = target.watts - allocatedWatts - survey.heldWatts();
-        return new Plan(
-                commands.take(),
-                Math.round(allocatedWatts),
-                Math.round(survey.heldWatts()),
-                Math.abs(restWatts) < 0.9 * target.bandWatts ? 0 : Math.round(restWatts));
+        return plan;
     }
 
     @Override
@@ -201,22 +197,33 @@ final class PredictivePlanner implements Planner {
         if (target.isEmpty()) {
             return lastCall ? new Outlook.Unconfirmed(0, "this node has not followed the target") : new Outlook.Open();
         }
-        survey(seconds(nowMillis), 0);
+        survey(seconds(nowMillis), lastCall ? 0 : OUTLOOK_SURVEY_SECONDS);
         return Verdict.of(target.get(), survey, witness, lastCall);
     }
 
     @Override
     public Figures figures(long nowMillis) {
-        survey(seconds(nowMillis), 0);
+        survey(seconds(nowMillis), OUTLOOK_SURVEY_SECONDS);
         return Census.figures(units, makers.values(), survey, targets.isEmpty() ? 0 : targets.newest().watts);
     }
 
     private void survey(double nowSeconds, double oldestSeconds) {
-        if (surveyOutdated || nowSeconds - survey.nowSeconds() > oldestSeconds) {
-            survey.take(units, nowSeconds, Math.clamp(heardSeconds, nowSeconds - LONGEST_STALL_SECONDS, nowSeconds));
+        boolean commandedSince = oldestSeconds == 0 && commandedSeconds >= survey.nowSeconds();
+        if (surveyOutdated || commandedSince || Math.abs(nowSeconds - survey.nowSeconds()) > oldestSeconds) {
+            judgeMakers(nowSeconds);
+            survey.take(units, makers.values().stream().anyMatch(Maker::isQuiet), nowSeconds, listenedSeconds(nowSeconds));
+            surprisedWatts = 0;
             surveyOutdated = false;
         }
         targets.observe(survey.watts()[0], survey.nowSeconds());
+    }
+
+    private void judgeMakers(double nowSeconds) {
+        makers.values().forEach(maker -> maker.judge(listenedSeconds(nowSeconds)));
+    }
+
+    private double listenedSeconds(double nowSeconds) {
+        return Math.clamp(heardSeconds, nowSeconds - LONGEST_STALL_SECONDS, nowSeconds);
     }
 
     /** Counts from the first time given, so that a clock with any origin keeps its precision. */

@@ -1,36 +1,32 @@
 package tidewell.planner;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Firm power: what is left of some units' power after losing the worst failure domain, and random dropouts. */
 final class Reserve {
     /** Random dropouts take more than this many deviations one time in a thousand. */
     private static final double DEVIATIONS = 3.09;
 
-    private static final class Sums {
-        double meanWatts;
-        double variance;
+    private final double[] meanWatts;
+    private final double[] variance;
 
-        void add(double watts, double dropoutChance) {
-            meanWatts += (1 - dropoutChance) * watts;
-            variance += dropoutChance * (1 - dropoutChance) * watts * watts;
-        }
+    Reserve(int domains) {
+        meanWatts = new double[domains];
+        variance = new double[domains];
     }
 
-    private final Sums all = new Sums();
-    private final Map<Maker, Sums> domains = new HashMap<>();
-
-    void add(Maker domain, double watts, double dropoutChance) {
-        all.add(watts, dropoutChance);
-        domains.computeIfAbsent(domain, _ -> new Sums()).add(watts, dropoutChance);
+    void add(int domain, double watts, double dropoutChance) {
+        meanWatts[domain] += (1 - dropoutChance) * watts;
+        variance[domain] += dropoutChance * (1 - dropoutChance) * watts * watts;
     }
 
     long firmWatts() {
-        double firmWatts = domains.values().stream()
-                .mapToDouble(lost -> all.meanWatts
-                        - lost.meanWatts
-                        - DEVIATIONS * Math.sqrt(Math.max(0, all.variance - lost.variance)))
+        double allWatts = Arrays.stream(meanWatts).sum();
+        double allVariance = Arrays.stream(variance).sum();
+        double firmWatts = IntStream.range(0, meanWatts.length)
+                .mapToDouble(lost ->
+                        allWatts - meanWatts[lost] - DEVIATIONS * Math.sqrt(Math.max(0, allVariance - variance[lost])))
                 .min()
                 .orElse(0);
         return (long) Math.max(0, firmWatts);

@@ -161,7 +161,12 @@ final class Response {
         return rampWattsPerSecond;
     }
 
-    double gain() {
+    /** The gain is hardly less than this. */
+ double leastGain() {
+ return gain <= 1 ? gain : gain - 2 * deviation(GAIN);
+ }
+
+ double gain() {
         return gain;
     }
 }

@@ -29,6 +29,11 @@ final class Silences {
         }
     }
 
+    /** Whether all who fell silent together with such a unit are still counted here. */
+    boolean isRecent(double lastHeardSeconds) {
+        return bin(lastHeardSeconds) < BINS - NEIGHBOURS;
+    }
+
     /** When the silence of a unit that was last heard at this time most likely began. */
     double beganSeconds(double lastHeardSeconds) {
         int bin = bin(lastHeardSeconds);

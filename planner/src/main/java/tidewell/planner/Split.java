@@ -8,45 +8,34 @@ import java.util.Arrays;
  * move goes to all.
  */
 final class Split {
-    /** A unit with less slack than this is renewed by any revision, without waiting for a round. */
-    static final double OVERDUE_SECONDS = -0.35;
-
     /** A unit's step in a small move, as a share of nameplate: well above its meter's noise, and within its ramp. */
-    private static final double STRIDE = Tune.of("stride", 0.08);
+    private static final double STRIDE = Tune.of("stride", 0.12);
 
-    /** However small a move is, this many units share it, so that the errors in what was learned of them cancel. */
+    /** However small a move is, about this many units share it, so that the errors in what was learned cancel. */
     private static final int FEWEST_MOVED = (int) Tune.of("fewest", 16);
-
-    /** An idle unit is sent a zero this often, to learn whether and how fast commands get through. */
-    private static final double IDLE_CHECK_SECONDS = 15;
-
-    /** A setpoint this share of nameplate beyond usable power is taken back at once: the limit may lift again. */
-    private static final double OVERCOMMITTED = 0.03;
 
     /** How far the units of a tier are moved toward their fair shares in one round, in all, as a share of the band. */
     private static final double LEVELLING_BANDS = Tune.of("levelling", 0.7);
 
+    private static final float UNCHANGED = Float.NaN;
+
+    private final Sheet sheet;
     private final Commands commands;
-    private float[] newWatts = {};
-    private float[] fairWatts = {};
+
+    // By the tier's rows. Between splits every goal is UNCHANGED.
+    private float[] newGoalWatts = {};
     private float[] roomWatts = {};
-    private boolean[] commanded = {};
+    private int[] commandedRows = {};
+    private int commandedCount;
 
-    Split(Commands commands) {
+    // The tier in hand, and its fair shares at its new level.
+    private Tier tier = new Tier(true);
+    private Fill fill = new Fill(0, 0);
+    private int levelSign;
+
+    Split(Sheet sheet, Commands commands) {
+        this.sheet = sheet;
         this.commands = commands;
-    }
-
-    /** How long a steerable unit can go without a command. */
-    static double slackSeconds(TrackedUnit unit, double setpointWatts, double holdEndSeconds, double nowSeconds) {
-        if (setpointWatts == 0) {
-            double checkSeconds = unit.link.sentSeconds() + IDLE_CHECK_SECONDS * (1 + unit.phase()) - nowSeconds;
-            return !unit.isActive() ? IDLE_CHECK_SECONDS : checkSeconds > 0 ? checkSeconds : 0;
-        }
-        double excessWatts =
-                Math.abs(setpointWatts) * unit.response.gain() - unit.usableWatts(setpointWatts > 0 ? 1 : -1);
-        return excessWatts > OVERCOMMITTED * unit.nameplateWatts
-                ? 2 * OVERDUE_SECONDS
-                : Holds.slackSeconds(unit, holdEndSeconds, nowSeconds);
     }
 
     /**
@@ -55,132 +44,90 @@ final class Split {
      * @param round whether this revision is a round of renewals
      */
     double share(Tier tier, double moveWatts, boolean round, double bandWatts, double nowSeconds) {
-        if (newWatts.length < tier.count) {
-            newWatts = new float[tier.units.length];
-            fairWatts = new float[tier.units.length];
-            roomWatts = new float[tier.units.length];
-            commanded = new boolean[tier.units.length];
+        if (newGoalWatts.length < tier.count) {
+            newGoalWatts = new float[tier.slots.length];
+            roomWatts = new float[tier.slots.length];
+            commandedRows = new int[tier.slots.length];
+            Arrays.fill(newGoalWatts, UNCHANGED);
         }
-        System.arraycopy(tier.goalWatts, 0, newWatts, 0, tier.count);
-        Arrays.fill(commanded, 0, tier.count, false);
+        this.tier = tier;
         double levelWatts = tier.levelWatts + moveWatts;
-        findFairShares(tier, levelWatts);
-        double leftWatts = moveWatts - renew(tier, round ? Holds.ROUND_SECONDS : OVERDUE_SECONDS);
+        levelSign = levelWatts > 0 ? 1 : -1;
+        fill = Fill.of(Math.abs(levelWatts), tier.side(levelSign).preferredWatts, tier.side(levelSign).usableWatts);
+        double leftWatts = moveWatts - renew(round ? Tier.DUE_IN_ROUND : Tier.DUE_NOW);
         if (round) {
-            leftWatts -= level(tier, bandWatts);
+            leftWatts -= level(bandWatts);
         }
         if (Math.abs(leftWatts) >= 1) {
-            move(tier, leftWatts, levelWatts, bandWatts);
+            move(leftWatts > 0 ? 1 : -1, Math.abs(leftWatts), bandWatts);
         }
-        return send(tier, nowSeconds);
+        return send(nowSeconds);
     }
 
-    /** Water-filling in two layers: first what the units' energy favours, and only then the rest of their power. */
-    private void findFairShares(Tier tier, double levelWatts) {
-        int sign = levelWatts > 0 ? 1 : -1;
-        Tier.Side side = tier.side(sign);
-        double first = Math.min(1, Math.abs(levelWatts) / Math.max(1, side.preferredWatts));
-        double second = Math.clamp(
-                (Math.abs(levelWatts) - side.preferredWatts) / Math.max(1, side.usableWatts - side.preferredWatts),
-                0,
-                1);
-        for (int row = 0; row < tier.count; row++) {
-            TrackedUnit unit = tier.units[row];
-            fairWatts[row] = (float)
-                    (sign * ((first - second) * Tier.preferredWatts(unit, sign) + second * unit.usableWatts(sign)));
-        }
-    }
-
-    private double renew(Tier tier, double withinSeconds) {
+    private double renew(int due) {
         double movedWatts = 0;
         for (int row = 0; row < tier.count; row++) {
-            if (tier.slackSeconds[row] < withinSeconds && tier.spareCommands[row] > 0) {
-                TrackedUnit unit = tier.units[row];
-                double watts = Math.clamp(newWatts[row], -unit.usableWatts(-1), unit.usableWatts(1));
-                movedWatts += shift(row, watts - newWatts[row]);
+            if (tier.is(row, due)) {
+                double goalWatts = goalWatts(row);
+                movedWatts += shift(row, Math.clamp(goalWatts, -usableWatts(row, -1), usableWatts(row, 1)) - goalWatts);
             }
         }
         return movedWatts;
     }
 
     /** Brings units that are far from their share nearer to it. This is how one that has come back is ramped in. */
-    private double level(Tier tier, double bandWatts) {
+    private double level(double bandWatts) {
         double leftWatts = LEVELLING_BANDS * bandWatts;
         double movedWatts = 0;
-        for (int i = 0, row = tier.cursor % tier.count; i < tier.count && leftWatts > 0; i++) {
-            double strideWatts = STRIDE * tier.units[row].nameplateWatts;
-            double offWatts = fairWatts[row] - newWatts[row];
-            boolean opposed = fairWatts[row] * newWatts[row] <= 0 && newWatts[row] != 0;
-            if ((opposed || Math.abs(offWatts) > strideWatts)
-                    && (commanded[row] || newWatts[row] == 0)
-                    && tier.mayMove(row)) {
-                double watts =
-                        Math.min(Math.min(Math.abs(offWatts), 2 * strideWatts), Math.min(leftWatts, bandWatts / 4));
+        for (int turn = 0; turn < tier.count && leftWatts > 0; turn++) {
+            int row = rowInTurn(turn);
+            double goalWatts = goalWatts(row);
+            double offWatts = fairWatts(row) - goalWatts;
+            boolean astray = levelSign * goalWatts < 0 || Math.abs(offWatts) > strideWatts(row);
+            if (astray && (isCommanded(row) || goalWatts == 0) && tier.is(row, Tier.MAY_MOVE)) {
+                double watts = Math.min(Math.min(Math.abs(offWatts), strideWatts(row)), Math.min(leftWatts, bandWatts / 4));
                 movedWatts += shift(row, Math.copySign(watts, offWatts));
                 leftWatts -= watts;
             }
-            row = row + 1 == tier.count ? 0 : row + 1;
         }
         return movedWatts;
     }
 
-    private void move(Tier tier, double moveWatts, double levelWatts, double bandWatts) {
-        int sign = moveWatts > 0 ? 1 : -1;
-        double leftWatts = Math.abs(moveWatts);
-        double largestStepWatts = Math.max(bandWatts, leftWatts) / 4;
-        double stepsWatts = 0;
-        double renewedStepsWatts = 0;
-        int movable = 0;
-        for (int row = 0; row < tier.count; row++) {
-            double strideWatts = STRIDE * tier.units[row].nameplateWatts;
-            roomWatts[row] = (float) Math.min(
-                    Math.min(strideWatts, largestStepWatts), room(tier, row, sign, strideWatts / 2, levelWatts));
-            stepsWatts += roomWatts[row];
-            renewedStepsWatts += commanded[row] ? roomWatts[row] : 0;
-            movable += roomWatts[row] > 0 ? 1 : 0;
-        }
-        if (renewedStepsWatts >= 2 * leftWatts && renewedStepsWatts * movable >= FEWEST_MOVED * stepsWatts) {
-            stepInTurn(tier, sign, leftWatts, leftWatts / renewedStepsWatts * 4, true);
-        } else if (stepsWatts >= leftWatts) {
-            stepInTurn(
-                    tier,
-                    sign,
-                    leftWatts,
-                    leftWatts / stepsWatts * Math.max(1, (double) movable / FEWEST_MOVED),
-                    false);
-        } else {
-            leftWatts -= spread(tier, sign, leftWatts, 0, levelWatts);
-            spread(tier, sign, leftWatts, Double.POSITIVE_INFINITY, moveWatts);
-        }
-    }
-
-    /** How far a unit can go, if it may pass its fair share by the lead but never work against the level. */
-    private double room(Tier tier, int row, int sign, double leadWatts, double levelWatts) {
-        double limitWatts = sign * levelWatts > 0 ? tier.units[row].usableWatts(sign) : 0;
-        double watts = Math.min(limitWatts, sign * fairWatts[row] + leadWatts) - sign * newWatts[row];
-        return watts > 0 && tier.mayMove(row) ? watts : 0;
-    }
-
-    private void stepInTurn(Tier tier, int sign, double moveWatts, double share, boolean onlyRenewed) {
+    /** Units that get a command anyway go first, then others in turn, and only then all of them, as far as it takes. */
+    private void move(int sign, double moveWatts, double bandWatts) {
+        double largestStepWatts = moveWatts / Math.min(FEWEST_MOVED, Math.max(1, tier.count / 2));
         double leftWatts = moveWatts;
-        int row = tier.cursor % tier.count;
-        for (int i = 0; i < tier.count && leftWatts > 0; i++) {
-            if (roomWatts[row] > 0 && (commanded[row] || !onlyRenewed)) {
-                leftWatts -= sign * shift(row, sign * Math.min(leftWatts, Math.min(1, share) * roomWatts[row]));
+        if (moveWatts < STRIDE * tier.swingWatts() / 4) {
+            largestStepWatts = Math.max(largestStepWatts, bandWatts / FEWEST_MOVED / FEWEST_MOVED);
+            for (int i = 0, renewed = commandedCount; i < renewed && leftWatts > 0; i++) {
+                leftWatts -= step(commandedRows[i], sign, Math.min(leftWatts, largestStepWatts));
             }
-            row = row + 1 == tier.count ? 0 : row + 1;
+            int turn = 0;
+            for (; turn < tier.count && leftWatts > 0; turn++) {
+                int row = rowInTurn(turn);
+                leftWatts -= isCommanded(row) ? 0 : step(row, sign, Math.min(leftWatts, largestStepWatts));
+            }
+            tier.cursor = rowInTurn(turn % tier.count);
         }
-        tier.cursor = row;
+        leftWatts -= spread(sign, leftWatts, false);
+        spread(sign, leftWatts, true);
+    }
+
+    private double step(int row, int sign, double mostWatts) {
+        double strideWatts = strideWatts(row);
+        double watts = Math.min(Math.min(mostWatts, strideWatts), fairRoomWatts(row, sign, strideWatts / 2));
+        return watts > 0 ? sign * shift(row, sign * watts) : 0;
     }
 
     /** Moves every unit by the same share of its room, and returns how much that placed. */
-    private double spread(Tier tier, int sign, double moveWatts, double leadWatts, double levelWatts) {
+    private double spread(int sign, double moveWatts, boolean pastFairShares) {
         if (moveWatts < 1) {
             return 0;
         }
         double sumWatts = 0;
         for (int row = 0; row < tier.count; row++) {
-            roomWatts[row] = (float) room(tier, row, sign, leadWatts, levelWatts);
+            roomWatts[row] = (float)
+                    (pastFairShares ? roomWatts(row, sign, usableWatts(row, sign)) : fairRoomWatts(row, sign, 0));
             sumWatts += roomWatts[row];
         }
         double share = Math.min(1, moveWatts / Math.max(1, sumWatts));
@@ -192,22 +139,63 @@ final class Split {
         return share * sumWatts;
     }
 
+    /** How far a unit can go, if it may pass its fair share by the lead but never work against the tier. */
+    private double fairRoomWatts(int row, int sign, double leadWatts) {
+        double limitWatts = sign == levelSign ? usableWatts(row, sign) : 0;
+        double wantedWatts = sign * fairWatts(row) + leadWatts;
+        return roomWatts(row, sign, wantedWatts < limitWatts ? wantedWatts : limitWatts);
+    }
+
+    private double roomWatts(int row, int sign, double limitWatts) {
+        double watts = limitWatts - sign * goalWatts(row);
+        return watts > 0 && tier.is(row, Tier.MAY_MOVE) ? watts : 0;
+    }
+
     private double shift(int row, double watts) {
-        commanded[row] = true;
-        newWatts[row] += (float) watts;
+        if (!isCommanded(row)) {
+            commandedRows[commandedCount++] = row;
+        }
+        newGoalWatts[row] = (float) (goalWatts(row) + watts);
         return watts;
     }
 
-    private double send(Tier tier, double nowSeconds) {
+    private double send(double nowSeconds) {
         double changeWatts = 0;
-        for (int row = 0; row < tier.count; row++) {
-            if (commanded[row]) {
-                TrackedUnit unit = tier.units[row];
-                int watts = (int) Math.rint(newWatts[row] / unit.response.gain());
-                commands.add(unit.slot, watts, Holds.seconds(unit, nowSeconds));
-                changeWatts += watts - tier.setpointWatts[row];
-            }
+        for (int i = 0; i < commandedCount; i++) {
+            int row = commandedRows[i];
+            int slot = tier.slots[row];
+            int watts = (int) Math.rint(newGoalWatts[row] / sheet.value(slot, Sheet.GAIN));
+            commands.add(slot, watts, Holds.seconds(slot, nowSeconds));
+            changeWatts += watts - (double) sheet.value(slot, Sheet.SETPOINT_WATTS);
+            newGoalWatts[row] = UNCHANGED;
         }
+        commandedCount = 0;
         return changeWatts;
+    }
+
+    private int rowInTurn(int turn) {
+        int row = (tier.cursor < tier.count ? tier.cursor : 0) + turn;
+        return row < tier.count ? row : row - tier.count;
+    }
+
+    private boolean isCommanded(int row) {
+        return !Float.isNaN(newGoalWatts[row]);
+    }
+
+    private double goalWatts(int row) {
+        return isCommanded(row) ? newGoalWatts[row] : sheet.value(tier.slots[row], Sheet.GOAL_WATTS);
+    }
+
+    private double fairWatts(int row) {
+        int preferred = levelSign > 0 ? Sheet.UP_PREFERRED_WATTS : Sheet.DOWN_PREFERRED_WATTS;
+        return levelSign * fill.watts(sheet.value(tier.slots[row], preferred), usableWatts(row, levelSign));
+    }
+
+    private double usableWatts(int row, int sign) {
+        return sheet.value(tier.slots[row], sign > 0 ? Sheet.UP_WATTS : Sheet.DOWN_WATTS);
+    }
+
+    private double strideWatts(int row) {
+        return STRIDE * sheet.value(tier.slots[row], Sheet.NAMEPLATE_WATTS);
     }
 }

@@ -14,7 +14,7 @@ final class Steering {
     private static final int MAX_ITERATIONS = 25;
     private static final int MAX_HALVINGS = 8;
     private static final double CONVERGED = 0.002;
-    private static final double ALLOCATION_WEIGHT = Tune.of("wa", 3);
+    private static final double ALLOCATION_WEIGHT = Tune.of("wa", 20);
 
     private final Course course;
     private final List<Lever> levers;
@@ -32,7 +32,14 @@ final class Steering {
     /** For each lever and move, how far the tier then is from its present level. */
     private double[] offsets;
 
-    Steering(Course course, List<Lever> levers, double leastSum, double mostSum) {
+    /** The first move of each lever, and the {@link Course#risk} of the path that they begin. */
+    record Moves(double[] bands, double risk) {
+        double sum() {
+            return Arrays.stream(bands).sum();
+        }
+    }
+
+    private Steering(Course course, List<Lever> levers, double leastSum, double mostSum) {
         this.course = course;
         this.levers = levers;
         this.leastSum = leastSum;
@@ -42,15 +49,19 @@ final class Steering {
         Arrays.setAll(offsets, i -> levers.get(i / MOVES).within(0));
     }
 
-    /** The first move of each lever, in bands. */
-    double[] solve() {
+    /** The first moves are kept near a sum between these two, in bands. */
+    static Moves solve(Course course, List<Lever> levers, double leastSum, double mostSum) {
+        return new Steering(course, levers, leastSum, mostSum).solve();
+    }
+
+    private Moves solve() {
         descend();
         if (course.giveUp(path)) {
             descend();
         }
         double[] first = new double[levers.size()];
         Arrays.setAll(first, lever -> offsets[lever * MOVES]);
-        return first;
+        return new Moves(first, course.risk(path));
     }
 
     private void descend() {
@@ -79,7 +90,7 @@ final class Steering {
     /** Leaves the path of these offsets, and the slope and curvature of its cost, in the fields. */
     private double cost(double[] trial) {
         System.arraycopy(course.free(), 0, path, 0, path.length);
-        double cost = ALLOCATION_WEIGHT * Math.pow(sumExcess(trial), 2) / course.scale();
+        double cost = ALLOCATION_WEIGHT * Math.pow(sumExcess(trial), 2);
         for (int lever = 0; lever < levers.size(); lever++) {
             levers.get(lever).addResponse(trial, lever * MOVES, path);
             for (int move = 0; move < MOVES; move++) {
@@ -112,7 +123,7 @@ final class Steering {
         var problem = new BoxedQuadratic(size);
         double[] weighted = new double[STEPS + 1];
         double excess = sumExcess(offsets);
-        double sumWeight = excess == 0 ? 0 : ALLOCATION_WEIGHT / course.scale();
+        double sumWeight = excess == 0 ? 0 : ALLOCATION_WEIGHT;
         for (int i = 0; i < size; i++) {
             Lever lever = levers.get(i / MOVES);
             problem.bound(i, lever.least() - offsets[i], lever.most() - offsets[i]);

@@ -25,6 +25,11 @@ final class Stretch {
         return startWatts;
     }
 
+    /** How much of the power at the start the limits no longer allow. */
+    double cutWatts() {
+        return startWatts - limited(startWatts);
+    }
+
     /** Where power settles under a step of the schedule. */
     double goalWatts(int step, double gain) {
         return limited(gain * schedule.watts(step));

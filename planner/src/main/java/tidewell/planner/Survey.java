@@ -20,7 +20,9 @@ final class Survey {
     /** The units that are silent, or that do not hear their commands. */
     final List<TrackedUnit> outOfReach = new ArrayList<>();
 
-    private final Substitution substitution;
+    final Sheet sheet;
+
+ private final Substitution substitution;
     private final Witness witness;
     private final Stretch stretch = new Stretch();
     private final Forecast certain = new Forecast();
@@ -36,14 +38,15 @@ final class Survey {
     private double deafWatts;
     private boolean urgent;
 
-    Survey(Substitution substitution, Witness witness) {
+    Survey(Substitution substitution, Sheet sheet, Witness witness) {
+ this.sheet = sheet;
         this.substitution = substitution;
         this.witness = witness;
         Arrays.setAll(tiers, tier -> new Tier(tier < Tier.CLASSES));
     }
 
     /** Silence is judged as of {@code listenedSeconds}, so that a stall of this process is not blamed on the units. */
-    void take(List<TrackedUnit> units, double nowSeconds, double listenedSeconds) {
+    void take(List<TrackedUnit> units, boolean anyMakerQuiet, double nowSeconds, double listenedSeconds) {
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;
         Arrays.stream(tiers).forEach(Tier::clear);
@@ -54,15 +57,13 @@ final class Survey {
         witness.startSurvey(nowSeconds);
         allocatedWatts = heldWatts = deafWatts = 0;
         urgent = false;
-        for (TrackedUnit unit : units) {
-            boolean answering = isAnswering(unit);
-            if (answering && !unit.link.isDeaf()) {
-                addSteerable(unit);
+        for (int slot = 0; slot < units.size(); slot++) {
+            if (nowSeconds < sheet.seconds(slot, Sheet.ENOUGH_UNTIL) && !(anyMakerQuiet && units.get(slot).maker.isQuiet())) {
+                certain.add(sheet, slot);
+                witness.awaited(sheet, slot);
+                addSteerable(slot);
             } else {
-                outOfReach.add(unit);
-                if (!answering) {
-                    silences.add(unit.link.heardSeconds());
-                }
+                examine(units.get(slot));
             }
         }
         outOfReach.forEach(this::addOutOfReach);
@@ -73,25 +74,41 @@ final class Survey {
     }
 
     boolean isAnswering(TrackedUnit unit) {
-        return unit.link.answering(listenedSeconds) && !unit.maker.isQuiet(listenedSeconds);
+        return unit.link.answering(listenedSeconds) && !unit.maker.isQuiet();
     }
 
-    private void addSteerable(TrackedUnit unit) {
-        double arrivesSeconds = nowSeconds + COMMIT_SECONDS + unit.link.latencySeconds();
-        double endSeconds = unit.orders.write(stretch.schedule, Double.POSITIVE_INFINITY, arrivesSeconds);
-        unit.limit(stretch);
-        double setpointWatts = stretch.schedule.lastWatts();
-        double goalWatts = stretch.goalWatts(stretch.schedule.steps() - 1, unit.response.gain());
-        if (unit.watts() != 0 || stretch.schedule.steps() > 1) {
-            certain.add(unit, stretch);
-            witness.awaited(unit, goalWatts < 0 ? goalWatts : 0, goalWatts > 0 ? goalWatts : 0);
+    private void examine(TrackedUnit unit) {
+        boolean answering = isAnswering(unit);
+        if (!answering || unit.link.isDeaf()) {
+            outOfReach.add(unit);
+            if (!answering) {
+                silences.add(unit.link.heardSeconds());
+            }
+            return;
         }
+        sheet.write(unit, stretch, nowSeconds);
+        certain.add(unit, stretch);
+        if (unit.link.isTimed()) {
+            witness.awaited(sheet, unit.slot);
+        } else {
+            witness.missed(unit);
+        }
+        addSteerable(unit.slot);
+    }
+
+    private void addSteerable(int slot) {
+        double setpointWatts = sheet.value(slot, Sheet.SETPOINT_WATTS);
+        double slackSeconds = sheet.seconds(slot, Sheet.RENEW_BY) - nowSeconds;
+        double spare = Link.spareCommands(sheet.seconds(slot, Sheet.COMMANDS_PAID_UNTIL), nowSeconds);
+        boolean overdue = slackSeconds < -Holds.OVERDUE_SECONDS && setpointWatts != 0 && spare >= 1;
+        // A move leaves the unit enough of its budget for a renewal.
+        int flags = (spare >= 2 ? Tier.MAY_MOVE : 0)
+                | (slackSeconds < Holds.ROUND_SECONDS && spare >= 1 ? Tier.DUE_IN_ROUND : 0)
+                | (overdue ? Tier.DUE_NOW : 0);
+        int standing = nowSeconds >= sheet.seconds(slot, Sheet.TRUSTED_FROM) ? 0 : Tier.CLASSES;
+        tiers[standing + sheet.lagClass(slot)].add(sheet, slot, flags);
         allocatedWatts += setpointWatts;
-        double slackSeconds = Split.slackSeconds(unit, setpointWatts, endSeconds, nowSeconds);
-        int spare = unit.link.spareCommands(nowSeconds);
-        urgent |= slackSeconds < Split.OVERDUE_SECONDS && spare > 0;
-        int standing = unit.link.trusted(nowSeconds) ? 0 : Tier.CLASSES;
-        tiers[standing + Tier.classOf(unit)].add(unit, setpointWatts, goalWatts, slackSeconds, spare);
+        urgent |= overdue;
     }
 
     private void addOutOfReach(TrackedUnit unit) {
@@ -101,10 +118,10 @@ final class Survey {
             return;
         }
         boolean answering = isAnswering(unit);
-        if (unit.link.isDeaf()) {
+        if (unit.link.isDeaf() || unit.link.isBackedUp()) {
             unit.cutSeconds = Double.NEGATIVE_INFINITY;
-        } else if (!isDated(unit) || unit.cutSeconds < unit.link.heardSeconds()) {
-            unit.cutSeconds = silences.beganSeconds(unit.link.heardSeconds());
+        } else if (silences.isRecent(unit.link.heardSeconds()) || unit.cutSeconds < unit.link.heardSeconds()) {
+            unit.cutSeconds = silences.beganSeconds(unit.link.heardSeconds()) + unit.link.skewSeconds();
         }
         unit.presumedTripped |= !answering && seemsTripped(unit);
         if (unit.presumedTripped) {
@@ -112,7 +129,7 @@ final class Survey {
         }
         unit.orders.write(stretch.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
         unit.limit(stretch);
-        boolean explained = answering || unit.link.isClosed() || unit.maker.isCloudDown(listenedSeconds);
+        boolean explained = answering || unit.link.isClosed() || unit.maker.isCloudDown();
         (explained ? certain : doubtful).add(unit, stretch);
         double setpointWatts = stretch.schedule.wattsAt(nowSeconds + TAKES_EFFECT_SECONDS);
         if (answering) {
@@ -126,7 +143,7 @@ final class Survey {
         return switch (substitution) {
             case AT_ONCE -> true;
             case AT_HOLD_END -> false;
-            case BY_EVIDENCE -> !unit.link.isClosed() && unit.maker.hasLostItsUnits(listenedSeconds);
+            case BY_EVIDENCE -> !unit.link.isClosed() && unit.maker.hasLostItsUnits();
         };
     }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 /** The recent targets, and the corridor that they make. */
 final class Targets {
     private static final int MAX_REMEMBERED = 128;
+    private static final long AT_REST = -1;
 
     static final class Target {
         final long epoch;
@@ -39,7 +40,7 @@ final class Targets {
         targets.removeIf(known -> known.epoch >= target.epoch);
         if (targets.isEmpty()) {
             // Before its first target a pool is at rest, so the way up from there is inside the corridor.
-            targets.add(new Target(-1, 0, 0, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY));
+            targets.add(new Target(AT_REST, 0, 0, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY));
         } else if (targets.size() == MAX_REMEMBERED) {
             targets.removeFirst();
         }
@@ -65,6 +66,19 @@ final class Targets {
         return targets.reversed().stream()
                 .takeWhile(target -> target.deadlineSeconds > nowSeconds)
                 .toList();
+    }
+
+    /** How much of the newest target has been asked without a break since a time. */
+    double lastingWatts(double sinceSeconds) {
+        double sign = Math.signum(newest().watts);
+        double watts = Double.POSITIVE_INFINITY;
+        for (Target target : targets.reversed()) {
+            watts = target.epoch == AT_REST ? watts : Math.min(watts, sign * target.watts);
+            if (target.dueSeconds <= sinceSeconds) {
+                break;
+            }
+        }
+        return Math.max(0, watts);
     }
 
     void observe(double watts, double nowSeconds) {

@@ -7,26 +7,22 @@ final class Tier {
     /** The slowest lag of each class but the last. */
     private static final double[] LAG_SECONDS = {0.6, 0.85, 1.25, 2, 3.2};
 
-    static final int CLASSES = LAG_SECONDS.length + 1;
+    static final int CLASSES = 6;
 
     /** A lag counts the time to ramp through this share of nameplate. */
     private static final double TYPICAL_MOVE = 0.1;
 
-    /** A unit that can keep up its full power this long is loaded in full before the emptier ones are. */
-    private static final double AMPLE_SECONDS = 1.5 * 3600;
-
-    /** A correction leaves a unit enough of its command budget for a renewal. */
-    private static final int COMMANDS_TO_MOVE = 2;
+    // When a unit needs a command, and whether its budget of commands allows more than that.
+    static final byte DUE_IN_ROUND = 1;
+    static final byte DUE_NOW = 2;
+    static final byte MAY_MOVE = 4;
 
     /** False for units on probation, which are loaded only when the others are not enough. */
     final boolean trusted;
 
     // A row for each unit.
-    TrackedUnit[] units = new TrackedUnit[0];
-    float[] goalWatts = new float[0];
-    float[] setpointWatts = new float[0];
-    float[] slackSeconds = new float[0];
-    byte[] spareCommands = new byte[0];
+    int[] slots = {};
+    byte[] flags = {};
     int count;
 
     /** Where the next small move starts looking for units, so that all take their turn. */
@@ -39,9 +35,12 @@ final class Tier {
     double levelWatts;
 
     double meteredWatts;
-    private double weight;
+
+    // Over the units that may be moved, the first as the weight of the next three.
+    private double swingWatts;
     private double delayWeighted;
     private double tauWeighted;
+    private double gainWeighted;
     private double rampWattsPerSecond;
 
     /** The tier's sums in one direction. All are positive. */
@@ -49,7 +48,7 @@ final class Tier {
         double usableWatts;
         double preferredWatts;
 
-        /** How much further the units that may be commanded now can go. */
+        /** How much further the units that may be moved can go. */
         double roomWatts;
     }
 
@@ -69,74 +68,69 @@ final class Tier {
         return lagClass;
     }
 
-    /** The part of a unit's usable power that its energy makes it fair to use, so that all run empty together. */
-    static double preferredWatts(TrackedUnit unit, int sign) {
-        double byEnergyWatts = unit.charge.joules(sign) * (1 / AMPLE_SECONDS);
-        return byEnergyWatts < unit.usableWatts(sign) ? byEnergyWatts : unit.usableWatts(sign);
-    }
-
     void clear() {
         count = 0;
-        levelWatts = meteredWatts = weight = delayWeighted = tauWeighted = rampWattsPerSecond = 0;
+        levelWatts = meteredWatts = swingWatts = delayWeighted = tauWeighted = gainWeighted = rampWattsPerSecond = 0;
         up.usableWatts = up.preferredWatts = up.roomWatts = 0;
         down.usableWatts = down.preferredWatts = down.roomWatts = 0;
     }
 
-    void add(TrackedUnit unit, double setpoint, double goal, double slack, int spare) {
-        if (count == units.length) {
-            grow();
+    void add(Sheet sheet, int slot, int unitFlags) {
+        if (count == slots.length) {
+            slots = Arrays.copyOf(slots, Math.max(16, 2 * count));
+            flags = Arrays.copyOf(flags, slots.length);
         }
-        units[count] = unit;
-        setpointWatts[count] = (float) setpoint;
-        goalWatts[count] = (float) goal;
-        slackSeconds[count] = (float) slack;
-        spareCommands[count++] = (byte) spare;
-        levelWatts += goal;
-        meteredWatts += unit.watts();
-        up.usableWatts += unit.usableWatts(1);
-        down.usableWatts += unit.usableWatts(-1);
-        up.preferredWatts += preferredWatts(unit, 1);
-        down.preferredWatts += preferredWatts(unit, -1);
-        double swingWatts = unit.usableWatts(1) + unit.usableWatts(-1);
-        if (spare >= COMMANDS_TO_MOVE && swingWatts > 0) {
-            up.roomWatts += unit.usableWatts(1) - goal;
-            down.roomWatts += unit.usableWatts(-1) + goal;
-            weight += swingWatts;
-            delayWeighted += swingWatts * (unit.link.latencySeconds() + unit.response.deadSeconds());
-            tauWeighted += swingWatts * unit.response.tauSeconds();
-            rampWattsPerSecond += unit.response.rampWattsPerSecond();
+        slots[count] = slot;
+        flags[count++] = (byte) unitFlags;
+        double goalWatts = sheet.value(slot, Sheet.GOAL_WATTS);
+        double upWatts = sheet.value(slot, Sheet.UP_WATTS);
+        double downWatts = sheet.value(slot, Sheet.DOWN_WATTS);
+        levelWatts += goalWatts;
+        meteredWatts += sheet.value(slot, Sheet.WATTS);
+        up.usableWatts += upWatts;
+        down.usableWatts += downWatts;
+        up.preferredWatts += sheet.value(slot, Sheet.UP_PREFERRED_WATTS);
+        down.preferredWatts += sheet.value(slot, Sheet.DOWN_PREFERRED_WATTS);
+        double swing = upWatts + downWatts;
+        if ((unitFlags & MAY_MOVE) != 0 && swing > 0) {
+            up.roomWatts += upWatts - goalWatts;
+            down.roomWatts += downWatts + goalWatts;
+            swingWatts += swing;
+            delayWeighted += swing * sheet.value(slot, Sheet.DELAY_SECONDS);
+            tauWeighted += swing * sheet.value(slot, Sheet.TAU_SECONDS);
+            gainWeighted += swing * sheet.value(slot, Sheet.GAIN);
+            rampWattsPerSecond += sheet.value(slot, Sheet.RAMP_WATTS_PER_SECOND);
         }
     }
 
-    private void grow() {
-        int size = Math.max(16, count + count / 2);
-        units = Arrays.copyOf(units, size);
-        goalWatts = Arrays.copyOf(goalWatts, size);
-        setpointWatts = Arrays.copyOf(setpointWatts, size);
-        slackSeconds = Arrays.copyOf(slackSeconds, size);
-        spareCommands = Arrays.copyOf(spareCommands, size);
-    }
-
-    boolean mayMove(int row) {
-        return spareCommands[row] >= COMMANDS_TO_MOVE;
+    boolean is(int row, int flag) {
+        return (flags[row] & flag) != 0;
     }
 
     Side side(int sign) {
         return sign > 0 ? up : down;
     }
 
-    /** The whole range, both ways, of the units that may be commanded now. */
+    /** The whole range, both ways, of the units that may be moved. */
     double swingWatts() {
-        return weight;
+        return swingWatts;
     }
 
     /** From a command leaving until power starts to move. */
     double delaySeconds() {
-        return delayWeighted / weight;
+        return delayWeighted / swingWatts;
     }
 
     double tauSeconds() {
-        return tauWeighted / weight;
+        return tauWeighted / swingWatts;
+    }
+
+    double lagSeconds() {
+        return delaySeconds() + tauSeconds();
+    }
+
+    double gain() {
+        return gainWeighted / swingWatts;
     }
 
     double rampWattsPerSecond() {

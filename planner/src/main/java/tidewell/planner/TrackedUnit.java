@@ -5,13 +5,19 @@ import tidewell.protocol.unit.Report;
 
 /** All that is believed of one unit, kept up to date by its reports and commands. */
 final class TrackedUnit {
-    private static final double GOLDEN_RATIO = 0.618_033_988_749_895;
+    
 
     /** Commands are remembered this much longer than the dead time, which may itself be wrong. */
     private static final double MEMORY_SECONDS = 1;
 
     /** No battery gives more than it is asked, so a gain above this is more likely a meter that reads high. */
-    private static final double HIGHEST_HONEST_GAIN = 1.04;
+    private static final double HIGHEST_HONEST_GAIN = 1.02;
+
+    /** A unit that can keep up its full power this long is loaded in full before the emptier ones are. */
+    private static final double AMPLE_SECONDS = 1.5 * 3600;
+
+    /** A large unit is a failure domain by itself. Up to this share of the sold power, losing it stays in the band. */
+    private static final double LARGEST_SHARE = Tune.of("largest", 0.015);
 
     final int slot;
     final Maker maker;
@@ -23,7 +29,8 @@ final class TrackedUnit {
     final Meter meter;
 
     private Unit enrolled;
-    private boolean active;
+    private float largestWatts;
+ private boolean active;
     private boolean withdrawn;
 
     // Delivery at the newest report: the best guess, and the bounds that the meter can vouch for.
@@ -34,7 +41,9 @@ final class TrackedUnit {
     // These follow from the above, and are kept because every survey reads them.
     private float upWatts;
     private float downWatts;
-    private float upLimitWatts;
+    private float upPreferredWatts;
+ private float downPreferredWatts;
+ private float upLimitWatts;
     private float downLimitWatts;
 
     /** While the unit is silent: the last moment at which a command is thought to have reached it. */
@@ -51,7 +60,7 @@ final class TrackedUnit {
         nameplateWatts = Math.max(1, Math.max(unit.getDischargeW(), unit.getChargeW()));
         response = new Response(nameplateWatts);
         charge = new Charge(unit.getDischargeW(), unit.getChargeW(), unit.getCapacityWh());
-        meter = new Meter(nameplateWatts, phase());
+        meter = new Meter(nameplateWatts, Holds.phase(slot));
     }
 
     /** Takes a change that leaves the battery as it was. Otherwise what was learned is void, and this says false. */
@@ -68,14 +77,16 @@ final class TrackedUnit {
         return true;
     }
 
-    void heard(Report report, double heardSeconds, Stretch stretch, Response.Prediction expected, Witness witness) {
+    /** Returns how much more the unit delivered than was predicted. */
+    double heard(Report report, double heardSeconds, Stretch stretch, Response.Prediction expected, Witness witness) {
         boolean first = !link.everHeard();
         boolean newBoot = link.isNewBoot(report);
         double fromSeconds = link.reportSeconds();
         link.heard(report, heardSeconds);
         double atSeconds = link.reportSeconds();
         boolean unbroken = !newBoot && atSeconds - fromSeconds <= Link.GAP_SECONDS;
-        if (!unbroken) {
+        boolean witnessed = unbroken && link.isTimed();
+        if (!witnessed) {
             witness.unseen(this, fromSeconds, atSeconds);
         }
         if (newBoot && !first) {
@@ -88,14 +99,21 @@ final class TrackedUnit {
         updateLimits();
         double fromLeastWatts = leastWatts;
         double fromMostWatts = mostWatts;
+        double surprisedWatts = 0;
         if (unbroken) {
             read(report, fromSeconds, stretch, expected);
-            witness.seen(this, fromSeconds, fromLeastWatts, fromMostWatts);
+            // A limit that has fallen is in the prediction already, and is as much of a surprise.
+            surprisedWatts = watts - expected.watts() - stretch.cutWatts();
+            
         } else {
             boolean plausible = Math.abs((double) report.getDeliveredW()) <= 2 * nameplateWatts;
             believe(plausible && !meter.isFaulty(atSeconds) ? report.getDeliveredW() : 0);
         }
-        orders.forgetBefore(atSeconds - response.deadSeconds() - MEMORY_SECONDS);
+        if (witnessed) {
+ witness.seen(this, fromSeconds, fromLeastWatts, fromMostWatts);
+ }
+ orders.forgetBefore(atSeconds - response.deadSeconds() - MEMORY_SECONDS);
+        return surprisedWatts;
     }
 
     private void read(Report report, double fromSeconds, Stretch stretch, Response.Prediction expected) {
@@ -116,7 +134,7 @@ final class TrackedUnit {
                 }
                 boolean atRest = Math.abs(expected.watts()) < noiseWatts() && stretch.schedule.watts(step) == 0;
                 believe(atRest && Math.abs(reading) < 3 * noiseWatts() ? 0 : reading);
-                if (response.gain() > HIGHEST_HONEST_GAIN) {
+                if (metersHigh()) {
                     allow(watts / response.gain());
                 }
             }
@@ -149,6 +167,17 @@ final class TrackedUnit {
         downLimitWatts = withdrawn ? 0 : (float) Math.min(charge.limitWatts(-1), meter.ceilingWatts(-1));
         upWatts = isSetAside() ? 0 : (float) Math.min(upLimitWatts, charge.usableWatts(1));
         downWatts = isSetAside() ? 0 : (float) Math.min(downLimitWatts, charge.usableWatts(-1));
+        upPreferredWatts = Math.min(Math.min(upWatts, largestWatts), (float) (charge.joules(1) / AMPLE_SECONDS));
+        downPreferredWatts = Math.min(Math.min(downWatts, largestWatts), (float) (charge.joules(-1) / AMPLE_SECONDS));
+    }
+
+    void sold(long soldWatts) {
+        largestWatts = (float) (LARGEST_SHARE * (double) soldWatts);
+    }
+
+    /** The part of its usable power that the unit's energy makes it fair to use, so that all run empty together. */
+    double preferredWatts(int sign) {
+        return sign > 0 ? upPreferredWatts : downPreferredWatts;
     }
 
     /** Writes what limits the unit's power into the stretch. */
@@ -170,12 +199,16 @@ final class TrackedUnit {
         return active;
     }
 
-    boolean isWithdrawn() {
-        return withdrawn;
+    boolean isRetired() {
+        return enrolled.getStanding() == Unit.Standing.RETIRED;
     }
 
-    Unit enrolled() {
-        return enrolled;
+    boolean metersHigh() {
+        return response.leastGain() > HIGHEST_HONEST_GAIN;
+    }
+
+    String name() {
+        return enrolled.getName();
     }
 
     double watts() {
@@ -192,11 +225,5 @@ final class TrackedUnit {
 
     double noiseWatts() {
         return Response.METER_NOISE * nameplateWatts;
-    }
-
-    /** A number from 0 to 1 that is evenly spread over any run of slots. */
-    double phase() {
-        double turns = slot * GOLDEN_RATIO;
-        return turns - (long) turns;
     }
 }

@@ -23,13 +23,15 @@ final class Witness {
     private final double[] most = new double[TICKS];
     private final double[] variance = new double[TICKS];
 
-    // The same for the units that have not reported since each tick, as of the last survey.
-    private final double[] leastUnheard = new double[TICKS];
-    private final double[] mostUnheard = new double[TICKS];
+    // As of the last survey: the same with the units that had not reported since each tick, and the steps in their
+    // part.
+    private final double[] leastSurveyed = new double[TICKS];
+    private final double[] mostSurveyed = new double[TICKS];
     private final double[] leastFrom = new double[TICKS];
     private final double[] mostFrom = new double[TICKS];
 
     private long newestTick = Long.MIN_VALUE / 2;
+    private long surveyedTick = Long.MIN_VALUE / 2;
     private double listeningSinceSeconds = Double.POSITIVE_INFINITY;
 
     /** The highest that power has surely been, and the lowest. */
@@ -66,23 +68,23 @@ final class Witness {
 
     void startSurvey(double nowSeconds) {
         advanceTo(nowSeconds);
-        for (double[] sums : new double[][] {leastUnheard, mostUnheard, leastFrom, mostFrom}) {
+        for (double[] sums : new double[][] {leastSurveyed, mostSurveyed, leastFrom, mostFrom}) {
             Arrays.fill(sums, 0);
         }
     }
 
     /** Allows for a unit whose next report is on its way. */
-    void awaited(TrackedUnit unit, double leastWatts, double mostWatts) {
-        long tick = tickAfter(unit.link.reportSeconds());
+    void awaited(Sheet sheet, int slot) {
+        long tick = tickBefore(sheet.seconds(slot, Sheet.REPORTED)) + 1;
         if (tick <= newestTick) {
-            leastFrom[index(tick)] += Math.min(leastWatts, unit.leastWatts());
-            mostFrom[index(tick)] += Math.max(mostWatts, unit.mostWatts());
+            leastFrom[index(tick)] += sheet.value(slot, Sheet.LEAST_WATTS);
+            mostFrom[index(tick)] += sheet.value(slot, Sheet.MOST_WATTS);
         }
     }
 
     /** Allows for a unit that is out of reach. */
     void missed(TrackedUnit unit) {
-        bound(unit, unit.link.reportSeconds(), newestTick * TICK_SECONDS, leastUnheard, mostUnheard);
+        bound(unit, unit.link.reportSeconds(), newestTick * TICK_SECONDS, leastSurveyed, mostSurveyed);
     }
 
     void finishSurvey() {
@@ -91,9 +93,10 @@ final class Witness {
         for (long tick = newestTick - TICKS + 1; tick <= newestTick; tick++) {
             leastWatts += leastFrom[index(tick)];
             mostWatts += mostFrom[index(tick)];
-            leastUnheard[index(tick)] += leastWatts;
-            mostUnheard[index(tick)] += mostWatts;
+            leastSurveyed[index(tick)] += leastWatts + least[index(tick)];
+            mostSurveyed[index(tick)] += mostWatts + most[index(tick)];
         }
+        surveyedTick = newestTick;
     }
 
     private void bound(TrackedUnit unit, double fromSeconds, double toSeconds, double[] leastSums, double[] mostSums) {
@@ -102,10 +105,10 @@ final class Witness {
         double upWatts = Math.max(unit.mostWatts(), response.gain() * unit.orders.furthestWatts(1, sinceSeconds));
         double downWatts = Math.max(-unit.leastWatts(), response.gain() * unit.orders.furthestWatts(-1, sinceSeconds));
         double endSeconds = Math.max(fromSeconds, unit.orders.allEndedSeconds() + SLOWER * response.deadSeconds());
-        if (fromSeconds == Double.NEGATIVE_INFINITY && endSeconds < listeningSinceSeconds + Holds.LONGEST_SECONDS) {
+        if (!unit.link.isTimed() && fromSeconds < listeningSinceSeconds + Holds.LONGEST_SECONDS) {
             // It may be under a command from before this planner began.
             upWatts = downWatts = unit.nameplateWatts;
-            endSeconds = listeningSinceSeconds + Holds.LONGEST_SECONDS;
+            endSeconds = Math.max(endSeconds, listeningSinceSeconds + Holds.LONGEST_SECONDS);
         }
         double tauSeconds = SLOWER * response.tauSeconds();
         double ramp = response.rampWattsPerSecond() / SLOWER;
@@ -125,14 +128,13 @@ final class Witness {
         double lowWatts = Double.POSITIVE_INFINITY;
         // A tick mixes readings from a report period either side of it.
         long first = tickAfter(fromSeconds + Link.REPORT_PERIOD_SECONDS);
-        long last = lastTick(toSeconds - Link.REPORT_PERIOD_SECONDS);
+        long last = Math.min(tickBefore(toSeconds - Link.REPORT_PERIOD_SECONDS), surveyedTick);
         for (int ticks : TICKS_AVERAGED) {
             for (long start = first; start + ticks - 1 <= last; start++) {
                 double readings = Math.max(1, ticks * TICK_SECONDS / Link.REPORT_PERIOD_SECONDS);
                 double doubtWatts = SURE_DEVIATIONS * Math.sqrt(mean(variance, start, ticks) / readings);
-                highWatts =
-                        Math.max(highWatts, mean(least, start, ticks) + mean(leastUnheard, start, ticks) - doubtWatts);
-                lowWatts = Math.min(lowWatts, mean(most, start, ticks) + mean(mostUnheard, start, ticks) + doubtWatts);
+                highWatts = Math.max(highWatts, mean(leastSurveyed, start, ticks) - doubtWatts);
+                lowWatts = Math.min(lowWatts, mean(mostSurveyed, start, ticks) + doubtWatts);
             }
         }
         return new Extremes(highWatts, lowWatts);
