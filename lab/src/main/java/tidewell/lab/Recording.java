@@ -20,7 +20,7 @@ final class Recording {
         }
     }
 
-    record Sample(long micros, double deliveredKw, double upKw, double downKw, double grossKw) {}
+    record Sample(long micros, double deliveredKw, double upKw, double downKw) {}
 
     record Revision(long atMillis, long stamp, Plan plan) {}
 
@@ -29,6 +29,11 @@ final class Recording {
 
     /** Only accepted targets have an entry. */
     final Map<Integer, Notices> accepted = new TreeMap<>();
+
+    /** The energy that went through the batteries, and the part of it that the pool delivered. */
+    double grossJoules;
+
+    double netJoules;
 
     PowerTrace power() {
         return new PowerTrace(

@@ -23,8 +23,8 @@ final class Tally {
     private double worstRate = 1;
     private double errorKwSeconds;
     private double wantedKwSeconds;
-    private double grossKwSeconds;
-    private double netKwSeconds;
+    private double grossJoules;
+    private double netJoules;
     private double overshoot;
     private double outsideSeconds;
     private long commands;
@@ -47,10 +47,8 @@ final class Tally {
         wantedKwSeconds += score.wantedKwSeconds();
         overshoot = Math.max(overshoot, score.overshoot());
         outsideSeconds = Math.max(outsideSeconds, score.outsideSeconds());
-        for (Recording.Sample sample : recording.samples) {
-            grossKwSeconds += sample.grossKw();
-            netKwSeconds += sample.grossKw() > 0 ? Math.abs(sample.deliveredKw()) : 0;
-        }
+        grossJoules += recording.grossJoules;
+        netJoules += recording.netJoules;
         recording.revisions.forEach(
                 revision -> commands += revision.plan().setpoints().getSlotsCount());
         revisions += recording.revisions.size();
@@ -99,7 +97,7 @@ final class Tally {
                 percent(delivered, targets),
                 100 * worstRate,
                 percent(errorKwSeconds, wantedKwSeconds),
-                grossKwSeconds / Math.max(netKwSeconds, 1e-9),
+                grossJoules / Math.max(netJoules, 1e-9),
                 100 * overshoot,
                 outsideSeconds,
                 silentMisses,

@@ -68,8 +68,8 @@ final class Trial implements History {
     private boolean takingOver;
 
     private Trial(PoolCase pool, Supplier<Planner> newPlanner, boolean toldTheTruth) {
- this.pool = pool;
- this.newPlanner = newPlanner;
+        this.pool = pool;
+        this.newPlanner = newPlanner;
         settings = Pools.defaults(pool.pool().name(), pool.pool().soldWatts());
         random = new SplittableRandom(pool.seed());
         tickPhaseMillis = STEP_MILLIS * random.nextInt(TICK_MILLIS / STEP_MILLIS);
@@ -102,6 +102,9 @@ final class Trial implements History {
             if (oracle != null && tick) {
                 planners.forEach(planner -> oracle.tell(planner, fleet, nowMillis, nowMillis - startMillis));
             }
+            if (nowMillis % 1000 == 0) {
+                weighThroughput();
+            }
             nodeEvents.forEach(this::suffer);
             commit();
             dispatch(tick);
@@ -109,7 +112,19 @@ final class Trial implements History {
                 open.entrySet().removeIf(target -> judge(target.getKey(), target.getValue()));
             }
         }
+        fleet.flushHistory();
         return recording;
+    }
+
+    private void weighThroughput() {
+        double netWatts = 0;
+        for (var unit : pool.units()) {
+            double watts =
+                    fleet.truth(settings.getName(), unit.nameplate().unit()).deliveredWatts();
+            recording.grossJoules += Math.abs(watts);
+            netWatts += watts;
+        }
+        recording.netJoules += Math.abs(netWatts);
     }
 
     private void admit() {
@@ -232,15 +247,7 @@ final class Trial implements History {
 
     @Override
     public void power(long atMicros, String name, double deliveredWatts, double upWatts, double downWatts) {
-        double grossWatts = 0;
-        if (atMicros % 1_000_000 == 0) {
-            for (var unit : pool.units()) {
-                grossWatts +=
-                        Math.abs(fleet.truth(name, unit.nameplate().unit()).deliveredWatts());
-            }
-        }
-        recording.samples.add(new Recording.Sample(
-                atMicros, deliveredWatts / 1000, upWatts / 1000, downWatts / 1000, grossWatts / 1000));
+        recording.samples.add(new Recording.Sample(atMicros, deliveredWatts / 1000, upWatts / 1000, downWatts / 1000));
     }
 
     @Override

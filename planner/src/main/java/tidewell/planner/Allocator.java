@@ -29,7 +29,7 @@ final class Allocator {
 
     Allocator(Survey survey, Targets targets) {
         this.survey = survey;
- split = new Split(survey.sheet, commands);
+        split = new Split(survey.sheet, commands);
         this.targets = targets;
     }
 
@@ -64,8 +64,11 @@ final class Allocator {
     }
 
     private static double meanGain(List<Lever> levers) {
-        double swingWatts = levers.stream().mapToDouble(lever -> lever.tier.swingWatts()).sum();
-        return levers.stream().mapToDouble(lever -> lever.tier.gain() * lever.tier.swingWatts() / swingWatts).sum();
+        double swingWatts =
+                levers.stream().mapToDouble(lever -> lever.tier.swingWatts()).sum();
+        return levers.stream()
+                .mapToDouble(lever -> lever.tier.gain() * lever.tier.swingWatts() / swingWatts)
+                .sum();
     }
 
     private List<Lever> levers(boolean round) {

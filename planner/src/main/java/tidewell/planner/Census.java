@@ -74,10 +74,15 @@ final class Census {
         units.forEach(census::add);
         List<Figures.Maker> byMaker = makers.stream()
                 .map(maker -> new Figures.Maker(
-                        maker.name, census.answering[maker.number], census.silent[maker.number], census.setAside[maker.number]))
+                        maker.name,
+                        census.answering[maker.number],
+                        census.silent[maker.number],
+                        census.setAside[maker.number]))
                 .toList();
         return new Figures(
-                byMaker.stream().mapToInt(maker -> maker.answering() + maker.silent()).sum(),
+                byMaker.stream()
+                        .mapToInt(maker -> maker.answering() + maker.silent())
+                        .sum(),
                 byMaker.stream().mapToInt(Figures.Maker::answering).sum(),
                 Math.round(census.deliveredWatts),
                 Math.round(census.baselineWatts),

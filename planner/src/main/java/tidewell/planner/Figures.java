@@ -18,7 +18,15 @@ public record Figures(
     public static final int MAX_SUSPECTS = 20;
 
     /** Figures that name no suspect. */
-    public Figures(int units, int answering, long deliveredWatts, long baselineWatts, long heldWatts, Direction up, Direction down, List<Maker> makers) {
+    public Figures(
+            int units,
+            int answering,
+            long deliveredWatts,
+            long baselineWatts,
+            long heldWatts,
+            Direction up,
+            Direction down,
+            List<Maker> makers) {
         this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of());
     }
 

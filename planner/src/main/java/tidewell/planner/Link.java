@@ -18,8 +18,8 @@ final class Link {
     private static final double STALE_SECONDS = 2.4;
 
     private static final double SKEW_SHARE = Tune.of("skew", 0.35);
- private static final double TIMED_SECONDS = 1;
- private static final double CLOCK_DRIFT = 0.001;
+    private static final double TIMED_SECONDS = 1;
+    private static final double CLOCK_DRIFT = 0.001;
     private static final double FIRST_PROBATION_SECONDS = 3;
     private static final double LONGEST_PROBATION_SECONDS = 48;
     private static final double FORGIVEN_SECONDS = 60;
@@ -40,7 +40,7 @@ final class Link {
     private float latencySeconds = 0.1f;
     private int commandsTimed;
     private boolean timed;
- private boolean closed;
+    private boolean closed;
     private boolean deaf;
     private float probationSeconds;
     private double trustedFromSeconds = Double.NEGATIVE_INFINITY;
@@ -62,7 +62,7 @@ final class Link {
         double madeSeconds = Math.max(reportSeconds, clockSeconds + offset);
         boolean wasAway = everHeard() && (isNewBoot(report) || madeSeconds - reportSeconds > GAP_SECONDS);
         timed &= !isNewBoot(report);
- bootId = report.getBootId();
+        bootId = report.getBootId();
         offsetSeconds = offset;
         reportSeconds = madeSeconds;
         heardSeconds = atSeconds;

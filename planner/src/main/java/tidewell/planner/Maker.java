@@ -18,8 +18,8 @@ final class Maker {
 
     final String name;
 
- /** The makers of a pool are numbered from 0. */
- final int number;
+    /** The makers of a pool are numbered from 0. */
+    final int number;
 
     private double cloudSeconds = Double.NEGATIVE_INFINITY;
     private double brokeSeconds = Double.NEGATIVE_INFINITY;
@@ -38,8 +38,8 @@ final class Maker {
     private boolean cloudDown;
 
     Maker(String name, int number) {
- this.name = name;
- this.number = number;
+        this.name = name;
+        this.number = number;
     }
 
     void cloudHeard(double atSeconds) {

@@ -63,7 +63,8 @@ final class Outreach {
     private void askBlind(TrackedUnit unit, double goalWatts, double nowSeconds) {
         int watts = (int) Math.rint(goalWatts / unit.response.gain());
         double sentWatts = unit.orders.newestWatts(nowSeconds);
-        boolean due = Holds.renewBySeconds(unit.link, unit.orders.newestEndSeconds()) < nowSeconds + Holds.ROUND_SECONDS;
+        boolean due =
+                Holds.renewBySeconds(unit.link, unit.orders.newestEndSeconds()) < nowSeconds + Holds.ROUND_SECONDS;
         if (Math.abs(watts - sentWatts) > 0.01 * Math.abs(watts) || (due && watts != 0)) {
             commands.add(unit.slot, watts, Holds.seconds(unit.slot, nowSeconds));
         }

@@ -35,7 +35,7 @@ final class PredictivePlanner implements Planner {
     private final Map<String, Maker> makers = new TreeMap<>();
     private final Targets targets = new Targets();
     private final Sheet sheet = new Sheet();
- private final Witness witness = new Witness();
+    private final Witness witness = new Witness();
     private final Stretch stretch = new Stretch();
     private final Response.Prediction prediction = new Response.Prediction();
     private final Survey survey;
@@ -99,7 +99,7 @@ final class PredictivePlanner implements Planner {
         TrackedUnit unit = units.get(report.getSlot());
         surprisedWatts += unit.heard(report, atSeconds, stretch, prediction, witness);
         unit.maker.unitHeard(unit.link);
- sheet.write(unit, stretch, atSeconds);
+        sheet.write(unit, stretch, atSeconds);
     }
 
     @Override
@@ -113,7 +113,7 @@ final class PredictivePlanner implements Planner {
     @Override
     public void linkClosed(int slot, long nowMillis) {
         units.get(slot).link.closed();
- sheet.outdate(slot);
+        sheet.outdate(slot);
     }
 
     @Override
@@ -128,7 +128,7 @@ final class PredictivePlanner implements Planner {
                     setpoints.getHoldMs(i) / 1e3,
                     commandedSeconds,
                     unit.link.latencySeconds());
- sheet.write(unit, stretch, commandedSeconds);
+            sheet.write(unit, stretch, commandedSeconds);
         }
     }
 
@@ -211,7 +211,8 @@ final class PredictivePlanner implements Planner {
         boolean commandedSince = oldestSeconds == 0 && commandedSeconds >= survey.nowSeconds();
         if (surveyOutdated || commandedSince || Math.abs(nowSeconds - survey.nowSeconds()) > oldestSeconds) {
             judgeMakers(nowSeconds);
-            survey.take(units, makers.values().stream().anyMatch(Maker::isQuiet), nowSeconds, listenedSeconds(nowSeconds));
+            survey.take(
+                    units, makers.values().stream().anyMatch(Maker::isQuiet), nowSeconds, listenedSeconds(nowSeconds));
             surprisedWatts = 0;
             surveyOutdated = false;
         }

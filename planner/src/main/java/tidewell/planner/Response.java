@@ -162,11 +162,11 @@ final class Response {
     }
 
     /** The gain is hardly less than this. */
- double leastGain() {
- return gain <= 1 ? gain : gain - 2 * deviation(GAIN);
- }
+    double leastGain() {
+        return gain <= 1 ? gain : gain - 2 * deviation(GAIN);
+    }
 
- double gain() {
+    double gain() {
         return gain;
     }
 }

@@ -90,7 +90,8 @@ final class Sheet {
         boolean simple = last - first <= 1 && wayWatts <= response.rampWattsPerSecond() * response.tauSeconds();
         double lapsesSeconds = setpointWatts == 0 ? Double.POSITIVE_INFINITY : endSeconds - wayThereSeconds;
         int at = unit.slot * TIMES;
-        times[at + ENOUGH_UNTIL] = simple ? Math.min(link.soundUntilSeconds(), lapsesSeconds) : Double.NEGATIVE_INFINITY;
+        times[at + ENOUGH_UNTIL] =
+                simple ? Math.min(link.soundUntilSeconds(), lapsesSeconds) : Double.NEGATIVE_INFINITY;
         times[at + REPORTED] = link.reportSeconds();
         times[at + TURNS_TO_GOAL] = stretch.schedule.untilSeconds(first) + response.deadSeconds();
         times[at + RENEW_BY] = renewBySeconds(unit, setpointWatts, endSeconds);

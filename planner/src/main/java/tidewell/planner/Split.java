@@ -85,7 +85,8 @@ final class Split {
             double offWatts = fairWatts(row) - goalWatts;
             boolean astray = levelSign * goalWatts < 0 || Math.abs(offWatts) > strideWatts(row);
             if (astray && (isCommanded(row) || goalWatts == 0) && tier.is(row, Tier.MAY_MOVE)) {
-                double watts = Math.min(Math.min(Math.abs(offWatts), strideWatts(row)), Math.min(leftWatts, bandWatts / 4));
+                double watts =
+                        Math.min(Math.min(Math.abs(offWatts), strideWatts(row)), Math.min(leftWatts, bandWatts / 4));
                 movedWatts += shift(row, Math.copySign(watts, offWatts));
                 leftWatts -= watts;
             }

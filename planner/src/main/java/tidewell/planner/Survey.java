@@ -22,7 +22,7 @@ final class Survey {
 
     final Sheet sheet;
 
- private final Substitution substitution;
+    private final Substitution substitution;
     private final Witness witness;
     private final Stretch stretch = new Stretch();
     private final Forecast certain = new Forecast();
@@ -39,7 +39,7 @@ final class Survey {
     private boolean urgent;
 
     Survey(Substitution substitution, Sheet sheet, Witness witness) {
- this.sheet = sheet;
+        this.sheet = sheet;
         this.substitution = substitution;
         this.witness = witness;
         Arrays.setAll(tiers, tier -> new Tier(tier < Tier.CLASSES));
@@ -58,7 +58,8 @@ final class Survey {
         allocatedWatts = heldWatts = deafWatts = 0;
         urgent = false;
         for (int slot = 0; slot < units.size(); slot++) {
-            if (nowSeconds < sheet.seconds(slot, Sheet.ENOUGH_UNTIL) && !(anyMakerQuiet && units.get(slot).maker.isQuiet())) {
+            if (nowSeconds < sheet.seconds(slot, Sheet.ENOUGH_UNTIL)
+                    && !(anyMakerQuiet && units.get(slot).maker.isQuiet())) {
                 certain.add(sheet, slot);
                 witness.awaited(sheet, slot);
                 addSteerable(slot);

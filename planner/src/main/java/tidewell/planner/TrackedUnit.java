@@ -5,7 +5,6 @@ import tidewell.protocol.unit.Report;
 
 /** All that is believed of one unit, kept up to date by its reports and commands. */
 final class TrackedUnit {
-    
 
     /** Commands are remembered this much longer than the dead time, which may itself be wrong. */
     private static final double MEMORY_SECONDS = 1;
@@ -30,7 +29,7 @@ final class TrackedUnit {
 
     private Unit enrolled;
     private float largestWatts;
- private boolean active;
+    private boolean active;
     private boolean withdrawn;
 
     // Delivery at the newest report: the best guess, and the bounds that the meter can vouch for.
@@ -42,8 +41,8 @@ final class TrackedUnit {
     private float upWatts;
     private float downWatts;
     private float upPreferredWatts;
- private float downPreferredWatts;
- private float upLimitWatts;
+    private float downPreferredWatts;
+    private float upLimitWatts;
     private float downLimitWatts;
 
     /** While the unit is silent: the last moment at which a command is thought to have reached it. */
@@ -104,15 +103,15 @@ final class TrackedUnit {
             read(report, fromSeconds, stretch, expected);
             // A limit that has fallen is in the prediction already, and is as much of a surprise.
             surprisedWatts = watts - expected.watts() - stretch.cutWatts();
-            
+
         } else {
             boolean plausible = Math.abs((double) report.getDeliveredW()) <= 2 * nameplateWatts;
             believe(plausible && !meter.isFaulty(atSeconds) ? report.getDeliveredW() : 0);
         }
         if (witnessed) {
- witness.seen(this, fromSeconds, fromLeastWatts, fromMostWatts);
- }
- orders.forgetBefore(atSeconds - response.deadSeconds() - MEMORY_SECONDS);
+            witness.seen(this, fromSeconds, fromLeastWatts, fromMostWatts);
+        }
+        orders.forgetBefore(atSeconds - response.deadSeconds() - MEMORY_SECONDS);
         return surprisedWatts;
     }
 
