@@ -37,3 +37,19 @@ the copy can follow at leisure.
 A simulator is drained when no setpoint is in force and no record is unacknowledged. That is also true in the middle
 of an outage of the whole cluster, which may then return and command again, and records made after the export would
 count as lost. So the drill first waits until every pool's last target has been ramped down, and only then asks the simulators.
+
+## Small machines
+
+The first guess was 7,500 units for each core. It ignored the cost that does not grow with the fleet. Measured with three
+nodes, twelve pools, 44 s of targets and one kill, all pinned to 2 cores of a busy 32-core machine, one run each:
+
+| units | JVM options | delivered | p99 outside faults |
+| --- | --- | --- | --- |
+| 15,000 | defaults | 9.3% | 1,580 ms |
+| 15,000 | serial collector, first compiler only | 0.5% | 3,316 ms |
+| 3,000 | defaults | 60.3% | 1,485 ms |
+| 3,000 | serial collector, first compiler only | 100% | 350 ms |
+
+At 3,000 units a node used half a core, of which the optimising compiler took 0.16. The pools' threads took 0.22, spread
+over Raft, ticks and reports with no single hot spot. So the demo takes 3,000 units on 2 cores and 10,000 more for each
+further core, and only on 2 cores is the optimising compiler turned off.

@@ -21,15 +21,23 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
     private static final int NODE_HEAP_KIB_PER_UNIT = 12;
     private static final int SIMULATOR_HEAP_KIB_PER_UNIT = 24;
     private static final int MAX_GC_THREADS = 4;
+    /** With no core to spare, the optimising compiler and G1's threads cost more during a drill than they save. */
+    private static final List<String> WITHOUT_BACKGROUND_WORK =
+            List.of("-XX:+UseSerialGC", "-Xmn128m", "-XX:TieredStopAtLevel=1");
 
     /** What a machine offers. {@code openFiles} is the limit for each process. */
     public record Machine(int cores, long memoryMib, long openFiles) {
-        private static final int UNITS_PER_CORE = 7_500;
+        /** Three nodes of twelve pools keep about this many cores busy with the smallest fleet. */
+        private static final int BASE_CORES = 2;
+
+        private static final int SMALLEST_FLEET = 3_000;
+        private static final int UNITS_PER_FURTHER_CORE = 10_000;
         private static final int UNITS_PER_GIB = 6_000;
 
         /** The largest fleet that three nodes and its simulators can run here with time to spare. */
         public long comfortableUnits() {
-            return Math.min((long) cores * UNITS_PER_CORE, Math.max(1, memoryMib >> 10) * UNITS_PER_GIB);
+            long byCores = SMALLEST_FLEET + (long) Math.max(0, cores - BASE_CORES) * UNITS_PER_FURTHER_CORE;
+            return Math.min(byCores, Math.max(1, memoryMib >> 10) * UNITS_PER_GIB);
         }
 
         public static Machine here() {
@@ -101,6 +109,9 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
                 "-XX:+ExitOnOutOfMemoryError",
                 // Its file outlives a SIGKILL, and writing it on a busy disk prolongs collections.
                 "-XX:+PerfDisableSharedMem"));
+        if (machine.cores <= Machine.BASE_CORES) {
+            command.addAll(WITHOUT_BACKGROUND_WORK);
+        }
         Stream.of(System.getenv().getOrDefault(optionsVariable, "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(command::add);
