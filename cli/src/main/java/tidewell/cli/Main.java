@@ -2,6 +2,7 @@ package tidewell.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,9 +23,18 @@ public final class Main {
 
     public static void main(String[] args) {
         var commandLine = new CommandLine(new Main());
-        ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
+        subcommandsFor(args).forEach(provider -> commandLine.addSubcommand(provider.get()));
         commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::explain);
         System.exit(commandLine.execute(args));
+    }
+
+    /** Only the one that is named, if any is: building them all would slow the restart of a node. */
+    private static List<ServiceLoader.Provider<Subcommand>> subcommandsFor(String[] args) {
+        var all = ServiceLoader.load(Subcommand.class).stream().toList();
+        var named = all.stream()
+                .filter(provider -> args.length > 0 && provider.type().getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        return named.isEmpty() ? all : named;
     }
 
     private static int explain(Exception problem, CommandLine command, ParseResult parsed) throws Exception {
