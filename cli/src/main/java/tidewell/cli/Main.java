@@ -32,7 +32,8 @@ public final class Main {
     private static List<ServiceLoader.Provider<Subcommand>> subcommandsFor(String[] args) {
         var all = ServiceLoader.load(Subcommand.class).stream().toList();
         var named = all.stream()
-                .filter(provider -> args.length > 0 && provider.type().getAnnotation(Command.class).name().equals(args[0]))
+                .filter(provider -> args.length > 0
+                        && provider.type().getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
         return named.isEmpty() ? all : named;
     }

@@ -33,6 +33,9 @@ final class Watch {
     /** Epochs whose deadline passed while this replica stood still. Another has most likely judged them. */
     private final NavigableSet<Long> sleptThrough = new TreeSet<>();
 
+    /** The epochs that have reached this process one after the other, with no restart or snapshot between them. */
+    private long oldestEpochSeen;
+
     private long newestEpochSeen;
 
     Watch(PoolState state, Planner planner, Notices notices) {
@@ -45,6 +48,8 @@ final class Watch {
         if (first.getEpoch() <= newestEpochSeen) {
             notices.forget(first.getEpoch());
             sleptThrough.remove(first.getEpoch());
+        } else if (first.getEpoch() > newestEpochSeen + 1) {
+            oldestEpochSeen = first.getEpoch();
         }
         newestEpochSeen = Math.max(newestEpochSeen, first.getEpoch());
         watched.put(
@@ -66,10 +71,10 @@ final class Watch {
         boolean committed = epoch <= state.last().getEpoch();
         boolean lastCall = leftMillis <= LAST_CALL_LEAD_MILLIS;
         if (first.getOutdated()) {
-            if (committed) {
+            if (committed || lastCall) {
                 notices.raise(epoch, Notice.Kind.SHORT, first.getTargetW(), "the target came too late to be followed");
             }
-            return committed;
+            return committed || lastCall;
         }
         if (leftMillis < 0) {
             sleptThrough.add(epoch);
@@ -112,8 +117,10 @@ final class Watch {
         long lastEpoch = state.last().getEpoch();
         int openAtOnce = Math.ceilDiv(
                 state.settings().getDeadlineMs(), Math.max(1, state.settings().getPeriodMs()));
-        for (long epoch = Math.max(newestEpochSeen, lastEpoch - openAtOnce) + 1; epoch <= lastEpoch; epoch++) {
-            sleptThrough.add(epoch);
+        for (long epoch = Math.max(0, lastEpoch - openAtOnce) + 1; epoch <= lastEpoch; epoch++) {
+            if (epoch < oldestEpochSeen || epoch > newestEpochSeen) {
+                sleptThrough.add(epoch);
+            }
         }
         newestEpochSeen = Math.max(newestEpochSeen, lastEpoch);
     }
