@@ -84,11 +84,16 @@ public final class ClusterWatch implements AutoCloseable {
             sightings.put(node, new Sighting(WallClock.after(TRUSTED_FOR), pools));
             pools.values().stream()
                     .filter(PoolView::ready)
-                    .forEach(view -> lastReplicas.put(view.pool(), view.replicas()));
+                    .forEach(view -> lastReplicas.put(view.pool(), withAddresses(view.replicas())));
         } catch (IOException | JacksonException unreachable) {
             sightings.remove(node);
             lastProblems.put(node, " (" + unreachable + ")");
         }
+    }
+
+    /** A replica may move to a node that joined later. Any other node forwards to it. */
+    private List<Integer> withAddresses(List<Integer> replicas) {
+        return replicas.stream().filter(node -> node < nodes.size()).toList();
     }
 
     private Optional<Sighting> sighting(int node) {

@@ -32,13 +32,13 @@ import tidewell.web.Response;
 import tidewell.web.Router;
 import tidewell.web.WebServer;
 
-/** The operator against scripted nodes, which all name node 0 as the coordinator. */
+/** The operator against scripted nodes, which name node 0 as the coordinator, and a replica with no address. */
 @Timeout(60)
 class OperatorTest {
     private static final Response ACCEPTED = Response.json(Map.of("answer", "accepted", "epoch", 7));
     private static final Response UNAVAILABLE = Response.json(503, Map.of("answer", "refused", "reason", "cut off"));
     private static final String STATUS = """
-            {"pools": [{"pool": "p", "replicas": [0, 1], "coordinator": 0, "ready": true}]}""";
+            {"pools": [{"pool": "p", "replicas": [0, 1, 9], "coordinator": 0, "ready": true}]}""";
     private static final String NOTICES = """
             id: 5
             data: {"pool": "p", "epoch": 7, "kind": "short", "kw": 12.5}
@@ -92,6 +92,7 @@ class OperatorTest {
                 var operator = new Operator(clients, watch, () -> cutOff)) {
             DrillFailure.unlessSupplied(Duration.ofSeconds(20), watch::lackOfNodes);
             resumedStreams.await();
+            assertThat(watch.replicas("p")).containsExactly(0, 1);
             operator.send(List.of(new Target(0, "p", 100)), WallClock.nowMicros());
             operator.writeHistory(history);
         }
