@@ -105,8 +105,10 @@ public final class NodeClient implements AutoCloseable {
             throw new InputException(
                     "no node answers at " + address + ": start it, or name another with --node", refused);
         } catch (IOException problem) {
+            // It may quote what the other end sent, such as the bytes of a TLS alert.
+            String cause = String.valueOf(problem.getMessage()).replaceAll("\\p{Cntrl}", "?");
             throw new InputException(
-                    "talking to " + address + " failed (" + problem.getMessage()
+                    "talking to " + address + " failed (" + cause
                             + "): check that this is a node's HTTP port, and that --tls matches its setup",
                     problem);
         } catch (InterruptedException interrupted) {
