@@ -17,15 +17,23 @@ certificate. The list never expires, since a cluster that stops because nobody r
 
 ## The cost of TLS
 
-A calm minute with `tidewell operate` and `tidewell simulate` against three nodes on loopback, with the JDK's TLS. One
-run each, one after the other, on a 32-core machine whose load from other work moved between about 40 and 100.
+A calm minute with `tidewell operate` and two `tidewell simulate` against three nodes on loopback, with the JDK's TLS.
+One run each, one after the other.
 
-| 3,000 units | Plain | TLS |
-| --- | --- | --- |
-| Delivery rate | 100% | 100% |
-| CPU seconds, all nodes | 125 | 145 |
-| Dispatch latency, p50 and p99 | 20, 54 ms | 44, 164 ms |
-| Peak memory of the largest node | 525 MB | 659 MB |
+| | 60,000 plain | 60,000 TLS | 3,000 plain | 3,000 TLS |
+| --- | --- | --- | --- | --- |
+| CPU seconds, all nodes | 198 | 237 | 125 | 145 |
+| Units for each busy core | 17,549 | 14,671 | 1,387 | 1,201 |
+| Dispatch latency, p50 and p99 | 26, 530 ms | 44, 669 ms | 20, 54 ms | 44, 164 ms |
+| Peak memory of the largest node | 796 MB | 853 MB | 525 MB | 659 MB |
+| Delivery rate | 85.3% | 60.3% | 100% | 100% |
 
-At this size most of the CPU does not depend on the fleet, and the changing load may explain the latency. These runs
-show that the whole job works over TLS, and say little of its cost at 60,000 units, which has not been measured.
+TLS cost about a fifth more CPU, and all five promises held in each run. Neither pair is clean:
+
+- The 60,000 units shared 8 virtual cores with the nodes, and every JVM was cold. The simulators fell up to 3.7 s behind
+  the clock without TLS and 7.5 s with it, which alone makes a pool miss targets. How much of the lost delivery is the
+  nodes' is not known. Linking the 2,900 direct units took 30 s and more even without TLS. With it, nodes closed some
+  connections first, probably at the 5 s limit on a handshake.
+- The 3,000 ran on 32 cores whose load from other work moved between about 40 and 100.
+
+A fair figure needs the simulators on other machines. A native TLS library was not tried.
