@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.dispatch.wire.Relayed;
 import tidewell.dispatch.wire.Summary;
+import tidewell.planner.Figures;
 import tidewell.planner.Planner;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Ledger;
@@ -32,6 +33,9 @@ import tidewell.protocol.unit.Reports;
 public final class PoolReplica implements StateMachine {
     private static final int TICK_MILLIS = 100;
 
+    /** The planner walks all units for its figures, so those who ask within this time share them. */
+    private static final int FIGURES_EVERY_MILLIS = 950;
+
     /** What exists only while this replica leads. */
     private record Term(Proposer proposer, Coordinator coordinator, Clerk clerk) {}
 
@@ -53,6 +57,8 @@ public final class PoolReplica implements StateMachine {
     private long lastTokenHeld;
     private @Nullable Parts running;
     private @Nullable Term term;
+    private @Nullable Figures figures;
+    private long figuresMillis;
 
     public PoolReplica(Surroundings world, Planner planner, Ledger ledger) {
         this.world = world;
@@ -136,7 +142,7 @@ public final class PoolReplica implements StateMachine {
                         then.accept(current ? OptionalLong.of(state.last().getSeq()) : OptionalLong.empty()));
     }
 
-    /** Empty until the log has defined the pool. It walks all units, so ask about once a second. */
+    /** Empty until the log has defined the pool. Its figures may be a second old. */
     public Optional<PoolStatus> status() {
         if (running == null || !state.roster().defined()) {
             return Optional.empty();
@@ -160,7 +166,15 @@ public final class PoolReplica implements StateMachine {
                 last.getTargetW(),
                 nowMillis - target.dueMillis(last).orElse(nowMillis - wallAgeMillis),
                 feed.unitsWithUnstoredRecords(),
-                planner.figures(nowMillis)));
+                figures(nowMillis)));
+    }
+
+    private Figures figures(long nowMillis) {
+        if (figures == null || nowMillis - figuresMillis >= FIGURES_EVERY_MILLIS) {
+            figures = planner.figures(nowMillis);
+            figuresMillis = nowMillis;
+        }
+        return figures;
     }
 
     // ---- From units ----
@@ -180,7 +194,7 @@ public final class PoolReplica implements StateMachine {
             link.reject("the payload is not a Reports message");
         } else if (running != null && shards.take(link, batch.get(), readMillis)) {
             running.peers().relay(batch.get().getShard(), payload, readMillis);
-            feed.take(batch.get(), readMillis);
+            feed.take(payload, batch.get(), readMillis);
         }
     }
 
@@ -222,8 +236,7 @@ public final class PoolReplica implements StateMachine {
         long nowMillis = world.nowMillis();
         peers.heard(node, summary.getClock());
         for (Relayed relayed : summary.getRelayedList()) {
-            Messages.parse(Reports.parser(), relayed.getReports())
-                    .ifPresent(batch -> feed.take(batch, nowMillis - relayed.getAgeMs()));
+            feed.takeRelayed(relayed.getReports(), nowMillis - relayed.getAgeMs());
         }
         linksClosed(peers, summary.getClosedSlotsList());
         watch.heard(summary.getVerdicts());
@@ -272,6 +285,7 @@ public final class PoolReplica implements StateMachine {
         state.apply(enrolment);
         shards.enrolled(enrolment.getUnitsList());
         feed.grow(state.roster().size());
+        figures = null;
         planner.enrol(enrolment.getSettings(), enrolment.getUnitsList());
     }
 

@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ final class ReportFeed {
     private final PoolState state;
     private final Planner planner;
     private final Consumer<Report> withRecords;
+    private final RecentBatches recent = new RecentBatches();
     private long[] bootIds = new long[0];
     private long[] formerBootIds = new long[0];
     private long[] clockMillis = new long[0];
@@ -34,7 +36,23 @@ final class ReportFeed {
         linksClosed = Arrays.copyOf(linksClosed, units);
     }
 
-    void take(Reports batch, long heardMillis) {
+    /** A batch from a link of this replica, which has had to parse it already. */
+    void take(ByteString payload, Reports batch, long heardMillis) {
+        take(RecentBatches.fingerprint(payload), batch, heardMillis);
+    }
+
+    void takeRelayed(ByteString payload, long heardMillis) {
+        long fingerprint = RecentBatches.fingerprint(payload);
+        if (!recent.has(fingerprint)) {
+            Messages.parse(Reports.parser(), payload).ifPresent(batch -> take(fingerprint, batch, heardMillis));
+        }
+    }
+
+    private void take(long fingerprint, Reports batch, long heardMillis) {
+        // A cloud's heartbeats are all alike, and each of them is news.
+        if (batch.getReportsCount() > 0) {
+            recent.add(fingerprint);
+        }
         if (!batch.getCloud().isEmpty() && state.roster().defined()) {
             planner.cloudHeard(batch.getCloud(), heardMillis);
         }
