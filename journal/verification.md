@@ -1,0 +1,69 @@
+# Simulating the real code, and proving that the checks can fail
+
+**Problem.** The promises are about rare orders of events. A drill with real processes meets a few dozen faults in five
+minutes, cannot replay one, and cannot pause a process between reading its clock and sending.
+
+## Choices
+
+| question | options | choice |
+| --- | --- | --- |
+| What stands for Raft? | a model with only Raft's guarantees; the real log | The real log. Four bugs were in it (see [restart-rule.md](restart-rule.md)). |
+| Which batteries? | the simulator's physics; a dead time and an exact meter | The simple ones: a seed costs about 45 ms of one core, and a false "met" cannot be blamed on noise. |
+| How is a safeguard removed? | a switch in the product; tampering at the ports; a changed copy of the source | The source. A switch would ship, and tampering shows only that the test world can lie. The cost is that a rewrite of a mutated expression must update its mutant. |
+| How are the steps of the restart rule caught? | seeds; scripted histories | Scripts. Several steps need four or five faults in order within milliseconds, and a lucky seed would not survive the next change of code. |
+
+## Results
+
+On 6 to 8 threads of a 32-core machine that was overloaded by other work.
+
+| run | seeds | time | failures |
+| --- | --- | --- | --- |
+| log alone, at 7721932 | 100,000 | 11 min | none, in 515,014 elections, 10.0 million entries and 11.1 million reads |
+| whole pool, with the planner of a14a319 and the two fixes of 33c0da5 | 100,000 | 12 min | promises 1, 2, 4 and 5: none. **Promise 3: 8 seeds.** |
+| whole pool, at f719a3d | 10,000 | 79 s | none |
+
+The 100,000 pool seeds held about 440,000 elections, 18.6 million applied commands, 18.3 million delivery records, 96,000
+answers from a minority, and 136,000 fenced-out commands handed to units that had not heard the successor.
+
+### Silent misses
+
+Promise 3 is the only one that the simulation has broken.
+
+| how often | cause | state |
+| --- | --- | --- |
+| 322 of 12,000 seeds | The first planner called a target met from the sum of the latest reports, whatever their ages. | That planner is replaced. |
+| 1 of 1,500 | A target that came too late to follow got its notice only on commit, and the commit waited for full disks. | fixed in 33c0da5 |
+| 1 of 1,500 | A restarted node read one epoch from disk, received the next, became coordinator, and told the followers that the first was settled. Nobody had judged it. | fixed in 33c0da5 |
+| 7 of 100,000 | The planner said "met" when it was not. In the two seeds that were read, its process was under 3 s old and the first reports that it heard were delayed, so it dated them too late. | A draft of d9a0555 passed those two, but still had 2 false verdicts in 20,000, with units tripping inside the window. Not shown to be gone. |
+| 1 of 100,000 | The allowance for a target that comes off the beat moved its deadline into the past, so every replica took itself to have slept through it. | open when this was written |
+
+The checker demands a timely notice only where some replica got the target promptly and stayed up. In the 10,000 seeds at
+f719a3d, 33,507 targets called for a notice. For 28,840 there was such a replica, and all were told in time. Of the other
+4,667, all but 6 were told at some time, and **6 were never told**. Their causes were not looked into.
+
+### Removed safeguards
+
+All are caught. The seeds needed at f719a3d:
+
+| without | first seed that objects |
+| --- | --- |
+| the deadline | 5 |
+| the boot id, the process id | 1 |
+| the successor's wait | 9 |
+| commit before send | 0 (promise 4), 2 (promise 5) |
+| the order of commands, notices, receipts, any of the three waits for a sync | 0 |
+
+The token is the exception. Spin shows that, while clocks keep their bound, the fence holds **without** it: every old
+command is dead before the first new one leaves. It matters only when a unit's clock misbehaves, so both its test and its
+model break that assumption on purpose.
+
+### Spin
+
+| model | states | without a safeguard |
+| --- | --- | --- |
+| fence | 7,540,374 | all 8 variants fail |
+| fence with a stuck clock | 5,960,494 | fails without the token |
+| restart rule | 3,609,384 | all 7 variants fail |
+
+The first fence model, with a window of 3 ticks and clocks up to 7, ran out of 8 GB at 77 million states. It was cut to 2
+and 5, which is still enough for each drift margin to be missed when it is taken out.
