@@ -11,6 +11,9 @@ final class CommandModel {
     /** A hold that ends this much later than the last one is a renewal. */
     private static final int RENEWAL_MILLIS = 400;
 
+    /** Up to this, a hold's end has only slipped, and not been moved. */
+    private static final int NEAR_MILLIS = 150;
+
     private static final int TICKS = 1 << 12;
 
     /** By revision: when it was proposed, from the first. */
@@ -27,6 +30,11 @@ final class CommandModel {
 
     private final int[] lastHold;
     private final float[] usualStep;
+
+    /** By revision: how much longer than usual it took from its plan to its proposal. */
+    private final float[] planningMillis;
+
+    private final int[] timesSeen;
 
     private int choice;
     private int revisionChoice;
@@ -61,6 +69,8 @@ final class CommandModel {
         lastSuccessor = new int[count + 1];
         lastHold = new int[count];
         usualStep = new float[count];
+        planningMillis = new float[count];
+        timesSeen = new int[count];
     }
 
     /** The rows of one unit. */
@@ -72,38 +82,63 @@ final class CommandModel {
     private void codeTimes(int from, int to) {
         int previous = -1;
         int hold = 0;
-        int endMillis = 0;
+        // When the unit's hold ends, on the clock of the plan.
+        float endMillis = 0;
         for (int row = from; row < to; row++) {
-            int renewal = revisionNear[Math.clamp((endMillis - leadMillis) >> tickShift, 0, TICKS - 1)];
-            int revision = choose(
-                    Contexts.REVISION_CHOICE + revisionChoice,
-                    block.revision()[row],
-                    nextEpoch[previous + 1],
-                    renewal,
-                    lastSuccessor[previous + 1],
-                    previous + 1);
-            revision = correct(Contexts.REVISION_MISS + choice / 2, block.revision()[row], revision);
-            revisionChoice = choice;
-            int leftMillis = endMillis - millis[revision];
+            int revision = codeRevision(row, previous, (int) endMillis);
+            float plannedMillis = (float) millis[revision] - planningMillis[revision];
+            float leftMillis = endMillis - plannedMillis;
+            int renewed = like(hold, leftMillis + (float) cycleMillis);
             int guess = choose(
                     Contexts.HOLD_CHOICE + revisionChoice,
                     block.holdMillis()[row],
-                    like(hold, leftMillis + cycleMillis),
+                    renewed,
                     like(hold, leftMillis),
                     hold,
                     lastHold[revision]);
-            hold = correct(Contexts.HOLD_MISS + choice / 2, block.holdMillis()[row], guess);
-            if (row > from && hold - leftMillis > RENEWAL_MILLIS) {
-                cycleMillis = hold - leftMillis;
-                leadMillis = leftMillis < leadMillis ? leftMillis : leadMillis + (leftMillis - leadMillis) / 2;
-            }
-            block.revision()[row] = revision;
+            hold = (choice & 1) == 0 ? guess : guess + codeHoldMiss(block.holdMillis()[row] - guess);
             block.holdMillis()[row] = hold;
-            lastSuccessor[previous + 1] = revision;
             lastHold[revision] = hold;
-            endMillis = millis[revision] + hold;
             previous = revision;
+
+            float movedMillis = (float) hold - leftMillis;
+            if (row > from && movedMillis > RENEWAL_MILLIS) {
+                cycleMillis = Math.abs(movedMillis - (float) cycleMillis) < NEAR_MILLIS
+                        ? cycleMillis
+                        : Math.round(movedMillis / 100) * 100;
+                leadMillis = (int) leftMillis < leadMillis ? (int) leftMillis : (leadMillis + (int) leftMillis) / 2;
+                movedMillis -= (float) cycleMillis;
+            }
+            endMillis = plannedMillis + (float) hold;
+            if (row > from && Math.abs(movedMillis) < NEAR_MILLIS) {
+                // The slip is partly the revision's and partly rounding. What is left of it is the unit's.
+                float ofRevision = movedMillis / (float) Math.min(++timesSeen[revision], 16);
+                planningMillis[revision] += ofRevision;
+                endMillis -= ofRevision + (movedMillis - ofRevision) * (row - from < 4 ? 0.5f : 0.85f);
+            }
         }
+    }
+
+    /** Holds are mostly round numbers, and then their last digit costs nothing. */
+    private int codeHoldMiss(int missMillis) {
+        int tens = coder.code(Contexts.HOLD_MISS + choice / 2, missMillis / 10, 0);
+        return 10 * tens + coder.code(Contexts.HOLD_DIGIT, missMillis % 10, 0);
+    }
+
+    private int codeRevision(int row, int previous, int endMillis) {
+        int renewal = revisionNear[Math.clamp((endMillis - leadMillis) >> tickShift, 0, TICKS - 1)];
+        int guess = choose(
+                Contexts.REVISION_CHOICE + revisionChoice,
+                block.revision()[row],
+                nextEpoch[previous + 1],
+                renewal,
+                lastSuccessor[previous + 1],
+                previous + 1);
+        int revision = correct(Contexts.REVISION_MISS + choice / 2, block.revision()[row], guess);
+        revisionChoice = choice;
+        block.revision()[row] = revision;
+        lastSuccessor[previous + 1] = revision;
+        return revision;
     }
 
     private void codeSetpoints(int from, int to) {
@@ -159,8 +194,8 @@ final class CommandModel {
     }
 
     /** Rounds a guess to hundredths of a second if the example is. */
-    private static int like(int exampleMillis, int guessMillis) {
-        return exampleMillis % 10 == 0 ? (guessMillis + 5) / 10 * 10 : guessMillis;
+    private static int like(int exampleMillis, float guessMillis) {
+        return exampleMillis % 10 == 0 ? ((int) (guessMillis / 10 + 0.5f)) * 10 : (int) (guessMillis + 0.5f);
     }
 
     private static long rank(int value, int guess, int index) {

@@ -12,7 +12,8 @@ final class Contexts {
     static final int REVISION_MISS = REVISION_CHOICE + CHOICES;
     static final int HOLD_CHOICE = REVISION_MISS + CHOICES / 2;
     static final int HOLD_MISS = HOLD_CHOICE + CHOICES;
-    static final int SETPOINT_CHOICE = HOLD_MISS + CHOICES / 2;
+    static final int HOLD_DIGIT = HOLD_MISS + CHOICES / 2;
+    static final int SETPOINT_CHOICE = HOLD_DIGIT + 1;
     static final int SETPOINT_MISS = SETPOINT_CHOICE + 2 * CHOICES;
     static final int REPORT = SETPOINT_MISS + SCALES;
     static final int IN_FORCE = REPORT + 3;

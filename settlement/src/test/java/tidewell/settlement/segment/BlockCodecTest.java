@@ -39,7 +39,7 @@ class BlockCodecTest {
 
         // The tables at the start are under zstd, whose bytes may change with its version.
         assertThat(Hash.of(Arrays.copyOfRange(coded, coded.length - 10_000, coded.length)))
-                .hasToString("050fe8e2168f2b9f1f905137542184df53a8446fb0204e1fa82ae2407a20f38a");
+                .hasToString("5c4781e8ce3cdfe9faa826585581304a80cebd36c6ce9a1606761453a11d65f8");
     }
 
     private static Revisions revisions(int count, IntSupplier values) {
