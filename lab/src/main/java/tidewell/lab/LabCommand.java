@@ -3,6 +3,7 @@ package tidewell.lab;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,7 @@ public final class LabCommand implements Subcommand, Runnable {
                 .parallel()
                 .forEach(seed -> families.cases(name, seed).parallelStream().forEach(pool -> {
                     Recording recording = Trial.run(pool, contender);
-                    PoolScore score = PoolScore.judge(pool.pool().soldWatts() / 1e3, pool.targets(), recording.power());
+                    PoolScore score = pool.judge(recording);
                     tally.add(pool, recording, score);
                     total.add(pool, recording, score);
                     if (traceFolder != null) {
@@ -119,7 +120,7 @@ public final class LabCommand implements Subcommand, Runnable {
     }
 
     private static Contender contender(String name) {
-        return java.util.Arrays.stream(Contender.values())
+        return Arrays.stream(Contender.values())
                 .filter(contender -> Words.of(contender).equalsIgnoreCase(name))
                 .findFirst()
                 .orElseThrow(() -> new InputException("--planners: " + name

@@ -1,5 +1,6 @@
 package tidewell.lab;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import tidewell.planner.Planner;
@@ -40,7 +41,7 @@ final class Oracle {
     void applied(String unit, long stamp, long atMillis) {
         int slot = slots.getOrDefault(unit, 0);
         Setpoints setpoints = sent.getOrDefault(stamp, Setpoints.getDefaultInstance());
-        int row = java.util.Collections.binarySearch(setpoints.getSlotsList(), slot);
+        int row = Collections.binarySearch(setpoints.getSlotsList(), slot);
         stamps[slot] = stamp;
         appliedMillis[slot] = atMillis;
         setpointWatts[slot] = setpoints.getWatts(row);

@@ -2,6 +2,7 @@ package tidewell.lab;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import tidewell.checker.PoolScore;
 import tidewell.input.PoolRow;
 import tidewell.scenario.Event;
 import tidewell.scenario.Scenario;
@@ -38,6 +39,10 @@ record PoolCase(
 
     <E extends Event> List<E> events(Class<E> kind) {
         return events.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    PoolScore judge(Recording recording) {
+        return PoolScore.judge((double) pool.soldWatts() / 1e3, targets, recording.power());
     }
 
     long dueMillis(int target) {

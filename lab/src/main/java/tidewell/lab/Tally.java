@@ -85,10 +85,6 @@ final class Tally {
         return impossibleWithoutShort;
     }
 
-    double overshoot() {
-        return overshoot;
-    }
-
     /** A table row under {@link #HEADER}. Throughput is the energy through the batteries over that delivered. */
     String row() {
         return String.format(

@@ -107,3 +107,19 @@ bad-instruments:
     - {at_s: 54, do: meter_blip, units: {share: 0.05}, for_s: 30}
     - {at_s: 60, do: ignore, units: {share: 0.02}, for_s: 30}
     - {at_s: 68, do: throttle, units: {share: 0.05}, for_s: 30}
+stalls-up:
+  activations: [{from_s: 10, to_s: 120, level: 0.8}]
+  events:
+    - {at_s: 20, do: delay, units: {share: 1}, delay_s: 0.7, direction: up, for_s: 4}
+    - {at_s: 40, do: delay, units: {share: 1}, delay_s: 1.5, direction: up, for_s: 1}
+    - {at_s: 60, do: delay, units: {share: 0.66}, delay_s: 1.2, direction: up, for_s: 6}
+    - {at_s: 80, do: silence, units: {share: 1}, direction: up, for_s: 1.5}
+    - {at_s: 100, do: silence, units: {share: 1}, direction: up, for_s: 8}
+stalls-down:
+  activations: [{from_s: 10, to_s: 120, level: 0.8}]
+  events:
+    - {at_s: 20, do: delay, units: {share: 1}, delay_s: 0.7, direction: down, for_s: 4}
+    - {at_s: 40, do: delay, units: {share: 1}, delay_s: 1.2, direction: down, for_s: 1}
+    - {at_s: 60, do: delay, units: {share: 0.5}, delay_s: 1.2, direction: down, for_s: 6}
+    - {at_s: 80, do: silence, units: {share: 1}, direction: down, for_s: 0.8}
+    - {at_s: 100, do: delay, units: {share: 1}, delay_s: 0.5, for_s: 8}

@@ -51,14 +51,15 @@ final class Allocator {
                 ? free
                 : Steering.solve(course, levers, toTarget - STEERED_BAND_SHARE, toTarget + STEERED_BAND_SHARE);
         boolean keepSum = summed.risk() <= free.risk() + BEARABLE_RISK;
+        Split.Upkeep upkeep = round ? Split.Upkeep.ROUND : Split.Upkeep.OVERDUE;
         double[] moves = (keepSum ? summed : free).bands();
-        double allocatedWatts = share(levers, moves, round);
+        double allocatedWatts = share(levers, moves, upkeep);
         double off = (allocatedWatts - target.watts) / target.bandWatts;
         if (keepSum
                 && Math.abs(off) > ALLOCATED_BAND_SHARE
                 && trim(levers, moves, gain * (Math.copySign(STEERED_BAND_SHARE, off) - off))) {
             commands.clear();
-            allocatedWatts = share(levers, moves, round);
+            allocatedWatts = share(levers, moves, upkeep);
         }
         return account(allocatedWatts);
     }
@@ -95,12 +96,12 @@ final class Allocator {
         List<Lever> levers = levers(round);
         Steering.Moves moves = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
         return renewing || Math.abs(moves.sum()) >= LEAST_CORRECTION
-                ? Optional.of(account(share(levers, moves.bands(), round)))
+                ? Optional.of(account(share(levers, moves.bands(), round ? Split.Upkeep.ROUND : Split.Upkeep.RENEWALS)))
                 : Optional.empty();
     }
 
     /** Returns the sum of the setpoints that will then be in force on answering units. */
-    private double share(List<Lever> levers, double[] moves, boolean round) {
+    private double share(List<Lever> levers, double[] moves, Split.Upkeep upkeep) {
         double bandWatts = targets.newest().bandWatts;
         double allocatedWatts = survey.allocatedWatts();
         int lever = 0;
@@ -108,7 +109,7 @@ final class Allocator {
             boolean steered = lever < moves.length && levers.get(lever).tier == tier;
             double moveWatts = steered ? moves[lever++] * bandWatts : 0;
             if (tier.count > 0) {
-                allocatedWatts += split.share(tier, moveWatts, round, bandWatts, survey.nowSeconds());
+                allocatedWatts += split.share(tier, moveWatts, upkeep, bandWatts, survey.nowSeconds());
             }
         }
         return allocatedWatts;

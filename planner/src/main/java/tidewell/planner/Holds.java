@@ -11,7 +11,7 @@ final class Holds {
     private static final double CYCLE_SECONDS = Tune.of("cycle", 1.75);
 
     /** The least that is left of a hold at its renewal. It rides out a failover, and delays the cover for a trip. */
-    private static final double MARGIN_SECONDS = Tune.of("margin", 1.35);
+    private static final double MARGIN_SECONDS = Tune.of("margin", 1.5);
 
     static final double LONGEST_SECONDS = ROUND_SECONDS + CYCLE_SECONDS + MARGIN_SECONDS;
 

@@ -12,11 +12,11 @@ final class Lever {
     /** When the planned moves are made, from now. */
     static final double[] MOVE_SECONDS = {0, 0.5, 1, 2};
 
-    private static final double EFFORT = Tune.of("effort", 0.2);
-    private static final double LATER_EFFORT = Tune.of("later", 1.5);
+    private static final double EFFORT = Tune.of("effort", 0.09);
+    private static final double LATER_EFFORT = Tune.of("later", 1);
 
     /** The price of a move grows with the tier's lag to this power: a slow tail is hard to predict, and to cancel. */
-    private static final double LAG_EXPONENT = Tune.of("lagExp", 2.5);
+    private static final double LAG_EXPONENT = Tune.of("lagExp", 2.7);
 
     private static final double PROBATION_EFFORT = Tune.of("probEffort", 100);
 

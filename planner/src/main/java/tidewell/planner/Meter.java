@@ -14,6 +14,7 @@ final class Meter {
     private static final double WILD_SHARE = 0.1;
     private static final double FIRST_RETEST_SECONDS = 8;
     private static final double LONGEST_RETEST_SECONDS = 64;
+    private static final float RETEST_STEP = 0.03f;
     private static final float NO_CEILING = Float.MAX_VALUE;
 
     enum Verdict {
@@ -56,8 +57,9 @@ final class Meter {
         double errorWatts = watts - expected.watts();
         double slackWatts = SLACK * nameplateWatts;
         stuck = repeats > 0 && (stuck || (repeats > 1 && Math.abs(errorWatts) > slackWatts));
-        if (atSeconds > retestSeconds) {
-            upCeilingWatts = downCeilingWatts = NO_CEILING;
+        if (atSeconds > retestSeconds && hasCeiling()) {
+            upCeilingWatts = raised(upCeilingWatts);
+            downCeilingWatts = raised(downCeilingWatts);
         }
         boolean reversed = Math.abs(watts + expected.watts()) < Math.abs(errorWatts) / 4;
         double excessWatts = Math.abs((double) watts) - 1.3 * askedWatts;
@@ -81,6 +83,11 @@ final class Meter {
             return Verdict.SHORT;
         }
         return Verdict.SOUND;
+    }
+
+    /** A retest lifts a ceiling little by little, so that a unit which still fails does so under a light load. */
+    private float raised(float ceilingWatts) {
+        return ceilingWatts > nameplateWatts ? NO_CEILING : ceilingWatts + RETEST_STEP * nameplateWatts;
     }
 
     private void fellShort(int sign, int watts, double atSeconds) {
@@ -108,6 +115,10 @@ final class Meter {
 
     boolean hasCeiling() {
         return upCeilingWatts < NO_CEILING || downCeilingWatts < NO_CEILING;
+    }
+
+    boolean isHealthy(double nowSeconds) {
+        return !hasCeiling() && !isFaulty(nowSeconds);
     }
 
     boolean isStuck() {

@@ -21,6 +21,15 @@ final class Orders {
     /** No fence window is as long as this, so an older command can no longer be applied. */
     private static final double VOID_AFTER_SECONDS = 3;
 
+    /** A command that has not been confirmed may have been applied this much later than expected. */
+    private static final double LATEST_SECONDS = 1.5;
+
+    private static final int LONGEST_HOLD_MILLIS = 10_000;
+
+    /** A report cannot make a setpoint out to be more than this many times the nameplate. */
+    private static final int MOST_NAMEPLATES = 4;
+
+    private final float mostWatts;
     private double[] rows = new double[3 * FIELDS];
     private int count;
     private int confirmed;
@@ -28,6 +37,10 @@ final class Orders {
 
     /** Unconfirmed commands up to this one are overdue, and are not counted on. */
     private long lostStamp = Stamp.NONE;
+
+    Orders(double nameplateWatts) {
+        mostWatts = (float) (MOST_NAMEPLATES * nameplateWatts);
+    }
 
     void sent(long stamp, int watts, double holdSeconds, double atSeconds, double latencySeconds) {
         // A replica can hear a report of a command before it learns that the command was committed.
@@ -68,7 +81,7 @@ final class Orders {
     }
 
     private void confirm(long stamp, Report report, Link link) {
-        double startSeconds = link.reportSeconds() - report.getAppliedAgeMs() / 1e3;
+        double startSeconds = link.reportSeconds() - (double) Integer.toUnsignedLong(report.getAppliedAgeMs()) / 1e3;
         while (confirmed < count && get(confirmed, STAMP) < stamp) {
             if (get(confirmed, STAMP) <= lostStamp) {
                 remove(confirmed);
@@ -77,7 +90,7 @@ final class Orders {
                 confirmed++;
             }
         }
-        double endSeconds = link.reportSeconds() + report.getHoldLeftMs() / 1e3;
+        double endSeconds = link.reportSeconds() + Math.clamp(report.getHoldLeftMs(), 0, LONGEST_HOLD_MILLIS) / 1e3;
         if (confirmed < count && get(confirmed, STAMP) == stamp) {
             link.commandApplied(startSeconds - get(confirmed, SENT));
             if (report.getHoldLeftMs() == 0) {
@@ -86,7 +99,8 @@ final class Orders {
             put(confirmed, stamp, get(confirmed, SENT), startSeconds, endSeconds, get(confirmed, WATTS));
         } else {
             link.unknownCommandApplied();
-            put(insert(confirmed), stamp, startSeconds, startSeconds, endSeconds, report.getSetpointW());
+            double watts = Math.clamp((double) report.getSetpointW(), -mostWatts, mostWatts);
+            put(insert(confirmed), stamp, startSeconds, startSeconds, endSeconds, watts);
         }
         confirmed++;
         confirmedStamp = stamp;
@@ -140,7 +154,8 @@ final class Orders {
         double latest = Double.NEGATIVE_INFINITY;
         for (int i = 0; i < count; i++) {
             if (get(i, WATTS) != 0) {
-                latest = Math.max(latest, i + 1 < confirmed ? Math.min(get(i, END), get(i + 1, START)) : get(i, END));
+                double endSeconds = i + 1 < confirmed ? Math.min(get(i, END), get(i + 1, START)) : get(i, END);
+                latest = Math.max(latest, i < confirmed ? endSeconds : endSeconds + LATEST_SECONDS);
             }
         }
         return latest;

@@ -20,6 +20,7 @@ final class PredictivePlanner implements Planner {
     private static final double LONGEST_STALL_SECONDS = 0.5;
 
     private static final double LEAST_REVISION_GAP_SECONDS = Tune.of("gap", 0.12);
+    private static final double AHEAD_OF_TARGET_SECONDS = 0.22;
     private static final double CALM_SURVEY_SECONDS = Tune.of("calmSurvey", 0.25);
 
     /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
@@ -157,8 +158,11 @@ final class PredictivePlanner implements Planner {
     @Override
     public Optional<Plan> revise(long nowMillis) {
         double nowSeconds = seconds(nowMillis);
-        boolean round = nowSeconds > roundSeconds + Holds.ROUND_SECONDS - Forecast.STEP_SECONDS / 2;
-        if (targets.isEmpty() || !(round || isWorthALook(nowSeconds))) {
+        if (targets.isEmpty()) {
+            return Optional.empty();
+        }
+        boolean round = isRoundDue(nowSeconds);
+        if (!round && !isWorthALook(nowSeconds)) {
             return Optional.empty();
         }
         survey(nowSeconds, 0);
@@ -172,6 +176,17 @@ final class PredictivePlanner implements Planner {
                 .correction(course, round, renewing)
                 .map(plan -> finish(plan, round))
                 .filter(plan -> plan.setpoints().getSlotsCount() > 0);
+    }
+
+    /**
+     * A successor waits out the fence from the last revision, so each must leave the holds long enough for that. The
+     * next target's first revision renews nothing, and a round goes just ahead of it instead.
+     */
+    private boolean isRoundDue(double nowSeconds) {
+        double untilTargetSeconds = targets.newest().dueSeconds + settings.getPeriodMs() / 1e3 - nowSeconds;
+        boolean targetNear = untilTargetSeconds > 0 && untilTargetSeconds < AHEAD_OF_TARGET_SECONDS;
+        double gapSeconds = targetNear ? AHEAD_OF_TARGET_SECONDS : Holds.ROUND_SECONDS - Forecast.STEP_SECONDS / 2;
+        return nowSeconds > roundSeconds + gapSeconds;
     }
 
     /** A survey reads every unit, so between rounds one is taken only at a slow pace or for a reason. */

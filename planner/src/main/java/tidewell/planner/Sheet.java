@@ -85,6 +85,7 @@ final class Sheet {
         double firstGoalWatts = stretch.goalWatts(first, response.gain());
         double goalWatts = stretch.goalWatts(last, response.gain());
         writeValues(unit, setpointWatts, firstGoalWatts, goalWatts);
+        writeBounds(unit, stretch.schedule, first);
 
         double wayWatts = Math.abs(firstGoalWatts - unit.watts()) + Math.abs(goalWatts - firstGoalWatts);
         boolean simple = last - first <= 1 && wayWatts <= response.rampWattsPerSecond() * response.tauSeconds();
@@ -103,8 +104,7 @@ final class Sheet {
         Response response = unit.response;
         int at = unit.slot * VALUES;
         values[at + WATTS] = (float) unit.watts();
-        values[at + LEAST_WATTS] = (float) Math.min(Math.min(0, goalWatts), unit.leastWatts());
-        values[at + MOST_WATTS] = (float) Math.max(Math.max(0, goalWatts), unit.mostWatts());
+
         values[at + SETPOINT_WATTS] = (float) setpointWatts;
         values[at + FIRST_GOAL_WATTS] = (float) firstGoalWatts;
         values[at + GOAL_WATTS] = (float) goalWatts;
@@ -118,6 +118,18 @@ final class Sheet {
         values[at + TAU_SECONDS] = (float) response.tauSeconds();
         values[at + RAMP_WATTS_PER_SECOND] = (float) response.rampWattsPerSecond();
         values[at + CLASSES] = response.tauClass() * Tier.CLASSES + Tier.classOf(unit);
+    }
+
+    /** Until its next report a unit may trip, or be anywhere on the way to any of its setpoints. */
+    private void writeBounds(TrackedUnit unit, Schedule schedule, int first) {
+        double leastWatts = Math.min(0, unit.leastWatts());
+        double mostWatts = Math.max(0, unit.mostWatts());
+        for (int step = first; step < schedule.steps(); step++) {
+            leastWatts = Math.min(leastWatts, schedule.watts(step));
+            mostWatts = Math.max(mostWatts, schedule.watts(step));
+        }
+        values[unit.slot * VALUES + LEAST_WATTS] = (float) leastWatts;
+        values[unit.slot * VALUES + MOST_WATTS] = (float) mostWatts;
     }
 
     private static double renewBySeconds(TrackedUnit unit, double setpointWatts, double holdEndSeconds) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
  */
 final class Split {
     /** A unit's step in a small move, as a share of nameplate: well above its meter's noise, and within its ramp. */
-    private static final double STRIDE = Tune.of("stride", 0.12);
+    private static final double STRIDE = Tune.of("stride", 0.14);
 
     /** However small a move is, about this many units share it, so that the errors in what was learned cancel. */
     private static final int FEWEST_MOVED = (int) Tune.of("fewest", 16);
@@ -18,6 +18,16 @@ final class Split {
     private static final double LEVELLING_BANDS = Tune.of("levelling", 0.7);
 
     private static final float UNCHANGED = Float.NaN;
+
+    /** What a revision does besides its move. */
+    enum Upkeep {
+        /** It renews only the holds that cannot wait. */
+        OVERDUE,
+        /** It renews all that are due before the next round. */
+        RENEWALS,
+        /** It renews those, and levels the units. */
+        ROUND
+    }
 
     private final Sheet sheet;
     private final Commands commands;
@@ -38,12 +48,8 @@ final class Split {
         this.commands = commands;
     }
 
-    /**
-     * Moves a tier, renews the units that need it, and returns the change in the sum of its setpoints.
-     *
-     * @param round whether this revision is a round of renewals
-     */
-    double share(Tier tier, double moveWatts, boolean round, double bandWatts, double nowSeconds) {
+    /** Moves a tier, and returns the change in the sum of its setpoints. */
+    double share(Tier tier, double moveWatts, Upkeep upkeep, double bandWatts, double nowSeconds) {
         if (newGoalWatts.length < tier.count) {
             newGoalWatts = new float[tier.slots.length];
             roomWatts = new float[tier.slots.length];
@@ -54,8 +60,8 @@ final class Split {
         double levelWatts = tier.levelWatts + moveWatts;
         levelSign = levelWatts > 0 ? 1 : -1;
         fill = Fill.of(Math.abs(levelWatts), tier.side(levelSign).preferredWatts, tier.side(levelSign).usableWatts);
-        double leftWatts = moveWatts - renew(round ? Tier.DUE_IN_ROUND : Tier.DUE_NOW);
-        if (round) {
+        double leftWatts = moveWatts - renew(upkeep == Upkeep.OVERDUE ? Tier.DUE_NOW : Tier.DUE_IN_ROUND);
+        if (upkeep == Upkeep.ROUND) {
             leftWatts -= level(bandWatts);
         }
         if (Math.abs(leftWatts) >= 1) {

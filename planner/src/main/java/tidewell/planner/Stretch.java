@@ -48,6 +48,17 @@ final class Stretch {
         return watts;
     }
 
+    /** How far the setpoint went and came back, so that the power at the two ends does not show it. */
+    double turnedWatts(double deadSeconds) {
+        int first = schedule.stepAt(fromSeconds - deadSeconds);
+        int last = schedule.stepAt(toSeconds - deadSeconds);
+        double wayWatts = 0;
+        for (int step = first; step < last; step++) {
+            wayWatts += Math.abs(schedule.watts(step + 1) - schedule.watts(step));
+        }
+        return (wayWatts - Math.abs(schedule.watts(last) - schedule.watts(first))) / 2;
+    }
+
     /** Whether power has more than this to go, for any dead time within the doubt. */
     boolean moves(double deadSeconds, double doubtSeconds, double gain, double leastWatts) {
         int last = schedule.stepAt(toSeconds - deadSeconds + doubtSeconds);

@@ -22,7 +22,7 @@ final class TrackedUnit {
     final Maker maker;
     final float nameplateWatts;
     final Link link = new Link();
-    final Orders orders = new Orders();
+    final Orders orders;
     final Response response;
     final Charge charge;
     final Meter meter;
@@ -57,6 +57,7 @@ final class TrackedUnit {
         slot = unit.getSlot();
         active = unit.getStanding() == Unit.Standing.ACTIVE;
         nameplateWatts = Math.max(1, Math.max(unit.getDischargeW(), unit.getChargeW()));
+        orders = new Orders(nameplateWatts);
         response = new Response(nameplateWatts);
         charge = new Charge(unit.getDischargeW(), unit.getChargeW(), unit.getCapacityWh());
         meter = new Meter(nameplateWatts, Holds.phase(slot));
@@ -78,57 +79,60 @@ final class TrackedUnit {
 
     /** Returns how much more the unit delivered than was predicted. */
     double heard(Report report, double heardSeconds, Stretch stretch, Response.Prediction expected, Witness witness) {
-        boolean first = !link.everHeard();
-        boolean newBoot = link.isNewBoot(report);
+        boolean rebooted = link.everHeard() && link.isNewBoot(report);
         double fromSeconds = link.reportSeconds();
+        double fromLeastWatts = leastWatts;
+        double fromMostWatts = mostWatts;
         link.heard(report, heardSeconds);
-        double atSeconds = link.reportSeconds();
-        boolean unbroken = !newBoot && atSeconds - fromSeconds <= Link.GAP_SECONDS;
+        double sinceSeconds = link.reportSeconds() - fromSeconds;
+        boolean unbroken = !rebooted && sinceSeconds <= Link.GAP_SECONDS;
         boolean witnessed = unbroken && link.isTimed();
         if (!witnessed) {
-            witness.unseen(this, fromSeconds, atSeconds);
+            allowReading(report);
+            witness.unseen(this, fromSeconds, link.reportSeconds());
         }
-        if (newBoot && !first) {
+        if (rebooted) {
             orders.rebooted();
         }
         orders.reported(report, link);
         presumedTripped = false;
         withdrawn = report.getWithdrawn();
-        charge.reported(report, watts, first ? 0 : Math.min(atSeconds - fromSeconds, Holds.LONGEST_SECONDS));
+        charge.reported(report, watts, Math.min(sinceSeconds, Holds.LONGEST_SECONDS));
         updateLimits();
-        double fromLeastWatts = leastWatts;
-        double fromMostWatts = mostWatts;
-        double surprisedWatts = 0;
-        if (unbroken) {
-            read(report, fromSeconds, stretch, expected);
-            // A limit that has fallen is in the prediction already, and is as much of a surprise.
-            surprisedWatts = watts - expected.watts() - stretch.cutWatts();
-
-        } else {
-            boolean plausible = Math.abs((double) report.getDeliveredW()) <= 2 * nameplateWatts;
-            believe(plausible && !meter.isFaulty(atSeconds) ? report.getDeliveredW() : 0);
-        }
+        double surprisedWatts = unbroken ? read(report, fromSeconds, stretch, expected) : readAfresh(report);
         if (witnessed) {
-            witness.seen(this, fromSeconds, fromLeastWatts, fromMostWatts);
+            witness.seen(this, fromSeconds, fromLeastWatts, fromMostWatts, stretch.turnedWatts(response.deadSeconds()));
         }
-        orders.forgetBefore(atSeconds - response.deadSeconds() - MEMORY_SECONDS);
+        orders.forgetBefore(link.reportSeconds() - response.deadSeconds() - MEMORY_SECONDS);
         return surprisedWatts;
     }
 
-    private void read(Report report, double fromSeconds, Stretch stretch, Response.Prediction expected) {
+    /** After a silence there is no prediction to judge a reading by. */
+    private double readAfresh(Report report) {
+        if (isPlausible(report) && !meter.isFaulty(link.reportSeconds())) {
+            believe(report.getDeliveredW());
+        } else {
+            believe(0);
+            allowAnyOrder();
+        }
+        return 0;
+    }
+
+    private double read(Report report, double fromSeconds, Stretch stretch, Response.Prediction expected) {
         double atSeconds = link.reportSeconds();
         orders.write(stretch.schedule, atSeconds, Double.POSITIVE_INFINITY);
-        stretch.limit(upLimitWatts, downLimitWatts);
+        limit(stretch);
         stretch.span(watts, fromSeconds, atSeconds);
         response.predict(stretch, expected);
         int reading = report.getDeliveredW();
         int sign = reading > 0 ? 1 : -1;
         int step = stretch.schedule.stepAt(atSeconds - response.deadSeconds());
         double askedWatts = Math.max(sign * watts, orders.furthestWatts(sign, Double.NEGATIVE_INFINITY));
-        boolean hadCeiling = meter.hasCeiling();
+        boolean wasHealthy = meter.isHealthy(fromSeconds);
         switch (meter.judge(report, expected, askedWatts, stretch.goalWatts(step, response.gain()), atSeconds)) {
             case SOUND -> {
-                if (!hadCeiling || meter.hasCeiling()) {
+                // A reading that has just broken through a ceiling was predicted under it, and would mislead.
+                if (wasHealthy || meter.hasCeiling()) {
                     response.learn(expected, reading);
                 }
                 boolean atRest = Math.abs(expected.watts()) < noiseWatts() && stretch.schedule.watts(step) == 0;
@@ -144,12 +148,29 @@ final class TrackedUnit {
             }
             case REJECTED -> {
                 believe(expected.watts());
-                allow(0);
+                allowAnyOrder();
+                allowReading(report);
             }
         }
-        if (hadCeiling || meter.hasCeiling()) {
+        if (!wasHealthy || !meter.isHealthy(atSeconds)) {
             updateLimits();
         }
+        // A limit that has fallen is in the prediction already, and is as much of a surprise.
+        return watts - expected.watts() - stretch.cutWatts();
+    }
+
+    private boolean isPlausible(Report report) {
+        return report.hasDeliveredW() && Math.abs((double) report.getDeliveredW()) <= 2 * nameplateWatts;
+    }
+
+    private void allowReading(Report report) {
+        allow(isPlausible(report) ? report.getDeliveredW() : 0);
+    }
+
+    private void allowAnyOrder() {
+        double sinceSeconds = link.reportSeconds() - response.deadSeconds() - MEMORY_SECONDS;
+        allow(orders.furthestWatts(1, sinceSeconds));
+        allow(-orders.furthestWatts(-1, sinceSeconds));
     }
 
     private void believe(double deliveredWatts) {

@@ -11,8 +11,13 @@ final class Witness {
     private static final int TICKS = 64;
     private static final double SURE_DEVIATIONS = 3.5;
 
-    /** How far power may stray from a straight line between two readings, as a share of their difference. */
-    private static final double CURVE_SHARE = 0.15;
+    /**
+     * How far power strays from a straight line between two readings, as a share of the ground that it covers. A unit
+     * that settles at once strays by the whole of this, and one with this time constant by half.
+     */
+    private static final double CURVE_SHARE = 0.45;
+
+    private static final double CURVE_TAU_SECONDS = 0.17;
 
     /** A unit may settle this much slower than was learned. */
     private static final double SLOWER = 1.25;
@@ -46,13 +51,19 @@ final class Witness {
         newestTick = Math.max(newestTick, tick);
     }
 
-    /** The unit's newest report closely follows one that had these bounds. */
-    void seen(TrackedUnit unit, double fromSeconds, double fromLeastWatts, double fromMostWatts) {
-        if (fromLeastWatts == 0 && fromMostWatts == 0 && unit.leastWatts() == 0 && unit.mostWatts() == 0) {
+    /** The unit's newest report closely follows one that had these bounds. In between it may have turned back by some. */
+    void seen(TrackedUnit unit, double fromSeconds, double fromLeastWatts, double fromMostWatts, double turnedWatts) {
+        if (fromLeastWatts == 0
+                && fromMostWatts == 0
+                && turnedWatts == 0
+                && unit.leastWatts() == 0
+                && unit.mostWatts() == 0) {
             return;
         }
         double toSeconds = unit.link.reportSeconds();
-        double curveWatts = CURVE_SHARE * (unit.mostWatts() - fromMostWatts);
+        double curveWatts = (Math.abs(unit.mostWatts() - fromMostWatts) + turnedWatts)
+                * CURVE_SHARE
+                / (1 + Math.min(2, unit.response.tauSeconds() / CURVE_TAU_SECONDS));
         for (long tick = tickAfter(fromSeconds), last = lastTick(toSeconds); tick <= last; tick++) {
             double share = (tick * TICK_SECONDS - fromSeconds) / (toSeconds - fromSeconds);
             least[index(tick)] += fromLeastWatts + share * (unit.leastWatts() - fromLeastWatts);
@@ -102,8 +113,8 @@ final class Witness {
     private void bound(TrackedUnit unit, double fromSeconds, double toSeconds, double[] leastSums, double[] mostSums) {
         Response response = unit.response;
         double sinceSeconds = fromSeconds - response.deadSeconds();
-        double upWatts = Math.max(unit.mostWatts(), response.gain() * unit.orders.furthestWatts(1, sinceSeconds));
-        double downWatts = Math.max(-unit.leastWatts(), response.gain() * unit.orders.furthestWatts(-1, sinceSeconds));
+        double upWatts = Math.max(unit.mostWatts(), unit.orders.furthestWatts(1, sinceSeconds));
+        double downWatts = Math.max(-unit.leastWatts(), unit.orders.furthestWatts(-1, sinceSeconds));
         double endSeconds = Math.max(fromSeconds, unit.orders.allEndedSeconds() + SLOWER * response.deadSeconds());
         if (!unit.link.isTimed() && fromSeconds < listeningSinceSeconds + Holds.LONGEST_SECONDS) {
             // It may be under a command from before this planner began.

@@ -1,0 +1,62 @@
+package tidewell.lab;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tidewell.checker.PoolScore;
+import tidewell.planner.Figures;
+import tidewell.planner.Planner;
+import tidewell.scenario.Event;
+import tidewell.scenario.Recipe;
+
+/** A trial of one small pool, for 40 s near full activation. */
+record Run(PoolCase pool, Planner planner, Recording recording, PoolScore score) {
+    static Recipe recipe(String events) {
+        return Recipe.parse("{units: 1000, pools: 1, duration_s: 40, activations: [{from_s: 0, to_s: 40, level: 0.9}], "
+                + "events: [" + events + "]}");
+    }
+
+    static Run of(String events) {
+        return of(recipe(events), Contender.TIDEWELL);
+    }
+
+    static Run of(Recipe recipe, Contender contender) {
+        PoolCase pool = PoolCase.of(recipe.generate(), 0).getFirst();
+        Planner planner = contender.create();
+        Recording recording = Trial.run(pool, planner);
+        return new Run(pool, planner, recording, pool.judge(recording));
+    }
+
+    Tally tally() {
+        var tally = new Tally();
+        tally.add(pool, recording, score);
+        return tally;
+    }
+
+    Figures figuresAtTheEnd() {
+        return planner.figures(recording.samples.getLast().micros() / 1000);
+    }
+
+    /** The setpoints that the units of the first event were sent from a time on. */
+    List<Integer> setpointsOfHitUnits(double fromSeconds) {
+        var hit = pool.events(Event.OnUnits.class).getFirst().units();
+        return recording.revisions.stream()
+                .filter(revision -> revision.atMillis() >= fromSeconds * 1000)
+                .map(revision -> revision.plan().setpoints())
+                .flatMap(sent -> IntStream.range(0, sent.getSlotsCount())
+                        .filter(row ->
+                                hit.matches(pool.units().get(sent.getSlots(row)).nameplate()))
+                        .mapToObj(sent::getWatts))
+                .toList();
+    }
+
+    /** What those units were asked for each second from a time on, as a share of what they were asked before. */
+    double loadLeft(double eventSeconds, double fromSeconds) {
+        double endSeconds = recording.samples.getLast().micros() / 1e6;
+        double before = (asked(eventSeconds - 5) - asked(eventSeconds)) / 5;
+        return asked(fromSeconds) / (endSeconds - fromSeconds) / before;
+    }
+
+    private double asked(double fromSeconds) {
+        return setpointsOfHitUnits(fromSeconds).stream().mapToDouble(Math::abs).sum();
+    }
+}

@@ -1,0 +1,70 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SubstitutionTest {
+    private static final String OUTAGE = "{at_s: 16.3, do: silence, units: {maker: m1}, for_s: 12}";
+    private static final String TRIP = "{at_s: 16.3, do: trip, units: {maker: m1}, for_s: 12}";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                OUTAGE,
+                "{at_s: 16.3, do: disconnect, units: {maker: m1}, for_s: 12}",
+                "{at_s: 16.3, do: silence, units: {share: 0.15}, for_s: 12}",
+                "{at_s: 16.3, do: silence, units: {share: 0.15}, direction: up, for_s: 12}",
+                "{at_s: 16.3, do: silence, units: {share: 0.15}, direction: down, for_s: 12}",
+                "{at_s: 16.3, do: delay, units: {maker: m1}, delay_s: 3, for_s: 12}",
+                "{at_s: 17.9, do: kill, node: 0, disk: empty, for_s: 10}"
+            })
+    void aFailedLinkOrCoordinatorCostsNoTarget(String event) {
+        assertThat(Run.of(event).tally().misses()).isZero();
+    }
+
+    @Test
+    void substitutingAtOnceOvershootsWhenOnlyTheLinkFailed() {
+        assertThat(Run.of(Run.recipe(OUTAGE), Contender.AT_ONCE).score().overshoot())
+                .isGreaterThan(0.03);
+    }
+
+    @Test
+    void evidenceOfATripCoversItSoonerThanWaitingForTheHolds() {
+        assertThat(Run.of(TRIP).score().outsideSeconds()).isLessThan(2);
+        assertThat(Run.of(Run.recipe(TRIP), Contender.AT_HOLD_END).score().outsideSeconds())
+                .isBetween(2.5, 4.5);
+    }
+
+    @Test
+    void unitsThatHearButAreNotHeardAreSteeredWhenTheRestAreTooFew() {
+        Run run = Run.of("{at_s: 12.3, do: silence, units: {share: 0.75}, direction: up}");
+
+        assertThat(run.score().verdicts())
+                .filteredOn(verdict -> verdict.target().atSeconds() >= 22)
+                .allMatch(verdict -> verdict.delivered(true));
+    }
+
+    @Test
+    void aPoolThatCannotDeliverSaysSoAndGivesAllItHas() {
+        Run run = Run.of("{at_s: 16.3, do: derate, units: {share: 1}, to_pct: 30}");
+
+        assertThat(run.score().verdicts()).anyMatch(verdict -> verdict.impossible());
+        assertThat(run.tally().impossibleWithoutShort()).isZero();
+        Recording.Sample last = run.recording().samples.getLast();
+        assertThat(last.deliveredKw()).isGreaterThan(0.98 * last.upKw());
+    }
+
+    @Test
+    void aCalmPoolGetsNoNotice() {
+        Run run = Run.of(Run.recipe("").with("activations", "[]"), Contender.TIDEWELL);
+
+        assertThat(run.tally().misses()).isZero();
+        run.recording()
+                .accepted
+                .forEach((target, notices) ->
+                        assertThat(target >= 5 && notices.any()).isFalse());
+    }
+}

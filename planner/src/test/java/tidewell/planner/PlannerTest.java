@@ -1,0 +1,166 @@
+package tidewell.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.Pools;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+
+/** The planner's contract with its caller. How well it steers real physics is tested in the lab. */
+class PlannerTest {
+    private static final int UNITS = 40;
+    private static final long SOLD_WATTS = 100_000;
+    private static final long START_MILLIS = -4_000_000_000_000_000_000L;
+
+    private final Planner planner = Planner.create();
+
+    PlannerTest() {
+        planner.enrol(
+                Pools.defaults("p", SOLD_WATTS),
+                IntStream.range(0, UNITS).mapToObj(PlannerTest::unit).toList());
+    }
+
+    private static Unit unit(int slot) {
+        return Unit.newBuilder()
+                .setSlot(slot)
+                .setMaker("m" + slot % 4)
+                .setDischargeW(5_000)
+                .setChargeW(5_000)
+                .setCapacityWh(10_000)
+                .build();
+    }
+
+    private static Report.Builder idle(int slot) {
+        return Report.newBuilder()
+                .setSlot(slot)
+                .setBootId(1)
+                .setDeliveredW(0)
+                .setChargePct(50)
+                .setDischargeLimitW(5_000)
+                .setChargeLimitW(5_000);
+    }
+
+    private Plan planFor(long targetWatts) {
+        IntStream.range(0, UNITS).forEach(slot -> planner.heard(idle(slot).build(), START_MILLIS));
+        planner.aim(1, targetWatts, START_MILLIS);
+        return planner.plan(START_MILLIS + 10);
+    }
+
+    @Test
+    void theFirstRevisionSumsToTheTargetWithinItsBand() {
+        Plan plan = planFor(80_000);
+
+        assertThat(plan.setpoints().getWattsList().stream()
+                        .mapToLong(watts -> watts)
+                        .sum())
+                .isEqualTo(plan.allocatedWatts())
+                .isCloseTo(80_000, within(2_400L));
+        assertThat(plan.shortWatts()).isZero();
+        assertThat(plan.setpoints().getSlotsList()).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aPlanThatNeverCameBackIsNotCountedOn() {
+        Plan lost = planFor(80_000);
+
+        assertThat(planner.plan(START_MILLIS + 20).setpoints().getSlotsCount())
+                .isEqualTo(lost.setpoints().getSlotsCount());
+    }
+
+    @Test
+    void aTargetBeyondTheFleetIsShortAtOnceByWhatIsMissing() {
+        Plan plan = planFor(-300_000);
+
+        assertThat(plan.allocatedWatts()).isCloseTo(-200_000, within(3_000L));
+        assertThat(plan.allocatedWatts() + plan.shortWatts()).isEqualTo(-300_000);
+        assertThat(planner.outlook(1, START_MILLIS + 100, false))
+                .isInstanceOfSatisfying(
+                        Outlook.Shortfall.class,
+                        shortfall -> assertThat(shortfall.missingWatts()).isEqualTo(-100_000));
+    }
+
+    @Test
+    void aTargetIsNotMetOnThePlansWordAlone() {
+        planner.commanded(Stamp.of(1, 0), planFor(80_000).setpoints(), START_MILLIS + 20);
+
+        assertThat(planner.outlook(1, START_MILLIS + 3_700, true))
+                .isNotInstanceOfAny(Outlook.Met.class, Outlook.Open.class);
+        assertThat(planner.outlook(99, START_MILLIS + 3_700, true)).isInstanceOf(Outlook.Unconfirmed.class);
+    }
+
+    @Test
+    void aSuspendedUnitGetsNoCommand() {
+        Unit suspended =
+                unit(3).toBuilder().setStanding(Unit.Standing.SUSPENDED).build();
+        planner.enrol(Pools.defaults("p", SOLD_WATTS), List.of(suspended));
+
+        assertThat(planFor(190_000).setpoints().getSlotsList())
+                .hasSize(UNITS - 1)
+                .doesNotContain(3);
+    }
+
+    @Test
+    void figuresTellWhatCanSafelyBeSold() {
+        planFor(160_000);
+
+        Figures.Direction up = planner.figures(START_MILLIS + 20).up();
+
+        assertThat(up.usableWatts()).isEqualTo(200_000);
+        assertThat(up.reserveWatts()).isEqualTo(40_000);
+        assertThat(up.firmWatts()).isCloseTo(140_080, within(10L));
+        assertThat(up.covered()).isFalse();
+        assertThat(up.sellableQuarterHourWatts()).isEqualTo(up.firmWatts());
+        // Each unit can give 4.75 kWh, so a little under 1.2 kW for four hours.
+        assertThat(up.sellableFourHoursWatts()).isCloseTo(33_270, within(30L));
+    }
+
+    @Test
+    void absurdReportsNeverBreakAPlan() {
+        var random = new Random(1);
+        long revision = 0;
+        for (long millis = 0; millis < 60_000; millis += 100) {
+            long nowMillis = START_MILLIS + millis;
+            for (int i = 0; i < 10; i++) {
+                planner.heard(garbled(random, millis), nowMillis);
+            }
+            if (millis % 2_000 == 0) {
+                planner.aim(millis / 2_000 + 1, random.nextLong(-SOLD_WATTS, SOLD_WATTS), nowMillis);
+            }
+            Plan plan = planner.plan(nowMillis);
+            planner.commanded(Stamp.of(1, 0) + revision++, plan.setpoints(), nowMillis);
+            planner.outlook(millis / 2_000, nowMillis, random.nextBoolean());
+
+            assertThat(plan.setpoints().getWattsList()).allMatch(watts -> Math.abs(watts) <= 35_000);
+            assertThat(plan.setpoints().getHoldMsList()).allMatch(hold -> hold > 0 && hold <= 10_000);
+            assertThat(Math.abs(planner.figures(nowMillis).deliveredWatts())).isLessThan(UNITS * 35_000);
+        }
+    }
+
+    private static Report garbled(Random random, long millis) {
+        Report.Builder report = idle(random.nextInt(UNITS)).setClockMs(millis);
+        int wild = random.nextBoolean() ? random.nextInt() : random.nextInt(-10_000, 10_000);
+        switch (random.nextInt(12)) {
+            case 0 -> report.setBootId(wild);
+            case 1 -> report.setClockMs(random.nextLong()).setBootId(wild);
+            case 2 -> report.setEpoch(random.nextLong()).setSetpointW(wild).setHoldLeftMs(random.nextInt());
+            case 3 ->
+                report.setEpoch(1)
+                        .setRevision((int) (millis / 100))
+                        .setAppliedAgeMs(wild)
+                        .setHoldLeftMs(wild);
+            case 4 -> report.setDeliveredW(wild);
+            case 5 -> report.setBaselineW(wild);
+            case 6 -> report.setChargePct(wild).setBackupPct(random.nextInt());
+            case 7 -> report.setDischargeLimitW(wild).setChargeLimitW(random.nextInt());
+            case 8 -> report.clearDeliveredW().clearChargePct();
+            default -> report.setWithdrawn(random.nextInt(10) == 0);
+        }
+        return report.build();
+    }
+}
