@@ -1,0 +1,49 @@
+# Sealing: the log says where a segment ends
+
+The record grows by billions of rows a day, and Raft keeps only a snapshot and a short log. Rows must leave the log, and
+nothing may be lost or stall a target on the way.
+
+## Where a segment ends
+
+| option | outcome |
+| --- | --- |
+| Every replica applies one rule to the log (rows, age) | The first plan. An idle pool logs nothing, so its last rows would never be sealed; nobody can ask for a seal now; and salts need randomness that replicas share. |
+| **The coordinator logs a cut** | One more small entry for each segment. The rule may use a clock and may change between releases, and a checkpoint or backup gets a seal in about 2 s. |
+
+The seal names a hash of the rows, not of the file, so replicas with different zstd versions agree. It paid off at once:
+the measured archive was recoded with a newer model and every hash still held.
+
+## What grows with age
+
+A list of seals in the replicated state would add about 1.5 MB a day to a 60,000-unit cluster's heap (an estimate: 5,200
+segments of 280 bytes). So the state holds only the head, and each replica traces the chain back into an index file.
+The cost: a segment whose link is lost everywhere hides those before it until it is copied back from a backup.
+
+## Refused, or just unheard
+
+A command without a record is refused if the unit's next record says so, and that may come days later or never. Looking
+ahead for it would make one dead unit turn an epoch's query into a scan of everything since. Instead each seal lists the
+units that are still open, and an open unit's next record is stored as late evidence, which the link points back from.
+A query reads its own segment and those that reach it. `NothingIsLostTest` compares every row with a plain model, on each
+replica, between restarts.
+
+## Roads not taken
+
+- **Records in a replicated store of their own**, so that backlog cannot touch dispatch. Not built: the backlog run in
+  [archive-figures](archive-figures.md) missed no target, and sealing took 1.7% of a node's CPU (13 s of 775 s).
+- **Logging the plan's inputs and recomputing setpoints.** Not built: setpoints and holds are under half of a row's bits,
+  the goal is about met without it, and an auditor would need the planner of the day.
+
+## Mistakes
+
+- The scrubber rested when it reached the head, and then went on from there. In a growing pool it never came back to
+  segment 1. The retention test found it.
+- A pool's energy was first signed record by record. That was within 0.2% under the plain planner, and stated 25 kWh for a
+  true 10 under the predictive one, whose units briefly pull against each other. It is now signed by each epoch's sum.
+
+## Restore
+
+A new log counts terms from 1, and units refuse any token below one that they have saved. Raising the Raft term on disk
+would tie restore to the store's format, and would do nothing for epochs. So the ledger logs a base for each, and dispatch
+adds them. The leap is proportional to the time since the backup, so that a second restore from the same backup clears the
+first. Units keep their slots, because late records name slots. `RestoreTest` wipes three real nodes under running units.
