@@ -99,8 +99,14 @@ final class Coordinator {
     private void accept(Attempt attempt) {
         long ageMillis = world.nowMillis() - attempt.dueMillis();
         PoolSettings pool = state.settings();
-        boolean outdated =
-                intake.hasNewerThan(attempt) || ageMillis > Math.max(pool.getDeadlineMs(), pool.getPeriodMs());
+        // The last quarter of the deadline is too little to commit a target and still warn of it in time.
+        if (ageMillis > pool.getDeadlineMs() * 3L / 4) {
+            attempt.refuse(
+                    Answer.Cause.INVALID,
+                    "the target was due %d ms ago, too long to meet its deadline: send the next".formatted(ageMillis));
+            return;
+        }
+        boolean outdated = intake.hasNewerThan(attempt);
         var allocation = Allocation.newBuilder()
                 .setEpoch(Math.max(state.last().getEpoch(), parts.ledger().epochBase()) + 1)
                 .setSeq(attempt.seq())
@@ -126,11 +132,16 @@ final class Coordinator {
      */
     private int offBeatMillis(Attempt attempt) {
         int periodMillis = state.settings().getPeriodMs();
-        long gapMillis =
-                attempt.dueMillis() - parts.target().dueMillis(state.last()).orElse(attempt.dueMillis());
+        int mostMillis = state.settings().getDeadlineMs() / 2;
+        OptionalLong lastDueMillis = parts.target().dueMillis(state.last());
+        if (lastDueMillis.isEmpty()) {
+            // A process that has just restarted has no beat to go by, and is at its slowest.
+            return state.last().getEpoch() == 0 ? 0 : mostMillis;
+        }
+        long gapMillis = attempt.dueMillis() - lastDueMillis.getAsLong();
         int behindMillis = Math.floorMod(gapMillis, periodMillis);
         boolean offBeat = gapMillis > periodMillis && behindMillis < periodMillis - HUSH_MILLIS;
-        return offBeat ? Math.min(behindMillis, state.settings().getDeadlineMs() / 2) : 0;
+        return offBeat ? Math.min(behindMillis, mostMillis) : 0;
     }
 
     private void revise(long nowMillis) {

@@ -252,7 +252,7 @@ public final class PoolReplica implements StateMachine {
             Allocation allocation = entry.getAllocation();
             fence.received(allocation, nowMillis);
             if (allocation.getRevision() == 0) {
-                watch.appended(allocation, nowMillis - allocation.getAgeMs() - allocation.getOffBeatMs());
+                watch.appended(allocation, nowMillis);
             }
         }
     }

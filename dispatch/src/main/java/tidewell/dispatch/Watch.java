@@ -44,7 +44,10 @@ final class Watch {
         this.notices = notices;
     }
 
-    void appended(Allocation first, long dueMillis) {
+    void appended(Allocation first, long nowMillis) {
+        // However old a target may be, it gets a last call.
+        int oldestMillis = state.settings().getDeadlineMs() - LAST_CALL_LEAD_MILLIS;
+        long dueMillis = nowMillis - Math.min((long) first.getAgeMs() + first.getOffBeatMs(), oldestMillis);
         if (first.getEpoch() <= newestEpochSeen) {
             notices.forget(first.getEpoch());
             sleptThrough.remove(first.getEpoch());
@@ -72,7 +75,8 @@ final class Watch {
         boolean lastCall = leftMillis <= LAST_CALL_LEAD_MILLIS;
         if (first.getOutdated()) {
             if (committed || lastCall) {
-                notices.raise(epoch, Notice.Kind.SHORT, first.getTargetW(), "the target came too late to be followed");
+                notices.raise(
+                        epoch, Notice.Kind.SHORT, first.getTargetW(), "a newer target came before this one's turn");
             }
             return committed || lastCall;
         }

@@ -68,15 +68,24 @@ class AcceptingTargetsTest {
     }
 
     @Test
-    void aTargetPastItsDeadlineIsRecordedButMovesNothing() {
-        List<Answer> answers = bench.node(0).offer(1, 50_000, 4_500);
-        bench.run(3_000);
+    void aTargetTooOldForATimelyNoticeIsRefused() {
+        assertRefused(bench.node(0).offer(1, 50_000, 3_100).getFirst(), Answer.Cause.INVALID);
+        bench.run(100);
+        assertThat(bench.allocations()).isEmpty();
+    }
 
-        assertThat(answers).containsExactly(new Answer.Accepted(1));
+    @Test
+    void aTargetThatIsOvertakenIsRecordedButMovesNothing() {
+        bench.node(0).offer(1, 5_000, 0);
+        List<Answer> answers = bench.node(0).offer(2, 50_000, 0);
+        bench.node(0).offer(3, 6_000, 0);
+        bench.run(200);
+
+        assertThat(answers).containsExactly(new Answer.Accepted(2));
         assertThat(bench.allocations())
-                .singleElement()
-                .matches(late -> late.getSetpoints().getSlotsCount() == 0);
-        assertThat(bench.node(1).notices).extracting(Notice::getKind).contains(Notice.Kind.SHORT);
+                .extracting(step -> step.getSetpoints().getSlotsCount())
+                .containsExactly(1, 0, 1);
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.SHORT);
     }
 
     @Test

@@ -61,6 +61,17 @@ class NoticesTest {
     }
 
     @Test
+    void theFirstTargetAfterARestartIsJudgedEarly() {
+        bench.answer(0, 1, 50_000);
+        bench.restart(1).planner.outlook = new Outlook.Open();
+        bench.elect(1);
+        bench.run(3_000);
+        bench.answer(1, 2, 60_000);
+        bench.run(2_000);
+        assertThat(bench.node(1).notices).extracting(Notice::getEpoch).contains(2L);
+    }
+
+    @Test
     void aFollowerSpeaksInTimeWhenItNeverLearnsOfTheCommit() {
         bench.committing = false;
         bench.node(0).offer(1, 50_000, 500);

@@ -983,7 +983,7 @@ components:
         seq: {type: integer, format: int64}
         target_kw: {type: number}
         due: {type: string, format: date-time}
-        outdated: {type: boolean, description: "It was recorded too late to be followed."}
+        outdated: {type: boolean, description: "A newer target was already waiting, so it was recorded and not followed."}
         revisions: {type: array, items: {$ref: "#/components/schemas/Revision"}}
         notices: {type: array, items: {$ref: "#/components/schemas/LoggedNotice"}}
         outcomes: {type: object, additionalProperties: {type: integer}}
