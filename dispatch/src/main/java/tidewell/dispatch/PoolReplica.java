@@ -337,7 +337,7 @@ public final class PoolReplica implements StateMachine {
         long nowMillis = world.nowMillis();
         int leader = parts.log().leader();
         Term leading = term;
-        watch.tick(nowMillis, leading != null && parts.peers().majorityInReach());
+        watch.tick(nowMillis, leading != null, parts.peers().majorityInReach());
         parts.peers().summarize(leading == null ? Optional.empty() : Optional.of(watch.verdicts()));
         forwarder.expire(leader);
         if (leading != null) {

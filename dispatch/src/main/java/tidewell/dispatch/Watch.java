@@ -22,6 +22,7 @@ final class Watch {
     private static final int LAST_CALL_LEAD_MILLIS = 350;
 
     private static final int MAX_WATCHED = 1_024;
+    private static final String OUT_OF_TOUCH = "this node has lost touch with the pool's majority";
 
     private record Watched(Allocation first, long dueMillis) {}
 
@@ -62,12 +63,12 @@ final class Watch {
         }
     }
 
-    void tick(long nowMillis, boolean coordinating) {
-        watched.values().removeIf(target -> judge(target, nowMillis, coordinating));
+    void tick(long nowMillis, boolean leading, boolean inTouch) {
+        watched.values().removeIf(target -> judge(target, nowMillis, leading && inTouch, inTouch));
     }
 
     /** Says whether the verdict is final. A follower leaves it to the coordinator until the last call. */
-    private boolean judge(Watched target, long nowMillis, boolean coordinating) {
+    private boolean judge(Watched target, long nowMillis, boolean coordinating, boolean inTouch) {
         Allocation first = target.first();
         long epoch = first.getEpoch();
         long leftMillis = target.dueMillis() + state.settings().getDeadlineMs() - nowMillis;
@@ -89,7 +90,11 @@ final class Watch {
         }
         Outlook outlook = committed
                 ? planner.outlook(epoch, nowMillis, lastCall)
-                : new Outlook.Unconfirmed(first.getTargetW(), "this node has lost touch with the pool's majority");
+                : new Outlook.Unconfirmed(first.getTargetW(), OUT_OF_TOUCH);
+        if (!inTouch && outlook instanceof Outlook.Shortfall lack) {
+            // The units that this replica cannot hear may well be delivering under another coordinator.
+            outlook = new Outlook.Unconfirmed(lack.missingWatts(), OUT_OF_TOUCH);
+        }
         return speak(first, outlook, lastCall);
     }
 

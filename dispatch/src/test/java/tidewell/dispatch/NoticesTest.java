@@ -51,6 +51,17 @@ class NoticesTest {
     }
 
     @Test
+    void aReplicaOutOfTouchDoesNotTakeItsDeafnessForAShortfall() {
+        bench.node(0).planner.outlook = new Outlook.Open();
+        bench.node(1).planner.outlook = new Outlook.Shortfall(20_000, "units are out of reach");
+        bench.answer(0, 1, 50_000);
+        bench.nodes.forEach(node -> node.paused = true);
+        bench.node(1).paused = false;
+        bench.run(3_900);
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.UNCONFIRMED);
+    }
+
+    @Test
     void aTargetThatSatInASocketStillGetsItsNoticeInTime() {
         bench.answer(0, 1, 50_000);
         bench.run(2_000 + 900);
