@@ -1,0 +1,1 @@
+"""An independent client and checker for Tidewell, written from its docs alone."""

@@ -1,0 +1,72 @@
+"""Checks Tidewell's promises from outside. Exits with 0 if all are kept, 1 if one is not, and 2 if the run failed."""
+import argparse
+import signal
+import sys
+from pathlib import Path
+
+from . import threads
+from .checks.verdict import judge
+from .history import History, read_spans
+from .launcher import Launcher
+from .local.trial import audit_here
+from .run import Run
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    modes = parser.add_subparsers(dest="mode", required=True)
+    local = modes.add_parser("local", help="start a cluster on this machine, and put load and faults on it")
+    remote = modes.add_parser("remote", help="use a running cluster, whose faults are yours to cause")
+    again = modes.add_parser("judge", help="judge a saved history again")
+    for mode in local, remote:
+        mode.add_argument("--tidewell", type=Path, default=Path("tidewell"), help="the launcher")
+        mode.add_argument("--seed", type=int, required=True)
+        mode.add_argument("--duration-s", type=int, default=150, help="how long targets are sent")
+    local.add_argument("--replicas", type=int, choices=[3, 5], default=3)
+    local.add_argument("--load-units", type=int, default=1500, help="simulated units in other pools")
+    remote.add_argument("--nodes", required=True, help="HTTP addresses, as HOST:PORT,...")
+    remote.add_argument("--pki", type=Path, required=True, help="the folder of `tidewell pki init`, with its authority")
+    for mode in remote, again:
+        mode.add_argument("--faults", type=Path, help="a table of do,node,start_us,end_us, read at the end")
+    for mode in local, remote, again:
+        mode.add_argument("--out", type=Path, required=True, help="the folder for the history and logs")
+    return parser.parse_args()
+
+
+def record(options: argparse.Namespace) -> History:
+    options.out.mkdir(parents=True, exist_ok=True)
+    if any(options.out.iterdir()):
+        raise RuntimeError(f"{options.out} is not empty: give a new folder")
+    tidewell = Launcher(options.tidewell, options.out.resolve())
+    if options.mode == "local":
+        history = audit_here(tidewell, options.seed, options.replicas, options.load_units, options.duration_s)
+    else:
+        run = Run(tidewell, options.pki, options.nodes.split(","), options.seed)
+        run.prepare()
+        run.dispatch(options.duration_s)
+        history = run.collect()
+        run.stop()
+        history.probes = run.history.probes
+    history.save(options.out)
+    return history
+
+
+def main() -> int:
+    options = parse()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        history = History.load(options.out) if options.mode == "judge" else record(options)
+        if options.mode != "local" and options.faults:
+            history.spans += read_spans(options.faults)
+    except (RuntimeError, OSError) as error:
+        print(f"audit: {error}", file=sys.stderr)
+        return 2
+    sound = judge(history)
+    if threads.failures:
+        print(f"audit: {len(threads.failures)} of its own threads failed, so the run proves nothing", file=sys.stderr)
+        return 2
+    return 0 if sound else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

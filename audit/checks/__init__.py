@@ -1,0 +1,1 @@
+"""The promises, each as a function of a history."""

@@ -1,0 +1,62 @@
+"""Promises about the commands that units get."""
+import math
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+
+from ..history import Command, History
+from .cases import Cases, grouped
+
+MAX_HOLD_MS = 10_000
+MAX_COMMANDS_IN_10_S = 20
+# The docs give no time for a suspension to take hold. This allows for a fault and a whole hold.
+SUSPENSION_S = 40
+
+
+def _fenced_at(history: History, moment: Callable[[Command], float]) -> Iterator[tuple[Command, float]]:
+    """Each command that has a successor, with the first moment of any higher token in its pool."""
+    for commands in grouped(history.commands, lambda each: each.pool).values():
+        by_token = grouped(commands, lambda each: each.token)
+        fenced = math.inf
+        for token in sorted(by_token, reverse=True):
+            if fenced < math.inf:
+                yield from ((command, fenced) for command in by_token[token])
+            fenced = min(fenced, *map(moment, by_token[token]))
+
+
+def applied_in_order(history: History) -> Cases:
+    """An agent forgets its last epoch when it reboots, so across a reboot this rests on the cluster."""
+    applied = (each for each in history.commands if each.outcome == "applied")
+    for commands in grouped(applied, lambda each: each.unit).values():
+        for earlier, later in pairwise(commands):
+            yield (earlier.epoch, earlier.revision) < (later.epoch, later.revision), (earlier, later)
+
+
+def fenced_are_not_applied(history: History) -> Cases:
+    for command, fenced in _fenced_at(history, lambda each: each.handled):
+        yield command.outcome != "applied" or command.handled <= fenced, (command, "fenced at", fenced)
+
+
+def fenced_have_expired(history: History) -> Cases:
+    """Stronger than what happened: no delay on any link could have made a fenced command apply."""
+    for command, fenced in _fenced_at(history, lambda each: each.arrived):
+        yield command.expires <= fenced, (command, "a higher token arrived at", fenced)
+
+
+def holds_are_bounded(history: History) -> Cases:
+    for command in history.commands:
+        yield command.hold_ms <= MAX_HOLD_MS, command
+
+
+def command_rate_is_bounded(history: History) -> Cases:
+    for unit, rows in grouped(history.rows, lambda each: each.unit).items():
+        times = sorted(row.proposed for row in rows)
+        for first, last in zip(times, times[MAX_COMMANDS_IN_10_S:]):
+            yield last - first >= 10, (unit, MAX_COMMANDS_IN_10_S + 1, "commands from", first, "to", last)
+
+
+def suspended_get_no_load(history: History) -> Cases:
+    commands = grouped(history.commands, lambda each: each.unit)
+    for suspension in history.suspensions:
+        loads = [each for each in commands.get(suspension.unit, [])
+                 if each.setpoint_w and each.arrived > suspension.confirmed + SUSPENSION_S]
+        yield not loads, (suspension, loads[:1])

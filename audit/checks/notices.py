@@ -1,0 +1,83 @@
+"""Promises that a target is met, or that the operator is told in time."""
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+from itertools import pairwise
+
+from ..history import Attempt, History
+from .cases import Cases, accepted, grouped
+
+DEADLINE_S = 4
+LAST_CALL_S = 0.35
+KILLS = {"kill", "empty_disk", "old_disk", "power_loss"}
+
+
+def band_kw(history: History, pool: str, target_kw: float) -> float:
+    sold_kw = next(each.sold_kw for each in history.pools if each.name == pool)
+    return 0.03 * max(abs(target_kw), sold_kw / 10)
+
+
+def targets(history: History) -> list[Attempt]:
+    """The first acceptance of each target."""
+    by_epoch = grouped(accepted(history), lambda each: (each.pool, each.epoch))
+    return [min(attempts, key=lambda each: each.answered) for attempts in by_epoch.values()]
+
+
+def reached(history: History, target: Attempt) -> bool:
+    first = bisect_left(history.samples, target.due, key=lambda each: each.at)
+    last = bisect_right(history.samples, target.due + DEADLINE_S, key=lambda each: each.at)
+    powers = [each.true_kw for each in history.samples[first:last] if each.pool == target.pool]
+    band = band_kw(history, target.pool, target.target_kw)
+    return bool(powers) and min(powers) <= target.target_kw + band and max(powers) >= target.target_kw - band
+
+
+def can_be_warned(history: History, target: Attempt) -> bool:
+    """Not if it was first sent too late, or if a majority, perhaps all who had it, was down at its deadline."""
+    replicas = next(each.replicas for each in history.pools if each.name == target.pool)
+    deadline = target.due + DEADLINE_S
+    down = {node for span in history.spans for node in span.nodes if span.start < deadline and (
+        span.fault in KILLS and span.end > target.due or span.fault == "pause" and span.end > deadline - LAST_CALL_S)}
+    first_sent = min(each.sent for each in history.attempts if each[:3] == target[:3] and each.answer != "refused")
+    return len(down) <= replicas // 2 and first_sent < deadline - LAST_CALL_S
+
+
+def _warned(history: History, owed: Iterator[Attempt]) -> Cases:
+    warnings = grouped((each for each in history.notices if each.kind in ("short", "unconfirmed")),
+                       lambda each: (each.pool, each.epoch))
+    for target in owed:
+        if can_be_warned(history, target):
+            after_s = min((each.received - target.due for each in warnings.get((target.pool, target.epoch), [])),
+                          default=None)
+            yield after_s is not None and after_s <= DEADLINE_S, (target, "first notice after", after_s)
+
+
+def revisions_add_up(history: History) -> Cases:
+    for each in history.revisions:
+        gap_kw = each.allocated_kw + each.held_kw + each.short_kw - each.target_kw
+        yield abs(gap_kw) <= band_kw(history, each.pool, each.target_kw), each
+
+
+def short_allocations_are_told(history: History) -> Cases:
+    short = {(each.pool, each.epoch) for each in history.revisions if each.revision == 0
+             and abs(each.allocated_kw - each.target_kw) > band_kw(history, each.pool, each.target_kw)}
+    return _warned(history, (target for target in targets(history) if (target.pool, target.epoch) in short))
+
+
+def misses_are_told(history: History) -> Cases:
+    return _warned(history, (target for target in targets(history) if not reached(history, target)))
+
+
+def streams_resume_exactly(history: History) -> Cases:
+    """A listener that keeps hanging up gets the same sequence from each node as one that stays."""
+    streams = grouped(history.notices, lambda each: (each.listener, each.node))
+    for node in {node for _, node in streams}:
+        places = {each.event_id: place for place, each in enumerate(streams.get(("steady", node), []))}
+        for earlier, later in pairwise(streams.get(("fitful", node), [])):
+            same_process = earlier.event_id.rpartition("-")[0] == later.event_id.rpartition("-")[0]
+            if same_process and earlier.event_id in places and later.event_id in places:
+                yield places[later.event_id] == places[earlier.event_id] + 1, (earlier, later)
+
+
+def only_own_pools_are_streamed(history: History) -> Cases:
+    own = {pool.name for pool in history.pools}
+    for notice in history.notices:
+        yield notice.pool in own, notice

@@ -1,0 +1,94 @@
+"""Each promise with its check, and a way to doctor a history so that the check must fail."""
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+from ..history import History
+from . import fence, notices, settlement, targets
+from .cases import Cases, Check
+
+Doctor = Callable[[History], History]
+
+
+class Promise(NamedTuple):
+    name: str
+    text: str
+    check: Check
+    doctor: Doctor
+
+
+def _without(table: str) -> Doctor:
+    """Drops every second row."""
+    return lambda history: replace(history, **{table: getattr(history, table)[::2]})
+
+
+def _emptied(table: str) -> Doctor:
+    return lambda history: replace(history, **{table: []})
+
+
+def _changed(table: str, **values: Any) -> Doctor:
+    return lambda history: replace(history, **{table: [row._replace(**values) for row in getattr(history, table)]})
+
+
+def _probed(name: str, text: str) -> Promise:
+    def check(history: History) -> Cases:
+        return ((probe.got == probe.expected, probe) for probe in history.probes if probe.promise == name)
+    return Promise(name, text, check, _changed("probes", got="something else"))
+
+
+def _fitful_skips(history: History) -> History:
+    kept = [each for place, each in enumerate(history.notices) if each.listener == "steady" or place % 3]
+    return replace(history, notices=kept)
+
+
+FAR_FUTURE = 1e12
+
+PROMISES = [
+    Promise("1a", "An accepted target is in the record once, with its epoch and value",
+            targets.accepted_are_recorded, _without("revisions")),
+    Promise("1b", "A target that was refused, or never sent, is not",
+            targets.refused_are_not_recorded, _changed("attempts", answer="refused")),
+    Promise("1c", "Epochs rise with seq", targets.epochs_rise_with_seq, _changed("revisions", seq=1)),
+    Promise("1d", "A repeat of an accepted target is no conflict",
+            targets.repeats_are_not_conflicts, _changed("attempts", status=409)),
+    Promise("1e", "Status and answer agree", targets.statuses_match_answers, _changed("attempts", status=500)),
+    Promise("2a", "A unit's applied commands rise strictly, across reboots too",
+            fence.applied_in_order, _changed("commands", outcome="applied")),
+    Promise("2b", "No unit applies a fenced-out token", fence.fenced_are_not_applied,
+            lambda history: replace(history, commands=[each._replace(token=-each.token) for each in history.commands])),
+    Promise("2c", "Every old command has expired before a new token arrives",
+            fence.fenced_have_expired, _changed("commands", expires=FAR_FUTURE)),
+    Promise("3a", "Allocated, held and short add up to the target",
+            notices.revisions_add_up, _changed("revisions", short_kw=0)),
+    Promise("3b", "A short first allocation gets a notice within 4 s",
+            notices.short_allocations_are_told, _changed("notices", received=FAR_FUTURE)),
+    Promise("3c", "No miss is silent", notices.misses_are_told, _emptied("notices")),
+    Promise("4a", "Every command is in the record once", settlement.commands_are_recorded, _without("rows")),
+    Promise("4b", "Every delivery is in the record once, with its values",
+            settlement.deliveries_are_recorded, _changed("rows", in_force_ms=1)),
+    Promise("4c", "No delivery is invented", settlement.nothing_is_invented, _without("deliveries")),
+    Promise("4d", "An outcome in the record is true", settlement.outcomes_are_true,
+            _changed("rows", outcome="refused", delivered_w=None)),
+    Promise("4e", "A receipt names a record that the unit made",
+            settlement.receipts_are_for_records, _changed("receipts", received=0)),
+    Promise("5", "A minority accepts nothing and sends nothing",
+            targets.minority_accepts_nothing, _changed("attempts", answer="accepted")),
+    Promise("hold", "A setpoint runs out within 10 s", fence.holds_are_bounded, _changed("commands", hold_ms=10_001)),
+    Promise("rate", "A unit gets at most 20 commands in 10 s",
+            fence.command_rate_is_bounded, _changed("rows", proposed=0)),
+    Promise("suspend", "A suspended unit gets no load", fence.suspended_get_no_load,
+            lambda history: _changed("suspensions", unit=history.commands[0].unit, confirmed=0)(history)),
+    Promise("reads", "A read holds all that was accepted before it",
+            targets.reads_are_complete, _changed("readings", asked=FAR_FUTURE)),
+    Promise("resume", "A notice stream resumes exactly", notices.streams_resume_exactly, _fitful_skips),
+    Promise("stream", "An operator hears only of its own pools",
+            notices.only_own_pools_are_streamed, _changed("notices", pool="another")),
+    _probed("rights", "Each role can do what it may, and no more"),
+    _probed("fleet", "An enrolment lasts, with one slot"),
+    _probed("sealed", "A sealed answer is the same on every node, and for ever"),
+    _probed("exports", "An export verifies, and a changed one does not"),
+    _probed("backup", "A backup verifies against every checkpoint"),
+    _probed("restore", "A restore brings back the record, and the units obey"),
+    _probed("membership", "A node is added and another removed, through the faults"),
+    _probed("recovery", "Every node comes back, and every record gets its receipt"),
+]

@@ -1,0 +1,72 @@
+"""Promises about the answers to targets."""
+from itertools import pairwise
+
+from ..history import History
+from .cases import Cases, accepted, grouped, same_kw
+
+ANSWERS = {200: "accepted", 409: "refused", 422: "refused", 503: "refused", 504: "unknown"}
+# A node's proposal times are on its own clock.
+CLOCK_OFFSET_S = 0.1
+
+
+def accepted_are_recorded(history: History) -> Cases:
+    firsts = grouped((each for each in history.revisions if each.revision == 0), lambda each: (each.pool, each.seq))
+    for attempt in accepted(history):
+        found = firsts.get((attempt.pool, attempt.seq), [])
+        yield (len(found) == 1 and found[0].epoch == attempt.epoch and same_kw(found[0].target_kw, attempt.target_kw),
+               (attempt, found))
+
+
+def refused_are_not_recorded(history: History) -> Cases:
+    attempts = grouped(history.attempts, lambda each: (each.pool, each.seq))
+    for first in history.revisions:
+        if first.revision == 0:
+            tried = attempts.get((first.pool, first.seq), [])
+            yield (any(each.answer != "refused" and same_kw(each.target_kw, first.target_kw) for each in tried),
+                   (first, tried))
+
+
+def epochs_rise_with_seq(history: History) -> Cases:
+    for revisions in grouped(history.revisions, lambda each: each.pool).values():
+        for earlier, later in pairwise(sorted(revisions)):
+            if later.epoch == earlier.epoch:
+                yield later.revision > earlier.revision and later.seq == earlier.seq, (earlier, later)
+            else:
+                yield later.revision == 0 and later.seq > earlier.seq, (earlier, later)
+
+
+def repeats_are_not_conflicts(history: History) -> Cases:
+    """Once a target is accepted, no node may call the same seq and value a conflict."""
+    taken = grouped(accepted(history), lambda each: (each.pool, each.seq, each.target_kw))
+    for attempt in history.attempts:
+        if (attempt.pool, attempt.seq, attempt.target_kw) in taken:
+            yield attempt.status != 409, attempt
+
+
+def statuses_match_answers(history: History) -> Cases:
+    for attempt in history.attempts:
+        if attempt.status > 0:
+            yield ANSWERS.get(attempt.status) == attempt.answer, attempt
+
+
+def minority_accepts_nothing(history: History) -> Cases:
+    smallest_majority = min(pool.replicas for pool in history.pools) // 2 + 1
+    first_arrivals = {key: min(each.arrived for each in commands) for key, commands in
+                      grouped(history.commands, lambda each: (each.pool, each.epoch, each.revision)).items()}
+    for span in history.spans:
+        if "partition" in span.fault and len(span.nodes) < smallest_majority:
+            for attempt in history.attempts:
+                if attempt.node in span.nodes and span.start < attempt.due and attempt.answered < span.end:
+                    yield attempt.answer != "accepted", (span, attempt)
+            for revision in history.revisions:
+                if span.start + CLOCK_OFFSET_S < revision.proposed < span.end:
+                    arrived = first_arrivals.get((revision.pool, revision.epoch, revision.revision), span.end)
+                    yield revision.node not in span.nodes or arrived >= span.end, (span, revision)
+
+
+def reads_are_complete(history: History) -> Cases:
+    taken = accepted(history)
+    for reading in history.readings:
+        owed = {each.epoch for each in taken if each.pool == reading.pool and each.answered < reading.asked}
+        missing = owed - set(reading.epochs)
+        yield not missing, (reading._replace(epochs=reading.epochs[-1:]), "lacks", sorted(missing))

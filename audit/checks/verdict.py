@@ -1,0 +1,35 @@
+"""Prints a verdict for each promise."""
+from collections import Counter
+
+from ..history import History
+from . import notices
+from .promises import PROMISES
+
+SHOWN_BREACHES = 3
+
+
+def judge(history: History) -> bool:
+    """True if no promise is broken, and every check that had a case fails on a doctored history."""
+    sound = True
+    for promise in PROMISES:
+        cases = list(promise.check(history))
+        breaches = [evidence for kept, evidence in cases if not kept]
+        if breaches:
+            verdict = "BROKEN"
+        elif not cases:
+            verdict = "untested"
+        else:
+            verdict = "BLIND" if all(kept for kept, _ in promise.check(promise.doctor(history))) else "kept"
+        sound &= verdict in ("kept", "untested")
+        print(f"{verdict:9}{promise.name:11}{len(cases) - len(breaches):>7} of {len(cases):<7} {promise.text}")
+        for evidence in breaches[:SHOWN_BREACHES]:
+            print(f"    {evidence}")
+    taken = notices.targets(history)
+    print(f"targets: {len({(each.pool, each.due) for each in history.attempts})} periods, {len(taken)} accepted, "
+          f"{sum(notices.reached(history, each) for each in taken)} reached, "
+          f"{sum(not notices.can_be_warned(history, each) for each in taken)} left out of 3b and 3c")
+    print(f"attempts: {dict(Counter(each.answer for each in history.attempts))}")
+    print(f"commands: {dict(Counter(each.outcome for each in history.commands))}")
+    print(f"new tokens seen: {len({(each.pool, each.token) for each in history.commands}) - len(history.pools)}")
+    print(f"faults: {len(history.spans)} {dict(Counter(span.fault for span in history.spans))}")
+    return sound

@@ -1,0 +1,1 @@
+"""Operators, units and the fleet desk, speaking only the public interfaces."""

@@ -1,0 +1,86 @@
+"""The audit's own pools and units, and the mishaps that befall them."""
+import asyncio
+import random
+from pathlib import Path
+
+from ..history import History, Pool, Sample, now
+from .gateway import Gateway
+from .unit import Unit
+from .web import identity
+
+POOLS = 2
+UNITS_IN_POOL = 120
+MAKERS = ["audit-a", "audit-b", "audit-c"]
+DIRECT_EVERY = 10
+SLOW_SHARE = 0.08
+SOLD_SHARE = 0.3
+SAMPLE_S = 0.1
+
+
+def units_table(units: list[Unit]) -> str:
+    return "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\n" + "".join(
+        f"{unit.name},{unit.pool},{unit.maker},{unit.link},{unit.nameplate_w / 1000},{unit.nameplate_w / 1000},40\n"
+        for unit in units)
+
+
+class Fleet:
+    def __init__(self, seed: int, history: History) -> None:
+        self.history = history
+        self.chance = random.Random(f"fleet {seed}")
+        self.pools = [f"audit{seed}-{number}" for number in range(POOLS)]
+        self.units = [
+            Unit(f"{pool}-u{number}", pool, self.chance.choice(MAKERS), "cloud" if number % DIRECT_EVERY else "direct",
+                 history, self.chance)
+            for pool in self.pools for number in range(UNITS_IN_POOL)]
+        self.troubled = False
+        self.running = True
+
+    def pool(self, name: str, replicas: int) -> Pool:
+        nameplate_w = sum(unit.nameplate_w for unit in self.units if unit.pool == name)
+        return Pool(name, round(nameplate_w * SOLD_SHARE / 1000), replicas)
+
+    def run(self, pki: Path, first_nodes: list[str]) -> None:
+        """A direct unit without a certificate of its own shows its maker's."""
+        makers = {maker: identity(pki / f"maker-{maker}") for maker in MAKERS}
+        gateways = [Gateway([unit for unit in self.units if (unit.maker, unit.link) == (maker, "cloud")], tls,
+                            first_nodes, self.history) for maker, tls in makers.items()]
+        for unit in self.units:
+            if unit.link == "direct":
+                own = pki / f"unit-{unit.name}"
+                tls = identity(own) if own.exists() else makers[unit.maker]
+                gateways.append(Gateway([unit], tls, first_nodes, self.history))
+        for gateway in gateways:
+            for name in gateway.units:
+                if self.chance.random() < SLOW_SHARE:
+                    self.chance.choice([gateway.up, gateway.down])[name].delay_s = self.chance.uniform(0.3, 1.6)
+        asyncio.run(self._live(gateways))
+
+    async def _live(self, gateways: list[Gateway]) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for gateway in gateways:
+                tasks.create_task(gateway.run(tasks))
+            while self.running:
+                at = now()
+                for pool in self.pools:
+                    watts = sum(unit.power_w(at) for unit in self.units if unit.pool == pool)
+                    self.history.samples.append(Sample(pool, at, watts / 1000))
+                if self.troubled:
+                    self._mishap(gateways, at)
+                await asyncio.sleep(at + SAMPLE_S - now())
+            for task in asyncio.all_tasks() - {asyncio.current_task()}:
+                task.cancel()
+
+    def _mishap(self, gateways: list[Gateway], at: float) -> None:
+        draw = self.chance.random()
+        victim = self.chance.choice(self.units)
+        gateway = next(each for each in gateways if victim.name in each.units)
+        if draw < 0.06:
+            victim.reboot(at, self.chance.choice([0.05, 0.3, 3]))
+        elif draw < 0.12:
+            self.chance.choice([gateway.up, gateway.down])[victim.name].stall(self.chance.choice([1, 4, 15]))
+        elif draw < 0.125:
+            for unit in gateway.units.values():
+                unit.reboot(at, 4)
+        elif draw < 0.135:
+            for link in gateway.links.values():
+                link.close()

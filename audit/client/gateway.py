@@ -1,0 +1,144 @@
+"""One MQTT client with its links to the nodes: a maker's cloud, or a unit with a link of its own."""
+import asyncio
+import random
+import ssl
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+
+from ..history import History, now
+from .mqtt import LINK_ERRORS, Connection
+from .protobuf import Message, nested, uint
+from .unit import Order, Unit
+
+TICKS_PER_S = 6
+TICKS_PER_REPORT = 3
+LONELY_S = 5
+
+
+class DelayLine:
+    """Delays what passes through, and keeps its order."""
+
+    def __init__(self, delay_s: float) -> None:
+        self.delay_s = delay_s
+        self.free_at = 0.0
+
+    def stall(self, for_s: float) -> None:
+        self.free_at = max(self.free_at, now() + for_s)
+
+    def carry(self, arrival: Callable[[], object]) -> None:
+        self.free_at = max(self.free_at + 1e-4, now() + self.delay_s)
+        asyncio.get_running_loop().call_later(self.free_at - now(), arrival)
+
+
+class Gateway:
+    def __init__(self, units: list[Unit], tls: ssl.SSLContext, first_nodes: list[str], history: History) -> None:
+        self.units = {unit.name: unit for unit in units}
+        self.tls, self.first_nodes, self.history = tls, first_nodes, history
+        self.cloud = units[0].maker if units[0].link == "cloud" else ""
+        self.up = {name: DelayLine(0.02) for name in self.units}
+        self.down = {name: DelayLine(0.02) for name in self.units}
+        self.layouts: dict[str, tuple[int, list[list[str]]]] = {}
+        self.by_slot: dict[tuple[str, int], Unit] = {}
+        self.links: dict[str, Connection] = {}
+        self.diallers: dict[str, asyncio.Task[None]] = {}
+        self.batches: dict[tuple[str, int], list[bytes]] = defaultdict(list)
+        self.in_reach_at = now()
+
+    async def run(self, tasks: asyncio.TaskGroup) -> None:
+        tick = 0
+        await asyncio.sleep(random.random())
+        while True:
+            began = now()
+            if tick % TICKS_PER_S == 0:
+                self._tend_links(tasks)
+            for (_, slot), unit in self.by_slot.items():
+                if (slot + tick) % TICKS_PER_REPORT == 0 and began >= unit.on_at:
+                    self.up[unit.name].carry(partial(self._relay, unit.pool, slot, unit.report(slot, now())))
+            if self.cloud:
+                for pool, (_, shards) in self.layouts.items():
+                    for shard in range(len(shards)):
+                        self._send(pool, shard)
+            tick += 1
+            await asyncio.sleep(began + 1 / TICKS_PER_S - now())
+
+    def _relay(self, pool: str, slot: int, report: bytes) -> None:
+        shard = slot % len(self.layouts[pool][1])
+        self.batches[pool, shard].append(nested(3, report))
+        if not self.cloud:
+            self._send(pool, shard)
+
+    def _send(self, pool: str, shard: int) -> None:
+        payload = uint(1, shard) + nested(2, self.cloud.encode()) + b"".join(self.batches.pop((pool, shard), []))
+        for address in self.layouts[pool][1][shard]:
+            if address in self.links:
+                self.links[address].publish(pool, "reports", payload)
+
+    def _tend_links(self, tasks: asyncio.TaskGroup) -> None:
+        shards = [self.layouts[pool][1][slot % len(self.layouts[pool][1])] for pool, slot in self.by_slot]
+        wanted = {address for holders in shards for address in holders}
+        if all(self.links.keys() & holders for holders in shards):
+            self.in_reach_at = now()
+        strangers = [unit for unit in self.units.values() if unit.slot is None]
+        lonely = now() - self.in_reach_at > LONELY_S
+        if strangers or lonely:
+            wanted.update(self.first_nodes, *(holders for _, listed in self.layouts.values() for holders in listed))
+        for address in wanted - self.diallers.keys():
+            self.diallers[address] = tasks.create_task(self._keep_link(address))
+        for address in self.diallers.keys() - wanted:
+            self.diallers.pop(address).cancel()
+        for link in self.links.values():
+            link.ping()
+            self._hello(link, list(self.units.values()) if lonely else strangers)
+
+    @staticmethod
+    def _hello(link: Connection, units: list[Unit]) -> None:
+        for pool in {unit.pool for unit in units}:
+            link.publish(pool, "hello", b"".join(nested(1, unit.name.encode()) for unit in units if unit.pool == pool))
+
+    async def _keep_link(self, address: str) -> None:
+        while True:
+            try:
+                link = self.links[address] = await Connection.dial(address, self.tls)
+                try:
+                    self._hello(link, list(self.units.values()))
+                    while True:
+                        self._receive(*await link.downlink())
+                finally:
+                    del self.links[address]
+                    link.close()
+            except LINK_ERRORS:
+                await asyncio.sleep(random.uniform(0.3, 1.2))
+
+    def _receive(self, pool: str, downlink: Message) -> None:
+        arrived = now()
+        for welcome in downlink.messages(1):
+            self._welcome(pool, welcome)
+        for commands in downlink.messages(2):
+            for fields in commands.messages(4):
+                if unit := self._addressee(pool, fields.uint(1)):
+                    order = Order(commands.uint(1), (commands.uint(2), commands.uint(3)), fields, arrived)
+                    self.down[unit.name].carry(partial(unit.handle, order))
+        for receipts in downlink.messages(3):
+            for receipt in receipts.messages(1):
+                if unit := self._addressee(pool, receipt.uint(1)):
+                    self.down[unit.name].carry(partial(unit.receipt, (receipt.uint(2), receipt.uint(3))))
+
+    def _addressee(self, pool: str, slot: int) -> Unit | None:
+        unit = self.by_slot.get((pool, slot))
+        if unit is None:
+            self.history.probe("rights", "what a client is sent is for", "its own units", f"slot {slot} of {pool}")
+        return unit
+
+    def _welcome(self, pool: str, welcome: Message) -> None:
+        shards = [holders.texts(1) for holders in welcome.messages(1)]
+        if shards and (pool not in self.layouts or welcome.uint(2) > self.layouts[pool][0]):
+            self.layouts[pool] = (welcome.uint(2), shards)
+        for admission in welcome.messages(3):
+            unit = self.units[admission.texts(1)[0]]
+            if 2 in admission.numbers and pool in self.layouts:
+                if unit.slot is None:
+                    unit.slot = admission.uint(2)
+                    self.by_slot[pool, unit.slot] = unit
+                elif unit.slot != admission.uint(2):
+                    self.history.probe("fleet", f"a later Welcome's slot for {unit.name}", unit.slot, admission.uint(2))

@@ -1,0 +1,121 @@
+"""Two operators who repeat, reorder and contradict each other's targets, and listen to every node."""
+import http.client
+import json
+import random
+import ssl
+import threading
+import time
+from typing import NamedTuple
+
+from ..history import Attempt, History, Notice, Pool, now
+from ..threads import spawn
+from .web import NOT_SENT, WEB_ERRORS, Directory, Web
+
+PERIOD_S = 2
+NEXT_NODE_AFTER_S = 0.3
+ANSWER_TIMEOUT_S = 15
+STREAM_TIMEOUT_S = 3
+
+
+class Target(NamedTuple):
+    pool: str
+    seq: int
+    kw: float
+    due: float
+
+
+class Operators:
+    def __init__(self, identities: list[ssl.SSLContext], nodes: Directory, history: History, seed: int) -> None:
+        self.first, self.second = (Web(tls) for tls in identities)
+        self.nodes, self.history, self.seed = nodes, history, seed
+        self.sending: list[threading.Thread] = []
+        self.listened: set[int] = set()
+        self.listening = True
+
+    def drive(self, pool: Pool, start: float, count: int, first_seq: int = 1) -> None:
+        """Sends a target each period, whatever became of the earlier ones."""
+        chance = random.Random(f"targets {self.seed} {pool.name}")
+        share = 0.0
+        sent: list[Target] = []
+        for number in range(count):
+            share = chance.uniform(-1, 1) if chance.random() < 0.15 else max(-1, min(1, chance.gauss(share, 0.1)))
+            impossible = chance.random() < 0.03
+            kw = round(pool.sold_kw * (5 if impossible else share), 3)
+            target = Target(pool.name, first_seq + 2 * number, kw, start + number * PERIOD_S)
+            time.sleep(max(0, target.due - now()))
+            sent.append(target)
+            self.sending.append(spawn(self._insist, target))
+            for delay_s, rival in self._rivals(sent, pool, chance):
+                self.sending.append(spawn(self._interfere, delay_s, rival))
+
+    def await_answers(self) -> None:
+        while self.sending:
+            self.sending.pop().join()
+
+    def listen_to_new_nodes(self) -> None:
+        for node, address in self.nodes.http.items():
+            if node not in self.listened:
+                self.listened.add(node)
+                spawn(self._listen, "steady", self.first.tls, node, address, float("inf"))
+                spawn(self._listen, "fitful", self.second.tls, node, address, 2)
+
+    @staticmethod
+    def _rivals(sent: list[Target], pool: Pool, chance: random.Random) -> list[tuple[float, Target]]:
+        """The second operator's copy, other value, old target and overtaken target. Odd seqs are the first's."""
+        target = sent[-1]
+        other_kw = round(target.kw + pool.sold_kw * chance.uniform(0.01, 0.1), 3)
+        choices = [(0.7, chance.choice([0, 0.5]), target),
+                   (0.4, chance.choice([0, 0, 0.2, 1]), target._replace(kw=other_kw)),
+                   (0.4, chance.random(), chance.choice(sent)),
+                   (0.2, chance.choice([0, 0.01, 0.3]), target._replace(seq=target.seq - 1, kw=other_kw))]
+        return [(delay_s, rival) for likelihood, delay_s, rival in choices if chance.random() < likelihood]
+
+    def _insist(self, target: Target) -> None:
+        settled = threading.Event()
+        nodes = list(self.nodes.http.items())
+        random.shuffle(nodes)
+        attempts: list[threading.Thread] = []
+        while now() < target.due + PERIOD_S and not settled.is_set():
+            attempts.append(spawn(self._attempt, self.first, target, *nodes[len(attempts) % len(nodes)], settled))
+            settled.wait(NEXT_NODE_AFTER_S)
+        for attempt in attempts:
+            attempt.join()
+
+    def _interfere(self, delay_s: float, target: Target) -> None:
+        time.sleep(delay_s)
+        self._attempt(self.second, target, *random.choice(list(self.nodes.http.items())), threading.Event())
+
+    def _attempt(self, web: Web, target: Target, node: int, address: str, settled: threading.Event) -> None:
+        # A connection that is slow to open would make age_ms untrue, so one is opened first.
+        reply = web.warm(address, PERIOD_S)
+        sent = now()
+        if reply is None:
+            body = {"seq": target.seq, "target_kw": target.kw, "age_ms": max(0, round((sent - target.due) * 1000))}
+            reply = web.post(address, f"/v1/pools/{target.pool}/targets", body, ANSWER_TIMEOUT_S)
+        said = reply.json() if reply.status > 0 else {}
+        answer = said.get("answer", "refused" if reply.status == NOT_SENT else "unknown")
+        self.history.attempts.append(Attempt(*target, sent, now(), node, answer, said.get("epoch", 0), reply.status,
+                                             "" if reply.status == 200 else reply.body.decode()))
+        if reply.status in (200, 409):
+            settled.set()
+
+    def _listen(self, listener: str, tls: ssl.SSLContext, node: int, address: str, hang_up_s: float) -> None:
+        last_id = event_id = ""
+        while self.listening:
+            connection = http.client.HTTPSConnection(address, timeout=STREAM_TIMEOUT_S, context=tls)
+            try:
+                connection.request("GET", "/v1/notices", headers={"Last-Event-ID": last_id} if last_id else {})
+                stream = connection.getresponse()
+                until = now() + hang_up_s
+                while stream.status == 200 and now() < until and (line := stream.readline().decode()).endswith("\n"):
+                    field, _, value = line.strip().partition(": ")
+                    if field == "id":
+                        event_id = value
+                    elif field == "data" and "pool" in (said := json.loads(value)):
+                        last_id = event_id
+                        self.history.notices.append(
+                            Notice(listener, node, event_id, said["pool"], said["epoch"], said["kind"], now()))
+            except WEB_ERRORS:
+                pass
+            connection.close()
+            time.sleep(0.2 if listener == "steady" else 2)

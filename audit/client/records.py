@@ -1,0 +1,118 @@
+"""The auditor's side: reads, checkpoints, exports and backups, during the faults and after them."""
+import hashlib
+import random
+import shutil
+import threading
+from pathlib import Path
+
+from ..history import History, Reading, Revision, Row, now
+from ..launcher import Launcher
+from .web import Directory, Reply, await_true
+
+
+def digest(reply: Reply) -> str:
+    return hashlib.sha256(reply.body).hexdigest()[:16] if reply.status == 200 else str(reply)
+
+
+class Records:
+    def __init__(self, pools: list[str], nodes: Directory, tidewell: Launcher, pki: Path, history: History) -> None:
+        self.pools, self.nodes, self.tidewell, self.pki, self.history = pools, nodes, tidewell, pki, history
+        self.backup = tidewell.out / "backup"
+        self.checkpoints: dict[Path, str] = {}
+        self.exports: dict[Path, str] = {}
+        self.sealed_answers: dict[str, str] = {}
+
+    def keep_reading(self, over: threading.Event) -> None:
+        while not over.wait(0.3):
+            pool, (node, address) = random.choice(self.pools), random.choice(list(self.nodes.http.items()))
+            asked = now()
+            reply = self.nodes.admin.get(address, f"/v1/pools/{pool}/revisions.csv", 3)
+            if reply.status == 200:
+                epochs = sorted({int(row["epoch"]) for row in reply.table()})
+                self.history.readings.append(Reading(pool, node, asked, epochs))
+
+    def keep_sealing(self, over: threading.Event) -> None:
+        while not over.wait(3):
+            self._checkpoint(random.choice(self.pools), self.nodes.any())
+
+    def keep_copying(self, over: threading.Event) -> None:
+        """These may fail during a fault. What they do leave behind must be right."""
+        while not over.wait(10):
+            self.command("backup", self.backup)
+            self._export(random.choice(self.pools), random.choice(["csv", "parquet"]))
+
+    def command(self, *arguments: object) -> int:
+        return self.tidewell.run(*arguments, "--node", self.nodes.any(), "--tls", self.pki / "admin")
+
+    def fetch(self) -> None:
+        for pool in self.pools:
+            self.history.revisions += [
+                Revision(pool, int(row["epoch"]), int(row["revision"]), int(row["seq"]), float(row["target_kw"]),
+                         float(row["allocated_kw"]), float(row["held_kw"]), float(row["short_kw"]), int(row["node"]),
+                         int(row["proposed_us"]) / 1e6)
+                for row in self.nodes.get(f"/v1/pools/{pool}/revisions.csv").table()]
+            self.history.rows += [
+                Row(pool, row["unit"], int(row["epoch"]), int(row["revision"]), int(row["token"]),
+                    int(row["setpoint_w"]), int(row["hold_ms"]),
+                    int(row["delivered_w"]) if row["delivered_w"] else None,
+                    int(row["in_force_ms"]) if row["in_force_ms"] else None,
+                    row["outcome"], int(row["proposed_us"]) / 1e6)
+                for row in self.nodes.get(f"/v1/pools/{pool}/settlement.csv").table()]
+
+    def compare_nodes(self) -> None:
+        for pool in self.pools:
+            await_true(lambda: self._checkpoint(pool, self.nodes.any()), 30)
+            segments = self._segments(self.nodes.get(f"/v1/pools/{pool}/checkpoint.txt"))
+            path = f"/v1/pools/{pool}/settlement.csv?as_of={segments}"
+            self.sealed_answers[path] = digest(self.nodes.get(path))
+            for node, address in self.nodes.http.items():
+                got = self.nodes.insist(lambda _: self.nodes.admin.get(address, path), 30)
+                self.history.probe("sealed", f"node {node} on {path}", self.sealed_answers[path], digest(got))
+        self.compare_sealed("sealed")
+
+    def compare_sealed(self, promise: str) -> None:
+        for path, answer in self.sealed_answers.items():
+            got = self.nodes.insist(lambda address: self.nodes.admin.get(address, path), 30)
+            self.history.probe(promise, f"{path} later", answer, digest(got))
+
+    def verify_copies(self) -> None:
+        self.history.probe("backup", "backup after the faults exits with", 0, self.command("backup", self.backup))
+        self.history.probe("backup", f"verify with {len(self.checkpoints)} kept checkpoints exits with", 0,
+                           self.tidewell.run("verify", self.backup, *self.kept()))
+        self._export(self.pools[0], "csv")
+        for export in self.exports:
+            self.history.probe("exports", f"verify {export.name} exits with", 0, self.tidewell.run("verify", export))
+        forged = shutil.copytree(list(self.exports)[-1], self.tidewell.out / "export-forged")
+        table = forged / "settlement.csv"
+        lines = table.read_bytes().splitlines(keepends=True)
+        del lines[random.randrange(1, len(lines))]
+        table.write_bytes(b"".join(lines))
+        self.history.probe("exports", "verify of an export less one row exits with", 1,
+                           self.tidewell.run("verify", forged))
+
+    def kept(self) -> list[str]:
+        return [f"--checkpoint={path}" for path in self.checkpoints]
+
+    def _export(self, pool: str, form: str) -> None:
+        folder = self.tidewell.out / f"export-{now():.0f}-{form}"
+        if self.command("export", "--pool", pool, "--format", form, "--out", folder) == 0:
+            self.exports[folder] = pool
+
+    def _checkpoint(self, pool: str, address: str) -> bool:
+        reply = self.nodes.admin.get(address, f"/v1/pools/{pool}/checkpoint.txt?seal=true")
+        if reply.status != 200:
+            return False
+        segments = self._segments(reply)
+        kept = self.tidewell.out / f"checkpoint-{pool}-{segments}.txt"
+        if kept in self.checkpoints:
+            self.history.probe("sealed", f"{kept.name} again", kept.read_text(), reply.body.decode())
+        kept.write_bytes(reply.body)
+        self.checkpoints[kept] = pool
+        path = f"/v1/pools/{pool}/settlement.csv?as_of={segments}"
+        if (answer := self.nodes.admin.get(address, path)).status == 200:
+            self.sealed_answers.setdefault(path, digest(answer))
+        return True
+
+    @staticmethod
+    def _segments(checkpoint: Reply) -> int:
+        return int(dict(line.split(" ", 1) for line in checkpoint.body.decode().splitlines())["segments"])

@@ -1,0 +1,31 @@
+"""The product's command line."""
+import os
+import subprocess
+from pathlib import Path
+
+COMMAND_TIMEOUT_S = 180
+SMALL_JVM = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx1g"
+
+
+class Launcher:
+    def __init__(self, program: Path, out: Path) -> None:
+        self.program = program.resolve()
+        self.out = out
+
+    def start(self, log: str, *arguments: object) -> "subprocess.Popen[bytes]":
+        with (self.out / f"{log}.log").open("ab") as file:
+            return subprocess.Popen(
+                [str(self.program), *map(str, arguments)], stdin=subprocess.DEVNULL, stdout=file, stderr=file,
+                env={"TIDEWELL_JAVA_OPTS": SMALL_JVM, **os.environ})
+
+    def run(self, *arguments: object) -> int:
+        """Gives the exit code. The output goes to a log named after the command."""
+        process = self.start(str(arguments[0]), *arguments)
+        try:
+            return process.wait(COMMAND_TIMEOUT_S)
+        finally:
+            process.kill()
+
+    def must(self, *arguments: object) -> None:
+        if self.run(*arguments) != 0:
+            raise RuntimeError(f"tidewell {arguments[0]} failed: see {self.out / str(arguments[0])}.log")

@@ -1,0 +1,1 @@
+"""A cluster on this machine, its load, and the faults put on it."""

@@ -1,0 +1,76 @@
+"""Node processes on loopback, with TLS, that reach each other only through the relays."""
+import json
+import random
+import shutil
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+from ..launcher import Launcher
+from .relays import Relays
+
+HOST = "127.0.0.1"
+PORT_KINDS = ["peer_port", "http_port", "mqtt_port"]
+
+
+def free_ports(count: int) -> list[int]:
+    """Ports below the range that outgoing connections draw from, so that none is taken while its node is down."""
+    while True:
+        first = random.randrange(10_000, 30_000)
+        try:
+            for port in range(first, first + count):
+                socket.create_server((HOST, port)).close()
+            return list(range(first, first + count))
+        except OSError:
+            continue
+
+
+class Cluster:
+    """The founders, and one spare node that joins later."""
+
+    def __init__(self, tidewell: Launcher, pki: Path, replicas: int) -> None:
+        self.tidewell = tidewell
+        self.founders = list(range(replicas))
+        self.spare = replicas
+        ports = iter(free_ports(len(PORT_KINDS) * (replicas + 1)))
+        self.ports = {node: {kind: next(ports) for kind in PORT_KINDS} for node in [*self.founders, self.spare]}
+        self.relays = Relays({node: own["peer_port"] for node, own in self.ports.items()})
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        for node in self.ports:
+            routes = ", ".join(f'{sink}: "{address}"' for sink, address in self.relays.routes(node).items())
+            joins = f"joins: {json.dumps({'host': HOST, **self.ports[node]})}\n" if node == self.spare else ""
+            (tidewell.out / f"node{node}.yaml").write_text(
+                f"node: {node}\ndata: data{node}\ntls: {json.dumps(str(pki / f'node-{node}'))}\nreplicas: {replicas}\n"
+                f"nodes: {json.dumps([self.entry(each) for each in self.founders])}\nroutes: {{{routes}}}\n{joins}")
+
+    def entry(self, node: int) -> dict[str, object]:
+        return {"id": node, "host": HOST, **self.ports[node]}
+
+    def addresses(self, kind: str) -> list[str]:
+        return [f"{HOST}:{self.ports[node][kind]}" for node in self.founders]
+
+    def data(self, node: int) -> Path:
+        return self.tidewell.out / f"data{node}"
+
+    def start(self, node: int) -> None:
+        self.processes[node] = self.tidewell.start(f"node{node}", "node", self.tidewell.out / f"node{node}.yaml")
+
+    def kill(self, node: int) -> None:
+        process = self.processes.pop(node)
+        process.kill()
+        process.wait()
+
+    def pause(self, node: int, paused: bool) -> None:
+        self.processes[node].send_signal(signal.SIGSTOP if paused else signal.SIGCONT)
+
+    def wipe(self, node: int) -> None:
+        shutil.rmtree(self.data(node))
+
+    def ended_by_themselves(self) -> dict[int, int]:
+        """Gives each one's exit code."""
+        return {node: code for node, process in list(self.processes.items()) if (code := process.poll()) is not None}
+
+    def kill_all(self) -> None:
+        for node in list(self.processes):
+            self.kill(node)
