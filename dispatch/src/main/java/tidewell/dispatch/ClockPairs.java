@@ -15,7 +15,10 @@ final class ClockPairs {
     /** No clock reads below this, so a unit refuses a command with it. */
     static final long EXPIRED = 0;
 
-    private static final int PAIRS = 4;
+    private static final int RECENT = 4;
+
+    /** One more is kept: the best of all earlier pairs, for when the recent ones were all held up on their way. */
+    private static final int PAIRS = RECENT + 1;
 
     /** Readings are whole milliseconds, on both clocks. */
     private static final int ROUNDING_MILLIS = 2;
@@ -38,11 +41,21 @@ final class ClockPairs {
             bootIds[slot] = bootId;
             counts[slot] = 0;
         }
-        int at = slot * PAIRS + counts[slot] % PAIRS;
+        int count = counts[slot];
+        int at = slot * PAIRS + count % RECENT;
+        int kept = slot * PAIRS + RECENT;
+        if (count == RECENT || (count > RECENT && isBetter(at, kept))) {
+            unitMillis[kept] = unitMillis[at];
+            readMillis[kept] = readMillis[at];
+        }
         unitMillis[at] = theirMillis;
         readMillis[at] = ourMillis;
-        // Once the ring is full, the count circles between PAIRS and twice that.
-        counts[slot] = (byte) (counts[slot] + 1 == 2 * PAIRS ? PAIRS : counts[slot] + 1);
+        // Once every place is filled, the count only circles to point at the oldest recent pair.
+        counts[slot] = (byte) (count + 1 == 3 * RECENT ? 2 * RECENT : count + 1);
+    }
+
+    private boolean isBetter(int pair, int other) {
+        return unitMillis[pair] - unitMillis[other] > (readMillis[pair] - readMillis[other]) * (1 - DRIFT);
     }
 
     long bootId(int slot) {
