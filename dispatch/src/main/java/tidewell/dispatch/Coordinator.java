@@ -112,7 +112,8 @@ final class Coordinator {
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
                 .setDueUs(world.clock().wallMicros() - ageMillis * 1_000)
-                .setOffBeatMs(offBeatMillis(attempt))
+                .setOffBeatMs(
+                        Beat.behindMillis(pool, state.last(), parts.target().dueMillis(state.last()), attempt))
                 .setOutdated(outdated);
         Plan plan = new Plan(Setpoints.getDefaultInstance(), 0, 0, attempt.targetWatts());
         if (!outdated) {
@@ -124,24 +125,6 @@ final class Coordinator {
         } else {
             attempt.refuse(Answer.Cause.UNAVAILABLE, "the pool's log is not taking entries: try again");
         }
-    }
-
-    /**
-     * A target cannot say how long it sat in the socket of a busy or paused node. The operator's period shows it, with
-     * no common clock. It only brings the verdict forward, so an irregular operator risks a notice and nothing more.
-     */
-    private int offBeatMillis(Attempt attempt) {
-        int periodMillis = state.settings().getPeriodMs();
-        int mostMillis = state.settings().getDeadlineMs() / 2;
-        OptionalLong lastDueMillis = parts.target().dueMillis(state.last());
-        if (lastDueMillis.isEmpty()) {
-            // A process that has just restarted has no beat to go by, and is at its slowest.
-            return state.last().getEpoch() == 0 ? 0 : mostMillis;
-        }
-        long gapMillis = attempt.dueMillis() - lastDueMillis.getAsLong();
-        int behindMillis = Math.floorMod(gapMillis, periodMillis);
-        boolean offBeat = gapMillis > periodMillis && behindMillis < periodMillis - HUSH_MILLIS;
-        return offBeat ? Math.min(behindMillis, mostMillis) : 0;
     }
 
     private void revise(long nowMillis) {

@@ -1,8 +1,10 @@
 package tidewell.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+
 class ClockPairsTest {
     private static final long AHEAD_MILLIS = 1_000_000;
 

@@ -72,6 +72,16 @@ class NoticesTest {
     }
 
     @Test
+    void aTargetThatWasStalledThroughAnOutageIsJudgedAtOnce() {
+        bench.answer(0, 1, 50_000);
+        bench.run(2 * 2_000 + 3_500);
+        bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());
+        bench.answer(0, 3, 60_000);
+        bench.run(400);
+        assertThat(bench.node(0).notices).extracting(Notice::getEpoch).containsExactly(2L);
+    }
+
+    @Test
     void theFirstTargetAfterARestartIsJudgedEarly() {
         bench.answer(0, 1, 50_000);
         bench.restart(1).planner.outlook = new Outlook.Open();

@@ -1,0 +1,34 @@
+package tidewell.dispatch;
+
+import java.util.OptionalLong;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.PoolSettings;
+
+/**
+ * A target cannot say how long it sat in a stalled connection or a busy node's socket. The operator's period shows it,
+ * with no common clock. It only brings the verdict forward, so an irregular operator risks a notice and nothing more.
+ */
+final class Beat {
+    /** A target this little ahead of a beat is on it, and not a whole period behind the one before. */
+    private static final int JITTER_MILLIS = 80;
+
+    private Beat() {}
+
+    /** How much older than it says the attempt may be. */
+    static int behindMillis(PoolSettings pool, Allocation last, OptionalLong lastDueMillis, Attempt attempt) {
+        int periodMillis = pool.getPeriodMs();
+        int halfDeadlineMillis = pool.getDeadlineMs() / 2;
+        if (lastDueMillis.isEmpty()) {
+            // A process that has just restarted has no beat to go by, and is at its slowest.
+            return last.getEpoch() == 0 ? 0 : halfDeadlineMillis;
+        }
+        long gapMillis = attempt.dueMillis() - lastDueMillis.getAsLong();
+        int phaseMillis = Math.floorMod(gapMillis, periodMillis);
+        boolean offBeat = gapMillis > periodMillis && phaseMillis < periodMillis - JITTER_MILLIS;
+        int byPhaseMillis = offBeat ? Math.min(phaseMillis, halfDeadlineMillis) : 0;
+        // Skipped seqs show that the operator kept its beat through an outage, so that whole periods count too.
+        double beats = attempt.seq() - last.getSeq();
+        int bySeqMillis = beats > 1 ? (int) Math.clamp(gapMillis - beats * periodMillis, 0, pool.getDeadlineMs()) : 0;
+        return Math.max(byPhaseMillis, bySeqMillis);
+    }
+}
