@@ -22,8 +22,7 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
     private static final int SIMULATOR_HEAP_KIB_PER_UNIT = 24;
     private static final int MAX_GC_THREADS = 4;
     /** With no core to spare, the optimising compiler and G1's threads cost more during a drill than they save. */
-    private static final List<String> WITHOUT_BACKGROUND_WORK =
-            List.of("-XX:+UseSerialGC", "-Xmn128m", "-XX:TieredStopAtLevel=1");
+    private static final List<String> WITHOUT_BACKGROUND_WORK = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
     /** What a machine offers. {@code openFiles} is the limit for each process. */
     public record Machine(int cores, long memoryMib, long openFiles) {
@@ -103,12 +102,11 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Xms" + BASE_HEAP_MIB / 2 + "m",
+                "@"
+                        + Path.of(System.getProperty("tidewell.home", "."), "jvm.options")
+                                .toAbsolutePath(),
                 "-Xmx" + (BASE_HEAP_MIB + heapKibForUnits / 1_024) + "m",
-                "-XX:ParallelGCThreads=" + Math.min(machine.cores, MAX_GC_THREADS),
-                "-XX:+ExitOnOutOfMemoryError",
-                // Its file outlives a SIGKILL, and writing it on a busy disk prolongs collections.
-                "-XX:+PerfDisableSharedMem"));
+                "-XX:ParallelGCThreads=" + Math.min(machine.cores, MAX_GC_THREADS)));
         if (machine.cores <= Machine.BASE_CORES) {
             command.addAll(WITHOUT_BACKGROUND_WORK);
         }
