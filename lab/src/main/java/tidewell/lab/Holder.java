@@ -1,6 +1,7 @@
 package tidewell.lab;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import tidewell.planner.Planner;
@@ -21,7 +22,9 @@ final class Holder implements Network {
     /** The coordinator holds two of three shards. Reports of the other reach it in summaries. */
     private static final int RELAYED_SHARD = 2;
 
-    private record Heard(Reports reports, long atMillis) {}
+    private static final int CLOCK_PAIRS = 4;
+
+ private record Heard(Reports reports, long atMillis) {}
 
     private final LongSupplier clock;
     private final List<Heard> direct = new ArrayList<>();
@@ -29,14 +32,18 @@ final class Holder implements Network {
     private final List<Client> closed = new ArrayList<>();
     private final String pool;
     private final Report[] newest;
-    private final long[] readMillis;
+    /** For each unit's last few reports, its clock less ours. */
+ private final long[][] clockLeadMillis;
+
+ private final int[] reportCounts;
     private final long[] storedStamps;
 
     Holder(String pool, int units, LongSupplier clock) {
         this.pool = pool;
         this.clock = clock;
         newest = new Report[units];
-        readMillis = new long[units];
+        clockLeadMillis = new long[units][CLOCK_PAIRS];
+ reportCounts = new int[units];
         storedStamps = new long[units];
     }
 
@@ -44,13 +51,22 @@ final class Holder implements Network {
     public void send(Client from, String pool, Reports reports) {
         (reports.getShard() == RELAYED_SHARD ? relayed : direct).add(new Heard(reports, clock.getAsLong()));
         for (Report report : reports.getReportsList()) {
-            newest[report.getSlot()] = report;
-            readMillis[report.getSlot()] = clock.getAsLong();
+            pair(report);
             if (report.getRecordsCount() > 0) {
                 DeliveryRecord last = report.getRecords(report.getRecordsCount() - 1);
                 storedStamps[report.getSlot()] = Stamp.of(last.getEpoch(), last.getRevision());
             }
         }
+    }
+
+    private void pair(Report report) {
+        int slot = report.getSlot();
+        long leadMillis = report.getClockMs() - clock.getAsLong();
+        if (newest[slot] == null || newest[slot].getBootId() != report.getBootId()) {
+            Arrays.fill(clockLeadMillis[slot], leadMillis);
+        }
+        clockLeadMillis[slot][reportCounts[slot]++ % CLOCK_PAIRS] = leadMillis;
+        newest[slot] = report;
     }
 
     @Override
@@ -85,7 +101,7 @@ final class Holder implements Network {
                 commands.addCommands(Command.newBuilder()
                         .setSlot(slot)
                         .setBootId(report.getBootId())
-                        .setApplyByMs(report.getClockMs() + (fenceEndMillis - readMillis[slot]) * 998 / 1000)
+                        .setApplyByMs(fenceEndMillis + Arrays.stream(clockLeadMillis[slot]).max().orElseThrow())
                         .setSetpointW(setpoints.getWatts(i))
                         .setHoldMs(setpoints.getHoldMs(i))
                         .setStoredEpoch(Stamp.epoch(storedStamps[slot]))

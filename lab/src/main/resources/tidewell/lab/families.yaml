@@ -123,3 +123,9 @@ stalls-down:
     - {at_s: 60, do: delay, units: {share: 0.5}, delay_s: 1.2, direction: down, for_s: 6}
     - {at_s: 80, do: silence, units: {share: 1}, direction: down, for_s: 0.8}
     - {at_s: 100, do: delay, units: {share: 1}, delay_s: 0.5, for_s: 8}
+pool-silent:
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events:
+    - {at_s: 20, do: silence, units: {share: 1}, for_s: 12}
+    - {at_s: 50, do: silence, units: {share: 0.7}, for_s: 15}
+    - {at_s: 90, do: trip, units: {share: 1}, for_s: 10}

@@ -115,14 +115,22 @@ final class Allocator {
         return allocatedWatts;
     }
 
-    private Plan account(double allocatedWatts) {
+    private Plan account(double steeredWatts) {
         Targets.Target target = targets.newest();
-        outreach.reachOut(survey, target);
-        double restWatts = target.watts - allocatedWatts - survey.heldWatts();
-        return new Plan(
-                commands.take(),
-                Math.round(allocatedWatts),
-                Math.round(survey.heldWatts()),
-                Math.abs(restWatts) + 2 < ALLOCATED_BAND_SHARE * target.bandWatts ? 0 : Math.round(restWatts));
+        double allocatedWatts = steeredWatts;
+        double heldWatts = survey.heldWatts();
+        if (survey.isBlind()) {
+            heldWatts = survey.outOfReach.stream()
+                    .filter(unit -> survey.mayHear(unit) && !survey.isAnswering(unit))
+                    .mapToDouble(unit -> commands.wattsOr(unit.slot, survey.sheet.value(unit.slot, Sheet.SETPOINT_WATTS)))
+                    .sum();
+            allocatedWatts -= heldWatts;
+        } else {
+            outreach.reachOut(survey, target);
+        }
+        double restWatts = target.watts - allocatedWatts - heldWatts;
+        // The three figures are rounded apart, and their sum must still be within the band.
+        boolean placed = Math.abs(restWatts) + 2 < ALLOCATED_BAND_SHARE * target.bandWatts;
+        return new Plan(commands.take(), Math.round(allocatedWatts), Math.round(heldWatts), placed ? 0 : Math.round(restWatts));
     }
 }

@@ -23,7 +23,11 @@ final class Commands {
         holdMillis[slot] = Math.max(SHORTEST_HOLD_MILLIS, 10 * (int) Math.rint(holdSeconds * 100));
     }
 
-    void clear() {
+    double wattsOr(int slot, double uncommandedWatts) {
+ return slots.get(slot) ? watts[slot] : uncommandedWatts;
+ }
+
+ void clear() {
         slots.clear();
     }
 

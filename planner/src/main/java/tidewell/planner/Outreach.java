@@ -10,9 +10,6 @@ final class Outreach {
     private static final double SLOW_PROBE_SECONDS = 3;
     private static final double SAME_END_SECONDS = 0.25;
 
-    /** After this long a silent unit's charge, and our reading of its clock, are too old to command it by. */
-    private static final double LONGEST_BLIND_SECONDS = 300;
-
     private final Commands commands;
     private final Schedule believed = new Schedule();
 
@@ -28,12 +25,12 @@ final class Outreach {
             double idleWatts = 0;
             for (TrackedUnit unit : survey.outOfReach) {
                 believe(unit);
-                idleWatts += mayHear(unit, survey) && isIdle(survey) ? unit.usableWatts(sign) : 0;
+                idleWatts += survey.mayHear(unit) && isIdle(survey) ? unit.usableWatts(sign) : 0;
             }
             blindShare = Math.min(1, missingWatts / Math.max(1, idleWatts));
         }
         for (TrackedUnit unit : survey.outOfReach) {
-            if (mayHear(unit, survey) && Link.spareCommands(unit.link.paidUntilSeconds(), survey.nowSeconds()) >= 2) {
+            if (survey.mayHear(unit) && Link.spareCommands(unit.link.paidUntilSeconds(), survey.nowSeconds()) >= 2) {
                 double endSeconds = believe(unit);
                 if (blindShare > 0 && isIdle(survey)) {
                     askBlind(unit, sign * blindShare * unit.usableWatts(sign), survey.nowSeconds());
@@ -42,10 +39,6 @@ final class Outreach {
                 }
             }
         }
-    }
-
-    private static boolean mayHear(TrackedUnit unit, Survey survey) {
-        return !unit.link.isClosed() && unit.link.reportSeconds() > survey.nowSeconds() - LONGEST_BLIND_SECONDS;
     }
 
     private double believe(TrackedUnit unit) {

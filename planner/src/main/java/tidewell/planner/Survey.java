@@ -15,6 +15,12 @@ final class Survey {
     /** A unit that has been silent this long, with nothing in force, has come to rest. */
     private static final double AT_REST_SECONDS = 30;
 
+    /** After this long a silent unit's charge, and our reading of its clock, are too old to command it by. */
+    private static final double LONGEST_BLIND_SECONDS = 300;
+
+    /** The pool is steered blind when the power within reach is less than this share of the power that is not. */
+    private static final double BLIND_SHARE = 0.25;
+
     final Tier[] tiers = new Tier[2 * Tier.CLASSES];
 
     /** The units that are silent, or that do not hear their commands. */
@@ -36,7 +42,10 @@ final class Survey {
     private double allocatedWatts;
     private double heldWatts;
     private double deafWatts;
-    private boolean urgent;
+    private double upWatts;
+ private double downWatts;
+ private boolean blind;
+ private boolean urgent;
 
     Survey(Substitution substitution, Sheet sheet, Witness witness) {
         this.sheet = sheet;
@@ -67,6 +76,12 @@ final class Survey {
                 examine(units.get(slot));
             }
         }
+        upWatts = Arrays.stream(tiers).mapToDouble(tier -> tier.up.usableWatts).sum();
+        downWatts = Arrays.stream(tiers).mapToDouble(tier -> tier.down.usableWatts).sum();
+        blind = upWatts + downWatts < BLIND_SHARE * outOfReach.stream()
+                .filter(this::mayHear)
+                .mapToDouble(unit -> unit.usableWatts(1) + unit.usableWatts(-1))
+                .sum();
         outOfReach.forEach(this::addOutOfReach);
         witness.finishSurvey();
         watts = certain.watts();
@@ -114,6 +129,12 @@ final class Survey {
 
     private void addOutOfReach(TrackedUnit unit) {
         witness.missed(unit);
+        boolean steered = blind && mayHear(unit);
+        if (steered) {
+            sheet.write(unit, stretch, nowSeconds);
+            certain.add(unit, stretch);
+            addSteerable(unit.slot);
+        }
         if (!unit.link.everHeard() || unit.link.reportSeconds() < nowSeconds - AT_REST_SECONDS) {
             unit.cutSeconds = Double.NEGATIVE_INFINITY;
             return;
@@ -124,14 +145,16 @@ final class Survey {
         } else if (silences.isRecent(unit.link.heardSeconds()) || unit.cutSeconds < unit.link.heardSeconds()) {
             unit.cutSeconds = silences.beganSeconds(unit.link.heardSeconds()) + unit.link.skewSeconds();
         }
-        unit.presumedTripped |= !answering && seemsTripped(unit);
+        unit.presumedTripped |= !answering && !blind && seemsTripped(unit);
         if (unit.presumedTripped) {
             return;
         }
         unit.orders.write(stretch.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
         unit.limit(stretch);
         boolean explained = answering || unit.link.isClosed() || unit.maker.isCloudDown();
-        (explained ? certain : doubtful).add(unit, stretch);
+        if (!steered) {
+ (explained ? certain : doubtful).add(unit, stretch);
+ }
         double setpointWatts = stretch.schedule.wattsAt(nowSeconds + TAKES_EFFECT_SECONDS);
         if (answering) {
             deafWatts += setpointWatts;
@@ -167,9 +190,9 @@ final class Survey {
         return doubtfulWatts;
     }
 
-    /** The sum of the setpoints in force on answering units. */
+    /** The sum of the setpoints in force on answering units, and on those that are steered blind. */
     double allocatedWatts() {
-        return allocatedWatts + deafWatts;
+        return blind ? allocatedWatts : allocatedWatts + deafWatts;
     }
 
     /** The sum of the setpoints that silent units are thought still to follow. */
@@ -180,9 +203,19 @@ final class Survey {
     /** The most that the pool can deliver in the direction of the sign, while what is held lasts. */
     double availableWatts(int sign) {
         return sign * (heldWatts + deafWatts)
-                + Arrays.stream(tiers)
-                        .mapToDouble(tier -> tier.side(sign).usableWatts)
-                        .sum();
+                + (sign > 0 ? upWatts : downWatts);
+    }
+
+    boolean mayHear(TrackedUnit unit) {
+        return !unit.link.isClosed() && unit.link.reportSeconds() > nowSeconds - LONGEST_BLIND_SECONDS;
+    }
+
+    /**
+     * Nearly all units are out of reach. No substitute could cover for them, and the fault may well be on our side, so
+     * they are steered as if they heard.
+     */
+    boolean isBlind() {
+        return blind;
     }
 
     /** Some unit cannot wait for the next round of renewals. */
