@@ -6,7 +6,7 @@ import tidewell.planner.Substitution;
 /** The planners that the lab can compare. */
 enum Contender {
     /** The first planner: a proportional split that substitutes as holds end. */
-    BASELINE,
+    FIRST,
     /** A proportional split that substitutes at once. */
     PROPORTIONAL,
     /** The product's planner, taking every silence for a trip. */
@@ -20,7 +20,7 @@ enum Contender {
 
     Planner create() {
         return switch (this) {
-            case BASELINE -> new PlainPlanner(false);
+            case FIRST -> new PlainPlanner(false);
             case PROPORTIONAL -> new PlainPlanner(true);
             case AT_ONCE -> Planner.create(Substitution.AT_ONCE);
             case AT_HOLD_END, ORACLE -> Planner.create(Substitution.AT_HOLD_END);

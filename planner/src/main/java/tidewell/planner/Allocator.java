@@ -7,14 +7,15 @@ import java.util.Optional;
 /** Turns a survey and a course into one revision: it steers the tiers, splits their moves, and accounts for the sum. */
 final class Allocator {
     /** Between rounds, a correction smaller than this share of the band is not worth a revision. */
-    private static final double LEAST_CORRECTION = Tune.of("leastCorrection", 0.2);
+    private static final double LEAST_CORRECTION = 0.2;
 
     /** Setpoints are whole watts and gains differ, so steering keeps further inside the band than the plan must. */
     private static final double STEERED_BAND_SHARE = 0.8;
 
     private static final double ALLOCATED_BAND_SHARE = 0.98;
+
     /** How much more {@link Course#risk} is borne to spare the operator a notice. */
-    private static final double BEARABLE_RISK = Tune.of("risk", 0.05);
+    private static final double BEARABLE_RISK = 0.05;
 
     /** What has been asked for this long is a base that slow units can carry. */
     private static final double LASTING_SECONDS = 25;

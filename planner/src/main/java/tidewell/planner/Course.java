@@ -12,19 +12,28 @@ import java.util.List;
  */
 final class Course {
     /** Steering keeps to this share of the band, and leaves the rest for what the forecast gets wrong. */
-    private static final double BAND_SHARE = Tune.of("bandShare", 0.3);
+    private static final double BAND_SHARE = 0.3;
 
-    private static final double EARLY_SECONDS = Tune.of("early", 0.4);
-    private static final double CORRIDOR_WEIGHT = Tune.of("wc", 30);
-    private static final double REACH_WEIGHT = Tune.of("wr", 30);
+    /** Deadlines are taken to come this much sooner, and the corridor to narrow this much sooner. */
+ private static final double EARLY_SECONDS = 0.4;
+
+ // Against a weight of 1 for each second spent one band from the target.
+    private static final double CORRIDOR_WEIGHT = 30;
+    private static final double REACH_WEIGHT = 30;
 
     /** A target reached this long before its deadline can be proved by the meters in time to spare a notice. */
-    private static final double PROOF_SECONDS = Tune.of("proof", 1.6);
+    private static final double PROOF_SECONDS = 1.6;
 
-    private static final double PROOF_WEIGHT = Tune.of("wp", 2);
+    private static final double PROOF_WEIGHT = 2;
+
+    /** Commands hardly change power up to this step. */
+ private static final int LAST_FIXED_STEP = 4;
+
+    /** A course that is off by less than this many bands can wait for the next round. */
+    private static final double NEGLIGIBLE = 0.1;
 
     /** The furthest that the aim leans, in bands, toward covering units that may have tripped. */
-    private static final double HEDGE = Tune.of("hedge", 0.5);
+    private static final double HEDGE = 0.5;
 
     /** Power should come to {@code level}, moving in the direction of the sign, at some step up to the last. */
     private record Reach(Targets.Target target, int sign, double level, int lastStep, double weight) {}
@@ -46,7 +55,7 @@ final class Course {
             aim[step] = Math.clamp(survey.doubtfulWatts()[step] / target.bandWatts / 2, -HEDGE, HEDGE);
             low[step] = bands(targets.edgeWatts(-1, BAND_SHARE, atSeconds)) + Math.min(0, aim[step]);
             high[step] = bands(targets.edgeWatts(1, BAND_SHARE, atSeconds)) + Math.max(0, aim[step]);
-            furthest = Math.max(furthest, step * STEP_SECONDS < 0.5 ? 0 : Math.abs(free[step]));
+            furthest = Math.max(furthest, step <= LAST_FIXED_STEP ? 0 : Math.abs(free[step]));
         }
         scale = furthest;
         for (Targets.Target open : targets.open(survey.nowSeconds())) {
@@ -80,12 +89,12 @@ final class Course {
 
     /** Whether power would leave the corridor or miss a target, at a time that a command could still change. */
     boolean needsSteering() {
-        for (int step = 3; step <= STEPS / 2; step++) {
-            if (Math.abs(outside(free, step)) > 0.1) {
+        for (int step = LAST_FIXED_STEP - 1; step <= STEPS / 2; step++) {
+            if (Math.abs(outside(free, step)) > NEGLIGIBLE) {
                 return true;
             }
         }
-        return reaches.stream().anyMatch(reach -> reach.lastStep < STEPS / 2 && gap(reach, free) > 0.1);
+        return reaches.stream().anyMatch(reach -> reach.lastStep < STEPS / 2 && gap(reach, free) > NEGLIGIBLE);
     }
 
     /** How far a path goes beyond the share of the band that steering keeps to, in band-seconds, or falls short. */

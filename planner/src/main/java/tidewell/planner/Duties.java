@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
  */
 final class Duties {
     /** A tier is slow if its lag is this many times that of the quickest third of the pool. */
-    private static final double SLOW_LAG = Tune.of("slowLag", 2);
+    private static final double SLOW_LAG = 2;
 
     /** Slow units take a growing share as the lasting part of the target goes between these shares of sold power. */
     private static final double BASE_FROM = 0.25;

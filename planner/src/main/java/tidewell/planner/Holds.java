@@ -6,12 +6,12 @@ package tidewell.planner;
  */
 final class Holds {
     /** Renewals go out in rounds this far apart. */
-    static final double ROUND_SECONDS = Tune.of("round", 0.5);
+    static final double ROUND_SECONDS = 0.5;
 
-    private static final double CYCLE_SECONDS = Tune.of("cycle", 1.75);
+    private static final double CYCLE_SECONDS = 1.75;
 
     /** The least that is left of a hold at its renewal. It rides out a failover, and delays the cover for a trip. */
-    private static final double MARGIN_SECONDS = Tune.of("margin", 1.5);
+    private static final double MARGIN_SECONDS = 1.5;
 
     static final double LONGEST_SECONDS = ROUND_SECONDS + CYCLE_SECONDS + MARGIN_SECONDS;
 

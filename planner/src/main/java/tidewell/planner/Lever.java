@@ -12,21 +12,21 @@ final class Lever {
     /** When the planned moves are made, from now. */
     static final double[] MOVE_SECONDS = {0, 0.5, 1, 2};
 
-    private static final double EFFORT = Tune.of("effort", 0.09);
-    private static final double LATER_EFFORT = Tune.of("later", 1);
+    /** The price of moving the whole pool. A lower one overdrives more: less energy error, and more wear. */
+ private static final double EFFORT = 0.09;
 
     /** The price of a move grows with the tier's lag to this power: a slow tail is hard to predict, and to cancel. */
-    private static final double LAG_EXPONENT = Tune.of("lagExp", 2.7);
+    private static final double LAG_EXPONENT = 2.7;
 
-    private static final double PROBATION_EFFORT = Tune.of("probEffort", 100);
+    private static final double PROBATION_EFFORT = 100;
 
     /** In one round a tier goes this share of the way to its fair level, but no further than so many bands. */
-    private static final double DRIFT_SHARE = Tune.of("driftShare", 0.2);
+    private static final double DRIFT_SHARE = 0.2;
 
-    private static final double DRIFT_BANDS = Tune.of("driftBands", 0.6);
+    private static final double DRIFT_BANDS = 0.6;
 
     /** A tier that lags the quick ones by this much drifts half as fast. */
-    private static final double DRIFT_LAG_SECONDS = Tune.of("driftLag", 0.25);
+    private static final double DRIFT_LAG_SECONDS = 0.25;
 
     /** The units of a tier start to move over about this long. */
     private static final double SPREAD_SECONDS = 0.2;
@@ -131,7 +131,7 @@ final class Lever {
         return drift;
     }
 
-    double effortWeight(int move) {
-        return move == 0 ? effortWeight : LATER_EFFORT * effortWeight;
+    double effortWeight() {
+ return effortWeight;
     }
 }

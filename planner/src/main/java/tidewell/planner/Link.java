@@ -17,7 +17,7 @@ final class Link {
     /** A unit whose reports are this old is silent, however steadily they come. */
     private static final double STALE_SECONDS = 2.4;
 
-    private static final double SKEW_SHARE = Tune.of("skew", 0.35);
+    private static final double SKEW_SHARE = 0.35;
     private static final double TIMED_SECONDS = 1;
     private static final double CLOCK_DRIFT = 0.001;
     private static final double FIRST_PROBATION_SECONDS = 3;

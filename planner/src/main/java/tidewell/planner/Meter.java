@@ -61,9 +61,7 @@ final class Meter {
             upCeilingWatts = raised(upCeilingWatts);
             downCeilingWatts = raised(downCeilingWatts);
         }
-        boolean reversed = Math.abs(watts + expected.watts()) < Math.abs(errorWatts) / 4;
-        double excessWatts = Math.abs((double) watts) - 1.3 * askedWatts;
-        if (!report.hasDeliveredW() || excessWatts > (reversed ? 2 * SLACK : WILD_SHARE) * nameplateWatts) {
+        if (!report.hasDeliveredW() || isWild(watts, expected.watts(), askedWatts)) {
             if (++rejectedInARow > 1) {
                 distrustedUntilSeconds = atSeconds + LONGEST_RETEST_SECONDS * retestStagger;
             }
@@ -83,6 +81,12 @@ final class Meter {
             return Verdict.SHORT;
         }
         return Verdict.SOUND;
+    }
+
+    /** No command explains it. A mirror image of the prediction is suspect sooner: that is a meter wired backwards. */
+    private boolean isWild(double watts, double expectedWatts, double askedWatts) {
+        boolean mirrored = Math.abs(watts + expectedWatts) < Math.abs(watts - expectedWatts) / 4;
+        return Math.abs(watts) - Response.MOST_GAIN * askedWatts > (mirrored ? 2 * SLACK : WILD_SHARE) * nameplateWatts;
     }
 
     /** A retest lifts a ceiling little by little, so that a unit which still fails does so under a light load. */

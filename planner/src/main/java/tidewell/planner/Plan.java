@@ -8,6 +8,7 @@ import tidewell.protocol.log.Setpoints;
  * @param setpoints for the units that change or need a refresh
  * @param allocatedWatts the sum of the setpoints in force on answering units, these included
  * @param heldWatts what silent units are expected still to deliver
- * @param shortWatts the rest of the target
+ * @param shortWatts the rest of the target if that is outside the band, and otherwise 0. It has the opposite sign
+ *     when setpoints run ahead of the target, for slow or weak units: only the outlook says that power is lacking
  */
 public record Plan(Setpoints setpoints, long allocatedWatts, long heldWatts, long shortWatts) {}

@@ -19,9 +19,9 @@ final class PredictivePlanner implements Planner {
     /** A stall of this process up to this long is not taken for the units' silence. */
     private static final double LONGEST_STALL_SECONDS = 0.5;
 
-    private static final double LEAST_REVISION_GAP_SECONDS = Tune.of("gap", 0.12);
+    private static final double LEAST_REVISION_GAP_SECONDS = 0.12;
     private static final double AHEAD_OF_TARGET_SECONDS = 0.22;
-    private static final double CALM_SURVEY_SECONDS = Tune.of("calmSurvey", 0.25);
+    private static final double CALM_SURVEY_SECONDS = 0.25;
 
     /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
     private static final double ALARM_BANDS = 0.15;

@@ -8,7 +8,10 @@ final class Response {
     /** The standard deviation of a meter reading, as a share of nameplate. */
     static final double METER_NOISE = 0.003;
 
-    private static final int DEAD = 0;
+    static final double MOST_GAIN = 1.3;
+ private static final double LEAST_GAIN = 0.3;
+
+ private static final int DEAD = 0;
     private static final int LOG_TAU = 1;
     private static final int LOG_RAMP = 2;
     private static final int GAIN = 3;
@@ -120,7 +123,7 @@ final class Response {
         double variance = Math.max(prediction.variance, errorWatts * errorWatts / (SURPRISE * SURPRISE));
         double[] pull = prediction.pull;
         double weight = errorWatts / variance;
-        gain = (float) Math.clamp(gain + pull[GAIN] * weight, 0.3, 1.3);
+        gain = (float) Math.clamp(gain + pull[GAIN] * weight, LEAST_GAIN, MOST_GAIN);
         if (prediction.moving) {
             deadSeconds = (float) Math.clamp(deadSeconds + pull[DEAD] * weight, 0, 4);
             tauSeconds = (float) Math.clamp(tauSeconds * Math.exp(pull[LOG_TAU] * weight), 0.05, 8);

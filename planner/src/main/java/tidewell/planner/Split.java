@@ -9,13 +9,13 @@ import java.util.Arrays;
  */
 final class Split {
     /** A unit's step in a small move, as a share of nameplate: well above its meter's noise, and within its ramp. */
-    private static final double STRIDE = Tune.of("stride", 0.14);
+    private static final double STRIDE = 0.14;
 
     /** However small a move is, about this many units share it, so that the errors in what was learned cancel. */
-    private static final int FEWEST_MOVED = (int) Tune.of("fewest", 16);
+    private static final int FEWEST_MOVED = 16;
 
     /** How far the units of a tier are moved toward their fair shares in one round, in all, as a share of the band. */
-    private static final double LEVELLING_BANDS = Tune.of("levelling", 0.7);
+    private static final double LEVELLING_BANDS = 0.7;
 
     private static final float UNCHANGED = Float.NaN;
 

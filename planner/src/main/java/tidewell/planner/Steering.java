@@ -14,7 +14,7 @@ final class Steering {
     private static final int MAX_ITERATIONS = 25;
     private static final int MAX_HALVINGS = 8;
     private static final double CONVERGED = 0.002;
-    private static final double ALLOCATION_WEIGHT = Tune.of("wa", 20);
+    private static final double ALLOCATION_WEIGHT = 20;
 
     private final Course course;
     private final List<Lever> levers;
@@ -94,7 +94,7 @@ final class Steering {
         for (int lever = 0; lever < levers.size(); lever++) {
             levers.get(lever).addResponse(trial, lever * MOVES, path);
             for (int move = 0; move < MOVES; move++) {
-                cost += effortWeight(lever, move) * Math.pow(effort(trial, lever, move), 2);
+                cost += effortWeight(lever) * Math.pow(effort(trial, lever, move), 2);
             }
         }
         return cost + course.cost(path, slope, curvature);
@@ -105,8 +105,8 @@ final class Steering {
         return trial[at] - (move == 0 ? levers.get(lever).drift() : trial[at - 1]);
     }
 
-    private double effortWeight(int lever, int move) {
-        return levers.get(lever).effortWeight(move) / course.scale();
+    private double effortWeight(int lever) {
+ return levers.get(lever).effortWeight() / course.scale();
     }
 
     private double sumExcess(double[] trial) {
@@ -141,7 +141,7 @@ final class Steering {
 
     private void addEffort(BoxedQuadratic problem, int lever, int move) {
         int at = lever * MOVES + move;
-        double weight = effortWeight(lever, move);
+        double weight = effortWeight(lever);
         problem.addSlope(at, weight * effort(offsets, lever, move));
         problem.addCurvature(at, at, weight);
         if (move > 0) {

@@ -76,17 +76,25 @@ final class Survey {
                 examine(units.get(slot));
             }
         }
-        upWatts = Arrays.stream(tiers).mapToDouble(tier -> tier.up.usableWatts).sum();
-        downWatts = Arrays.stream(tiers).mapToDouble(tier -> tier.down.usableWatts).sum();
-        blind = upWatts + downWatts < BLIND_SHARE * outOfReach.stream()
-                .filter(this::mayHear)
-                .mapToDouble(unit -> unit.usableWatts(1) + unit.usableWatts(-1))
-                .sum();
+        upWatts = usableWatts(1);
+        downWatts = usableWatts(-1);
+        blind = upWatts + downWatts < BLIND_SHARE * swingOutOfReachWatts();
         outOfReach.forEach(this::addOutOfReach);
         witness.finishSurvey();
         watts = certain.watts();
         doubtfulWatts = doubtful.watts();
         Arrays.setAll(watts, step -> watts[step] + doubtfulWatts[step]);
+    }
+
+    private double usableWatts(int sign) {
+        return Arrays.stream(tiers).mapToDouble(tier -> tier.side(sign).usableWatts).sum();
+    }
+
+    private double swingOutOfReachWatts() {
+        return outOfReach.stream()
+                .filter(this::mayHear)
+                .mapToDouble(unit -> unit.usableWatts(1) + unit.usableWatts(-1))
+                .sum();
     }
 
     boolean isAnswering(TrackedUnit unit) {
@@ -135,26 +143,27 @@ final class Survey {
             certain.add(unit, stretch);
             addSteerable(unit.slot);
         }
-        if (!unit.link.everHeard() || unit.link.reportSeconds() < nowSeconds - AT_REST_SECONDS) {
-            unit.cutSeconds = Double.NEGATIVE_INFINITY;
-            return;
-        }
+        boolean atRest = unit.link.reportSeconds() < nowSeconds - AT_REST_SECONDS;
         boolean answering = isAnswering(unit);
-        if (unit.link.isDeaf() || unit.link.isBackedUp()) {
+        if (atRest || unit.link.isDeaf() || unit.link.isBackedUp()) {
             unit.cutSeconds = Double.NEGATIVE_INFINITY;
         } else if (silences.isRecent(unit.link.heardSeconds()) || unit.cutSeconds < unit.link.heardSeconds()) {
             unit.cutSeconds = silences.beganSeconds(unit.link.heardSeconds()) + unit.link.skewSeconds();
         }
         unit.presumedTripped |= !answering && !blind && seemsTripped(unit);
-        if (unit.presumedTripped) {
-            return;
+        if (!atRest && !unit.presumedTripped) {
+            addRunningOut(unit, answering, steered);
         }
+    }
+
+    /** The unit is taken to follow the last command that reached it, until that hold ends. */
+    private void addRunningOut(TrackedUnit unit, boolean answering, boolean forecastAlready) {
         unit.orders.write(stretch.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
         unit.limit(stretch);
-        boolean explained = answering || unit.link.isClosed() || unit.maker.isCloudDown();
-        if (!steered) {
- (explained ? certain : doubtful).add(unit, stretch);
- }
+        if (!forecastAlready) {
+            boolean explained = answering || unit.link.isClosed() || unit.maker.isCloudDown();
+            (explained ? certain : doubtful).add(unit, stretch);
+        }
         double setpointWatts = stretch.schedule.wattsAt(nowSeconds + TAKES_EFFECT_SECONDS);
         if (answering) {
             deafWatts += setpointWatts;

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /** The steerable units of one quickness and one standing, as the last survey found them. Steering moves them as one. */
 final class Tier {
     /** The slowest lag of each class but the last. */
-    private static final double[] LAG_SECONDS = {Tune.of("t0", 0.6), Tune.of("t1", 0.85), 1.25, 2, 3.2};
+    private static final double[] LAG_SECONDS = {0.6, 0.85, 1.25, 2, 3.2};
 
     static final int CLASSES = 6;
 

@@ -16,7 +16,7 @@ final class TrackedUnit {
     private static final double AMPLE_SECONDS = 1.5 * 3600;
 
     /** A large unit is a failure domain by itself. Up to this share of the sold power, losing it stays in the band. */
-    private static final double LARGEST_SHARE = Tune.of("largest", 0.015);
+    private static final double LARGEST_SHARE = 0.015;
 
     final int slot;
     final Maker maker;
