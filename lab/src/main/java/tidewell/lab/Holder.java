@@ -24,7 +24,7 @@ final class Holder implements Network {
 
     private static final int CLOCK_PAIRS = 4;
 
- private record Heard(Reports reports, long atMillis) {}
+    private record Heard(Reports reports, long atMillis) {}
 
     private final LongSupplier clock;
     private final List<Heard> direct = new ArrayList<>();
@@ -33,9 +33,9 @@ final class Holder implements Network {
     private final String pool;
     private final Report[] newest;
     /** For each unit's last few reports, its clock less ours. */
- private final long[][] clockLeadMillis;
+    private final long[][] clockLeadMillis;
 
- private final int[] reportCounts;
+    private final int[] reportCounts;
     private final long[] storedStamps;
 
     Holder(String pool, int units, LongSupplier clock) {
@@ -43,7 +43,7 @@ final class Holder implements Network {
         this.clock = clock;
         newest = new Report[units];
         clockLeadMillis = new long[units][CLOCK_PAIRS];
- reportCounts = new int[units];
+        reportCounts = new int[units];
         storedStamps = new long[units];
     }
 
@@ -101,7 +101,8 @@ final class Holder implements Network {
                 commands.addCommands(Command.newBuilder()
                         .setSlot(slot)
                         .setBootId(report.getBootId())
-                        .setApplyByMs(fenceEndMillis + Arrays.stream(clockLeadMillis[slot]).max().orElseThrow())
+                        .setApplyByMs(fenceEndMillis
+                                + Arrays.stream(clockLeadMillis[slot]).max().orElseThrow())
                         .setSetpointW(setpoints.getWatts(i))
                         .setHoldMs(setpoints.getHoldMs(i))
                         .setStoredEpoch(Stamp.epoch(storedStamps[slot]))

@@ -123,7 +123,8 @@ final class Allocator {
         if (survey.isBlind()) {
             heldWatts = survey.outOfReach.stream()
                     .filter(unit -> survey.mayHear(unit) && !survey.isAnswering(unit))
-                    .mapToDouble(unit -> commands.wattsOr(unit.slot, survey.sheet.value(unit.slot, Sheet.SETPOINT_WATTS)))
+                    .mapToDouble(
+                            unit -> commands.wattsOr(unit.slot, survey.sheet.value(unit.slot, Sheet.SETPOINT_WATTS)))
                     .sum();
             allocatedWatts -= heldWatts;
         } else {
@@ -132,6 +133,7 @@ final class Allocator {
         double restWatts = target.watts - allocatedWatts - heldWatts;
         // The three figures are rounded apart, and their sum must still be within the band.
         boolean placed = Math.abs(restWatts) + 2 < ALLOCATED_BAND_SHARE * target.bandWatts;
-        return new Plan(commands.take(), Math.round(allocatedWatts), Math.round(heldWatts), placed ? 0 : Math.round(restWatts));
+        return new Plan(
+                commands.take(), Math.round(allocatedWatts), Math.round(heldWatts), placed ? 0 : Math.round(restWatts));
     }
 }

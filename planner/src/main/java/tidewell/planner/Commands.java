@@ -24,10 +24,10 @@ final class Commands {
     }
 
     double wattsOr(int slot, double uncommandedWatts) {
- return slots.get(slot) ? watts[slot] : uncommandedWatts;
- }
+        return slots.get(slot) ? watts[slot] : uncommandedWatts;
+    }
 
- void clear() {
+    void clear() {
         slots.clear();
     }
 

@@ -15,9 +15,9 @@ final class Course {
     private static final double BAND_SHARE = 0.3;
 
     /** Deadlines are taken to come this much sooner, and the corridor to narrow this much sooner. */
- private static final double EARLY_SECONDS = 0.4;
+    private static final double EARLY_SECONDS = 0.4;
 
- // Against a weight of 1 for each second spent one band from the target.
+    // Against a weight of 1 for each second spent one band from the target.
     private static final double CORRIDOR_WEIGHT = 30;
     private static final double REACH_WEIGHT = 30;
 
@@ -27,7 +27,7 @@ final class Course {
     private static final double PROOF_WEIGHT = 2;
 
     /** Commands hardly change power up to this step. */
- private static final int LAST_FIXED_STEP = 4;
+    private static final int LAST_FIXED_STEP = 4;
 
     /** A course that is off by less than this many bands can wait for the next round. */
     private static final double NEGLIGIBLE = 0.1;

@@ -13,7 +13,7 @@ final class Lever {
     static final double[] MOVE_SECONDS = {0, 0.5, 1, 2};
 
     /** The price of moving the whole pool. A lower one overdrives more: less energy error, and more wear. */
- private static final double EFFORT = 0.09;
+    private static final double EFFORT = 0.09;
 
     /** The price of a move grows with the tier's lag to this power: a slow tail is hard to predict, and to cancel. */
     private static final double LAG_EXPONENT = 2.7;
@@ -132,6 +132,6 @@ final class Lever {
     }
 
     double effortWeight() {
- return effortWeight;
+        return effortWeight;
     }
 }

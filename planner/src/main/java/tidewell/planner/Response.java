@@ -9,9 +9,9 @@ final class Response {
     static final double METER_NOISE = 0.003;
 
     static final double MOST_GAIN = 1.3;
- private static final double LEAST_GAIN = 0.3;
+    private static final double LEAST_GAIN = 0.3;
 
- private static final int DEAD = 0;
+    private static final int DEAD = 0;
     private static final int LOG_TAU = 1;
     private static final int LOG_RAMP = 2;
     private static final int GAIN = 3;

@@ -106,7 +106,7 @@ final class Steering {
     }
 
     private double effortWeight(int lever) {
- return levers.get(lever).effortWeight() / course.scale();
+        return levers.get(lever).effortWeight() / course.scale();
     }
 
     private double sumExcess(double[] trial) {

@@ -43,9 +43,9 @@ final class Survey {
     private double heldWatts;
     private double deafWatts;
     private double upWatts;
- private double downWatts;
- private boolean blind;
- private boolean urgent;
+    private double downWatts;
+    private boolean blind;
+    private boolean urgent;
 
     Survey(Substitution substitution, Sheet sheet, Witness witness) {
         this.sheet = sheet;
@@ -87,7 +87,9 @@ final class Survey {
     }
 
     private double usableWatts(int sign) {
-        return Arrays.stream(tiers).mapToDouble(tier -> tier.side(sign).usableWatts).sum();
+        return Arrays.stream(tiers)
+                .mapToDouble(tier -> tier.side(sign).usableWatts)
+                .sum();
     }
 
     private double swingOutOfReachWatts() {
@@ -211,8 +213,7 @@ final class Survey {
 
     /** The most that the pool can deliver in the direction of the sign, while what is held lasts. */
     double availableWatts(int sign) {
-        return sign * (heldWatts + deafWatts)
-                + (sign > 0 ? upWatts : downWatts);
+        return sign * (heldWatts + deafWatts) + (sign > 0 ? upWatts : downWatts);
     }
 
     boolean mayHear(TrackedUnit unit) {

@@ -45,10 +45,18 @@ public record PoolView(
         double heldKw,
         Direction up,
         Direction down,
-        List<Figures.Maker> makers) {
+        List<Figures.Maker> makers,
+        List<Suspect> suspects) {
 
     private static final Figures.Direction NOTHING = new Figures.Direction(0, 0, 0, false, 0, 0, 0);
     private static final Figures NO_FIGURES = new Figures(0, 0, 0, 0, 0, NOTHING, NOTHING, List.of());
+
+    /** See {@link Figures.Suspect}. */
+    public record Suspect(String unit, String trouble) {
+        static Suspect of(Figures.Suspect suspect) {
+            return new Suspect(suspect.unit(), Words.of(suspect.trouble()));
+        }
+    }
 
     /** See {@link Figures.Direction}. */
     public record Direction(
@@ -104,7 +112,8 @@ public record PoolView(
                 kilo(figures.heldWatts()),
                 Direction.of(figures.up()),
                 Direction.of(figures.down()),
-                figures.makers());
+                figures.makers(),
+                figures.suspects().stream().map(Suspect::of).toList());
     }
 
     boolean covered() {

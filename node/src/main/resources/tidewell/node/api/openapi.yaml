@@ -784,7 +784,7 @@ components:
       description: Power is positive for upward regulation, whatever the sign convention of the pool.
       required: [pool, replicas, coordinator, ready, phase, waiting_for, whole, enrolment_version, units, answering,
         unstored_units, token, epoch, revision, seq, sold_kw, target_kw, target_age_ms, band_kw, delivered_kw,
-        baseline_kw, held_kw, up, down, makers]
+        baseline_kw, held_kw, up, down, makers, suspects]
       properties:
         pool: {type: string}
         replicas: {type: array, items: {type: integer}}
@@ -811,6 +811,17 @@ components:
         up: {$ref: "#/components/schemas/Direction"}
         down: {$ref: "#/components/schemas/Direction"}
         makers: {type: array, items: {$ref: "#/components/schemas/Maker"}}
+        suspects:
+          type: array
+          description: Up to 20 answering units that someone should look at.
+          items:
+            type: object
+            required: [unit, trouble]
+            properties:
+              unit: {type: string}
+              trouble:
+                type: string
+                enum: [meter_stuck, meter_wrong, meter_high, not_following, commands_lost, charge_stale]
     NodeStatus:
       type: object
       required: [node, process_id, ready, wall_us, uptime_s, cpu_s, peak_rss_mb, disk_bytes, disk_free_bytes, links,
