@@ -1,7 +1,6 @@
 package tidewell.lab;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import tidewell.planner.Planner;
@@ -22,7 +21,7 @@ final class Holder implements Network {
     /** The coordinator holds two of three shards. Reports of the other reach it in summaries. */
     private static final int RELAYED_SHARD = 2;
 
-    private static final int CLOCK_PAIRS = 4;
+    private static final double CLOCK_DRIFT = 0.002;
 
     private record Heard(Reports reports, long atMillis) {}
 
@@ -32,18 +31,18 @@ final class Holder implements Network {
     private final List<Client> closed = new ArrayList<>();
     private final String pool;
     private final Report[] newest;
-    /** For each unit's last few reports, its clock less ours. */
-    private final long[][] clockLeadMillis;
+    /** Each unit's clock less ours, by its best report so far, as of when its newest was read. */
+    private final double[] clockLeadMillis;
 
-    private final int[] reportCounts;
+    private final long[] readMillis;
     private final long[] storedStamps;
 
     Holder(String pool, int units, LongSupplier clock) {
         this.pool = pool;
         this.clock = clock;
         newest = new Report[units];
-        clockLeadMillis = new long[units][CLOCK_PAIRS];
-        reportCounts = new int[units];
+        clockLeadMillis = new double[units];
+        readMillis = new long[units];
         storedStamps = new long[units];
     }
 
@@ -61,12 +60,15 @@ final class Holder implements Network {
 
     private void pair(Report report) {
         int slot = report.getSlot();
-        long leadMillis = report.getClockMs() - clock.getAsLong();
-        if (newest[slot] == null || newest[slot].getBootId() != report.getBootId()) {
-            Arrays.fill(clockLeadMillis[slot], leadMillis);
-        }
-        clockLeadMillis[slot][reportCounts[slot]++ % CLOCK_PAIRS] = leadMillis;
+        double leadMillis = (double) (report.getClockMs() - clock.getAsLong());
+        boolean sameBoot = newest[slot] != null && newest[slot].getBootId() == report.getBootId();
+        clockLeadMillis[slot] = sameBoot ? Math.max(leadMillis, sureLeadMillis(slot)) : leadMillis;
+        readMillis[slot] = clock.getAsLong();
         newest[slot] = report;
+    }
+
+    private double sureLeadMillis(int slot) {
+        return clockLeadMillis[slot] - CLOCK_DRIFT * (double) (clock.getAsLong() - readMillis[slot]);
     }
 
     @Override
@@ -101,8 +103,7 @@ final class Holder implements Network {
                 commands.addCommands(Command.newBuilder()
                         .setSlot(slot)
                         .setBootId(report.getBootId())
-                        .setApplyByMs(fenceEndMillis
-                                + Arrays.stream(clockLeadMillis[slot]).max().orElseThrow())
+                        .setApplyByMs(fenceEndMillis + (long) sureLeadMillis(slot))
                         .setSetpointW(setpoints.getWatts(i))
                         .setHoldMs(setpoints.getHoldMs(i))
                         .setStoredEpoch(Stamp.epoch(storedStamps[slot]))

@@ -129,3 +129,8 @@ pool-silent:
     - {at_s: 20, do: silence, units: {share: 1}, for_s: 12}
     - {at_s: 50, do: silence, units: {share: 0.7}, for_s: 15}
     - {at_s: 90, do: trip, units: {share: 1}, for_s: 10}
+long-stall:
+  activations: [{from_s: 10, to_s: 120, level: 0.8}]
+  events:
+    - {at_s: 30, do: delay, units: {share: 1}, delay_s: 1, for_s: 10}
+    - {at_s: 70, do: delay, units: {share: 1}, delay_s: 2, for_s: 10}

@@ -48,10 +48,11 @@ final class Allocator {
         Steering.Moves free = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
         double gain = meanGain(levers);
         double toTarget = (target.watts - survey.allocatedWatts()) / target.bandWatts * gain;
-        Steering.Moves summed = Math.abs(free.sum() - toTarget) <= STEERED_BAND_SHARE
+        boolean leansOnSilentUnits = Math.abs(survey.heldWatts()) > target.bandWatts;
+        Steering.Moves summed = leansOnSilentUnits || Math.abs(free.sum() - toTarget) <= STEERED_BAND_SHARE
                 ? free
                 : Steering.solve(course, levers, toTarget - STEERED_BAND_SHARE, toTarget + STEERED_BAND_SHARE);
-        boolean keepSum = summed.risk() <= free.risk() + BEARABLE_RISK;
+        boolean keepSum = !leansOnSilentUnits && summed.risk() <= free.risk() + BEARABLE_RISK;
         Split.Upkeep upkeep = round ? Split.Upkeep.ROUND : Split.Upkeep.OVERDUE;
         double[] moves = (keepSum ? summed : free).bands();
         double allocatedWatts = share(levers, moves, upkeep);

@@ -29,6 +29,7 @@ final class Link {
 
     private static final double SECONDS_PER_COMMAND = 1 / 1.4;
 
+    private final Lateness lateness;
     private long bootId;
 
     /** Our clock less the unit's, by the quickest report so far. It dates a report however long that was held up. */
@@ -46,6 +47,10 @@ final class Link {
     private double trustedFromSeconds = Double.NEGATIVE_INFINITY;
     private double sentSeconds = Double.NEGATIVE_INFINITY;
     private double paidUntilSeconds = Double.NEGATIVE_INFINITY;
+
+    Link(Lateness lateness) {
+        this.lateness = lateness;
+    }
 
     boolean isNewBoot(Report report) {
         return report.getBootId() != bootId;
@@ -91,7 +96,9 @@ final class Link {
 
     void commandApplied(double afterSeconds) {
         double seconds = Math.clamp(afterSeconds, 0, STALE_SECONDS);
-        boolean changed = seconds > overdueSeconds() || seconds < latencySeconds / 3 - 0.1;
+        boolean late = seconds > usualLimitSeconds();
+        lateness.count(late);
+        boolean changed = late || seconds < latencySeconds / 3 - 0.1;
         commandsTimed = changed ? 1 : Math.min(commandsTimed + 1, 6);
         latencySeconds += (float) ((seconds - latencySeconds) / commandsTimed);
         timed |= seconds < TIMED_SECONDS;
@@ -108,6 +115,10 @@ final class Link {
     }
 
     void commandLost() {
+        // A unit that is deaf already, and is being probed, says nothing new of the pool.
+        if (!deaf) {
+            lateness.count(true);
+        }
         deaf = true;
     }
 
@@ -152,6 +163,10 @@ final class Link {
 
     /** How long after it was sent a command that has not been applied is taken for lost. */
     double overdueSeconds() {
+        return lateness.isCommon() ? Math.max(Orders.LATEST_SECONDS, usualLimitSeconds()) : usualLimitSeconds();
+    }
+
+    private double usualLimitSeconds() {
         return commandsTimed == 0 ? 1 : 0.25 + 2.2 * latencySeconds;
     }
 

@@ -22,7 +22,7 @@ final class Orders {
     private static final double VOID_AFTER_SECONDS = 3;
 
     /** A command that has not been confirmed may have been applied this much later than expected. */
-    private static final double LATEST_SECONDS = 1.5;
+    static final double LATEST_SECONDS = 1.5;
 
     private static final int LONGEST_HOLD_MILLIS = 10_000;
 
@@ -168,6 +168,10 @@ final class Orders {
 
     double newestEndSeconds() {
         return count == 0 ? Double.NEGATIVE_INFINITY : get(count - 1, END);
+    }
+
+    double touch() {
+        return rows[0] + rows[FIELDS] + rows[3 * FIELDS - 1];
     }
 
     private double get(int order, int field) {

@@ -35,10 +35,12 @@ final class PredictivePlanner implements Planner {
     private final List<TrackedUnit> units = new ArrayList<>();
     private final Map<String, Maker> makers = new TreeMap<>();
     private final Targets targets = new Targets();
+    private final Lateness lateness = new Lateness();
     private final Sheet sheet = new Sheet();
     private final Witness witness = new Witness();
     private final Stretch stretch = new Stretch();
     private final Response.Prediction prediction = new Response.Prediction();
+    private final Inbox inbox = new Inbox(units, sheet, this::read);
     private final Survey survey;
     private final Allocator allocator;
 
@@ -63,6 +65,7 @@ final class PredictivePlanner implements Planner {
 
     @Override
     public void enrol(PoolSettings settings, List<Unit> changed) {
+        inbox.read();
         this.settings = settings;
         allocator.sold(settings.getSoldW());
         surveyOutdated = true;
@@ -87,12 +90,16 @@ final class PredictivePlanner implements Planner {
     }
 
     private TrackedUnit track(Unit unit) {
-        return new TrackedUnit(unit, makers.computeIfAbsent(unit.getMaker(), name -> new Maker(name, makers.size())));
+        return new TrackedUnit(
+                unit, makers.computeIfAbsent(unit.getMaker(), name -> new Maker(name, makers.size())), lateness);
     }
 
     @Override
     public void heard(Report report, long heardMillis) {
-        double atSeconds = seconds(heardMillis);
+        inbox.add(report, seconds(heardMillis));
+    }
+
+    private void read(Report report, double atSeconds) {
         if (atSeconds > heardSeconds) {
             heardSeconds = atSeconds;
             witness.advanceTo(atSeconds);
@@ -113,14 +120,19 @@ final class PredictivePlanner implements Planner {
 
     @Override
     public void linkClosed(int slot, long nowMillis) {
+        inbox.read();
         units.get(slot).link.closed();
         sheet.outdate(slot);
     }
 
     @Override
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
+        inbox.read();
         commandedSeconds = seconds(nowMillis);
         for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+            if (i % Inbox.BATCH == 0) {
+                inbox.fetch(setpoints::getSlots, i, Math.min(i + Inbox.BATCH, setpoints.getSlotsCount()));
+            }
             TrackedUnit unit = units.get(setpoints.getSlots(i));
             unit.link.commandSent(commandedSeconds);
             unit.orders.sent(
@@ -161,6 +173,7 @@ final class PredictivePlanner implements Planner {
         if (targets.isEmpty()) {
             return Optional.empty();
         }
+        inbox.read();
         boolean round = isRoundDue(nowSeconds);
         if (!round && !isWorthALook(nowSeconds)) {
             return Optional.empty();
@@ -223,6 +236,7 @@ final class PredictivePlanner implements Planner {
     }
 
     private void survey(double nowSeconds, double oldestSeconds) {
+        inbox.read();
         boolean commandedSince = oldestSeconds == 0 && commandedSeconds >= survey.nowSeconds();
         if (surveyOutdated || commandedSince || Math.abs(nowSeconds - survey.nowSeconds()) > oldestSeconds) {
             judgeMakers(nowSeconds);

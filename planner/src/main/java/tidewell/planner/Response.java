@@ -144,6 +144,10 @@ final class Response {
         }
     }
 
+    double touch() {
+        return covariance[0] + covariance[TERMS * TERMS - 1];
+    }
+
     private double deviation(int term) {
         return Math.sqrt(Math.max(covariance[term * TERMS + term], 1e-8));
     }

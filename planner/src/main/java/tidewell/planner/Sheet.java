@@ -60,6 +60,10 @@ final class Sheet {
         return times[slot * TIMES + column];
     }
 
+    double touch(int slot) {
+        return value(slot, 0) + value(slot, VALUES - 1) + seconds(slot, 0) + seconds(slot, TIMES - 1);
+    }
+
     int lagClass(int slot) {
         return (int) value(slot, CLASSES) % Tier.CLASSES;
     }

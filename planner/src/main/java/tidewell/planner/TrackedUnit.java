@@ -21,7 +21,7 @@ final class TrackedUnit {
     final int slot;
     final Maker maker;
     final float nameplateWatts;
-    final Link link = new Link();
+    final Link link;
     final Orders orders;
     final Response response;
     final Charge charge;
@@ -51,7 +51,8 @@ final class TrackedUnit {
     /** While the unit is silent: whether it is thought to have lost power. */
     boolean presumedTripped;
 
-    TrackedUnit(Unit unit, Maker maker) {
+    TrackedUnit(Unit unit, Maker maker, Lateness lateness) {
+        link = new Link(lateness);
         this.maker = maker;
         enrolled = unit;
         slot = unit.getSlot();
@@ -198,6 +199,17 @@ final class TrackedUnit {
     /** The part of its usable power that the unit's energy makes it fair to use, so that all run empty together. */
     double preferredWatts(int sign) {
         return sign > 0 ? upPreferredWatts : downPreferredWatts;
+    }
+
+    /** Reads a little from each part of the unit's memory, for the {@link Inbox}. */
+    double touch() {
+        return link.heardSeconds()
+                + link.paidUntilSeconds()
+                + orders.touch()
+                + response.touch()
+                + charge.baselineWatts()
+                + meter.ceilingWatts(1)
+                + cutSeconds;
     }
 
     /** Writes what limits the unit's power into the stretch. */

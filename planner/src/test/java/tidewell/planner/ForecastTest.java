@@ -14,7 +14,7 @@ class ForecastTest {
     @ValueSource(ints = {1_000, -9_000})
     void theSharedFiltersAgreeWithTheUnitsOwnCurve(int setpointWatts) {
         var unit = new TrackedUnit(
-                Unit.newBuilder().setDischargeW(10_000).setChargeW(10_000).build(), new Maker("m1", 0));
+                Unit.newBuilder().setDischargeW(10_000).setChargeW(10_000).build(), new Maker("m1", 0), new Lateness());
         unit.link.heard(Report.newBuilder().setBootId(1).build(), 0);
         var stretch = new Stretch();
         stretch.limit(10_000, 10_000);

@@ -11,7 +11,7 @@ import tidewell.protocol.unit.Report;
 class LinkTest {
     private static final long CLOCK_ORIGIN_MILLIS = 987_654_321;
 
-    private final Link link = new Link();
+    private final Link link = new Link(new Lateness());
 
     private void report(double madeSeconds, double heardSeconds) {
         long clockMillis = CLOCK_ORIGIN_MILLIS + Math.round(madeSeconds * 1000);

@@ -1,0 +1,59 @@
+package tidewell.planner;
+
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjDoubleConsumer;
+import tidewell.protocol.unit.Report;
+
+/**
+ * Takes reports a few at a time. They come in no order of slots, so each would wait for its unit to be fetched from
+ * memory, part after part. Touching a batch of units first lets the processor fetch them side by side.
+ */
+final class Inbox {
+    static final int BATCH = 32;
+
+    private final List<TrackedUnit> units;
+    private final Sheet sheet;
+    private final ObjDoubleConsumer<Report> reader;
+    private final Report[] reports = new Report[BATCH];
+    private final double[] heardSeconds = new double[BATCH];
+    private int count;
+
+    /** Means nothing. It keeps the compiler from leaving out the reads. */
+    @SuppressWarnings("UnusedVariable")
+    private double touched;
+
+    Inbox(List<TrackedUnit> units, Sheet sheet, ObjDoubleConsumer<Report> reader) {
+        this.units = units;
+        this.sheet = sheet;
+        this.reader = reader;
+    }
+
+    void add(Report report, double atSeconds) {
+        reports[count] = report;
+        heardSeconds[count++] = atSeconds;
+        if (count == BATCH) {
+            read();
+        }
+    }
+
+    /** Passes on every waiting report, in order. It comes before anything else that reads or changes a unit. */
+    void read() {
+        int waiting = count;
+        count = 0;
+        fetch(i -> reports[i].getSlot(), 0, waiting);
+        for (int i = 0; i < waiting; i++) {
+            reader.accept(reports[i], heardSeconds[i]);
+        }
+    }
+
+    /** Touches the units of a run of slots. */
+    void fetch(IntUnaryOperator slots, int from, int to) {
+        for (int i = from; i < to; i++) {
+            touched += units.get(slots.applyAsInt(i)).nameplateWatts + sheet.touch(slots.applyAsInt(i));
+        }
+        for (int i = from; i < to; i++) {
+            touched += units.get(slots.applyAsInt(i)).touch();
+        }
+    }
+}
