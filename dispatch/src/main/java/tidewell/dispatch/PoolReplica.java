@@ -88,10 +88,15 @@ public final class PoolReplica implements StateMachine {
 
     public void layout(Layout next) {
         layout = next;
-        shards.layout(next);
+        announceLayout();
         if (running != null) {
             running.peers().layout(next);
         }
+    }
+
+    /** Units keep the highest version that they have heard, so after a restore it must leap as the tokens do. */
+    private void announceLayout() {
+        shards.layout(new Layout(ledger.tokenBase() + layout.version(), layout.replicas()));
     }
 
     /** Says what the pool should be. The coordinator logs the difference, unless the log already has this version. */
@@ -333,6 +338,7 @@ public final class PoolReplica implements StateMachine {
             return;
         }
         world.loop().schedule(this::tick, TICK_MILLIS);
+        announceLayout();
         followLeadership();
         long nowMillis = world.nowMillis();
         int leader = parts.log().leader();

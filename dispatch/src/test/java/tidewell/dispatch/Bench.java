@@ -35,6 +35,7 @@ final class Bench {
     final List<Node> nodes = new ArrayList<>();
     long nowMillis;
     boolean committing = true;
+    long tokenBase;
     private long order;
     private long term = 1;
     private int leader;
@@ -223,7 +224,12 @@ final class Bench {
         }
     }
 
-    private static final class NoLedger implements Ledger {
+    private final class NoLedger implements Ledger {
+        @Override
+        public long tokenBase() {
+            return tokenBase;
+        }
+
         @Override
         public void record(Entry entry) {}
 

@@ -23,6 +23,16 @@ class ReportsTest {
     }
 
     @Test
+    void aRestoredPoolsLayoutOutranksAnyThatUnitsRemember() {
+        first.report();
+        bench.tokenBase = 8_640_000;
+        bench.run(200);
+
+        assertThat(first.sent.getLast().getWelcome().getLayoutVersion()).isGreaterThan(bench.tokenBase);
+        assertThat(first.sent.getLast().getWelcome().getShardsCount()).isEqualTo(3);
+    }
+
+    @Test
     void aRecordIsStoredOnceThroughRepeatsAndAFailover() {
         LongStream.rangeClosed(1, 3).forEach(seq -> bench.answer(0, seq, 5_000));
         second.report(1, 2);
