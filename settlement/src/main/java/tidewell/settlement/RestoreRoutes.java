@@ -63,21 +63,26 @@ final class RestoreRoutes {
         return Response.json(Map.of("stored", number));
     }
 
+    /** Segment 0 stands for an empty record, since a pool may have begun its work after the backup. Safe to repeat. */
     private Response restore(Request request) throws IOException, InterruptedException {
         PoolLedger ledger = ledgers.apply(request);
-        Restoration restoration;
-        try {
-            restoration = restoration(Chain.in(blank(ledger).folder()), request.pathLong("number"), Instant.now());
-        } catch (DamageException damage) {
-            throw new InputException(damage.getMessage() + " on this node: upload the segments first", damage);
+        long number = request.pathLong("number");
+        LedgerView before = Readers.view(ledger);
+        if (before.isBlank()) {
+            Restoration wanted;
+            try {
+                wanted = restoration(number == 0 ? before : Chain.in(before.folder()), number, Instant.now());
+            } catch (DamageException damage) {
+                throw new InputException(damage.getMessage() + " on this node: upload the segments first", damage);
+            }
+            Readers.insist(ledger, () -> ledger.carryOn(wanted), view -> !view.isBlank());
         }
-        Readers.insist(ledger, () -> ledger.carryOn(restoration), view -> !view.isBlank());
         LedgerView view = Readers.view(ledger);
-        if (view.head().number() < request.pathLong("number")) {
+        Restoration logged = view.restoration();
+        if (logged.getLink().isEmpty() || Link.parse(logged.getLink()).number() != number) {
             throw hasRecord(view);
         }
-        return Response.json(
-                Map.of("token_base", restoration.getTokenBase(), "epoch_base", restoration.getEpochBase()));
+        return Response.json(Map.of("token_base", logged.getTokenBase(), "epoch_base", logged.getEpochBase()));
     }
 
     /**
@@ -85,7 +90,7 @@ final class RestoreRoutes {
      * can have counted since. A second restore from the same backup leaps over the first in the same way.
      */
     static Restoration restoration(Chain chain, long number, Instant now) throws IOException {
-        Link head = chain.link(number);
+        Link head = chain.asOf(number).head();
         long lastToken = 0;
         for (long earlier = number; earlier > 0 && lastToken == 0; earlier--) {
             var revisions = chain.open(earlier).revisions().all();

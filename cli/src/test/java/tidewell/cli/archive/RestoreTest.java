@@ -33,6 +33,7 @@ import tidewell.scenario.Scenario;
 import tidewell.settlement.cli.BackupCommand;
 import tidewell.settlement.cli.RestoreCommand;
 import tidewell.settlement.cli.VerifyCommand;
+import tidewell.settlement.proof.Checkpoint;
 import tidewell.web.NodeClient;
 import tools.jackson.databind.JsonNode;
 
@@ -48,7 +49,7 @@ class RestoreTest {
     @Test
     @Timeout(400)
     void aRestoredClusterKeepsTheRecordAndIsObeyed() throws IOException, InterruptedException {
-        Recipe recipe = Recipe.named("calm").with("units", 40).with("pools", 1);
+        Recipe recipe = Recipe.named("calm").with("units", 220).with("pools", 2);
         Scenario scenario = recipe.generate();
         Path backup = folder.resolve("backup");
         try (var local = new LocalCluster(scenario, Sizing.of(scenario), folder.resolve("cluster"))) {
@@ -75,12 +76,17 @@ class RestoreTest {
                 local.startSimulators(recipe.writeTo(folder.resolve("scenario")), List.of());
                 DrillFailure.unlessSupplied(PATIENCE, local.simulators()::lackOfLinks);
                 local.simulators().start(WallClock.nowMicros());
-                JsonNode before = obeyedEpoch(node);
+                JsonNode before = obeyedEpoch(node, "p01");
                 assertThat(run(new BackupCommand(), backup.toString(), address)).contains("pool p01");
                 Path kept = Files.copy(backup.resolve("p01/checkpoint.txt"), folder.resolve("kept.txt"));
-                List<String> rows = read(node, "settlement.csv?epoch=" + before.path("epoch"));
+                // Records go on arriving, and those after the backup's last segment are lost with the disks.
+                String backedUp = "settlement.csv?epoch=" + before.path("epoch") + "&as_of="
+                        + Checkpoint.parse(kept.toString(), Files.readString(kept)).segments();
+                List<String> rows = read(node, backedUp);
+                assertThat(rows).anyMatch(row -> row.contains("applied"));
                 List<String> roster = read(node, "roster.csv");
-                JsonNode lost = obeyedEpoch(node);
+                JsonNode lost = obeyedEpoch(node, "p01");
+                JsonNode lostOfUnused = obeyedEpoch(node, "p02");
                 assertThat(run(new RestoreCommand(), backup.toString(), address))
                         .contains("has a record of its own");
 
@@ -89,7 +95,13 @@ class RestoreTest {
                     DrillFailure.unlessSupplied(PATIENCE, () -> answers(node));
                     assertThat(run(new RestoreCommand(), backup.toString(), address))
                             .contains("Restored");
-                    JsonNode after = obeyedEpoch(node);
+                    assertThat(run(new RestoreCommand(), backup.toString(), address))
+                            .as("a second time")
+                            .contains("Restored");
+                    assertThat(obeyedEpoch(node, "p02").at("/revisions/0/token").asLong())
+                            .as("a pool that had no record when it was backed up")
+                            .isGreaterThan(lostOfUnused.at("/revisions/0/token").asLong());
+                    JsonNode after = obeyedEpoch(node, "p01");
 
                     assertThat(after.path("epoch").asLong())
                             .isGreaterThan(lost.path("epoch").asLong());
@@ -97,11 +109,7 @@ class RestoreTest {
                             .isGreaterThan(lost.at("/revisions/0/token").asLong());
                     for (NodeClient any : clients) {
                         assertThat(read(any, "roster.csv")).isEqualTo(roster);
-                        assertThat(read(any, "settlement.csv?epoch=" + before.path("epoch")))
-                                .hasSameSizeAs(rows)
-                                .containsAll(rows.stream()
-                                        .filter(row -> row.contains("applied"))
-                                        .toList());
+                        assertThat(read(any, backedUp)).isEqualTo(rows);
                     }
                     assertThat(run(new BackupCommand(), backup.toString(), address))
                             .contains("pool p01")
@@ -114,16 +122,16 @@ class RestoreTest {
     }
 
     /** Sends targets until one has a command that a unit applied and reported. */
-    private JsonNode obeyedEpoch(NodeClient node) throws InterruptedException {
+    private JsonNode obeyedEpoch(NodeClient node, String pool) throws InterruptedException {
         for (long attempt = 0; attempt < PATIENCE.toSeconds() / 2; attempt++) {
             try {
                 seq++;
                 var target = Map.of("seq", seq, "target_kw", seq % 2 == 0 ? 40 : -40);
-                long epoch = node.post("/v1/pools/p01/targets", target, JsonNode.class)
+                long epoch = node.post("/v1/pools/" + pool + "/targets", target, JsonNode.class)
                         .path("epoch")
                         .asLong();
                 Thread.sleep(Duration.ofSeconds(2));
-                JsonNode earlier = node.get("/v1/pools/p01/epochs/" + (epoch - 1), JsonNode.class);
+                JsonNode earlier = node.get("/v1/pools/" + pool + "/epochs/" + (epoch - 1), JsonNode.class);
                 if (attempt > 0 && earlier.at("/outcomes/applied").asInt(0) > 0) {
                     return earlier;
                 }

@@ -587,7 +587,7 @@ paths:
       operationId: restore
       tags: [record]
       x-access: administer
-      summary: Has the pool carry on the uploaded chain that ends with this segment
+      summary: Has the pool carry on the uploaded chain that ends with this segment, or an empty record for 0
       parameters:
         - $ref: "#/components/parameters/pool"
         - $ref: "#/components/parameters/number"

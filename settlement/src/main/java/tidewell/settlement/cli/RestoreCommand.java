@@ -120,7 +120,7 @@ public final class RestoreCommand implements Subcommand, Callable<Integer> {
                 "text/csv",
                 Files.readAllBytes(backup.path().resolve(BackupCommand.SETTINGS)),
                 JsonNode.class);
-        if (pool.checkpoint(RemotePool.EVERYTHING).segments() < segments) {
+        if (segments == 0 || pool.checkpoint(RemotePool.EVERYTHING).segments() < segments) {
             var progress = new Progress(spec.commandLine().getErr(), "pool " + pool.name());
             for (long number = 1; number <= segments; number++) {
                 client.call(

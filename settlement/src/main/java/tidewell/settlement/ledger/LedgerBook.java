@@ -97,7 +97,7 @@ final class LedgerBook {
 
     /** The pool has no record of its own yet, so it can take over that of a backup. */
     boolean isBlank() {
-        return lastStamp == Stamp.NONE && head.number() == 0 && pending == null;
+        return lastStamp == Stamp.NONE && head.number() == 0 && pending == null && restoration.getTokenBase() == 0;
     }
 
     Restoration restoration() {

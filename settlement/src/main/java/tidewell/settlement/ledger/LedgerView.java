@@ -7,6 +7,7 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.Restoration;
 import tidewell.settlement.wire.SigningKey;
 
 /** A pool's whole record at one point of its log, for one thread to read at leisure. */
@@ -14,6 +15,7 @@ public final class LedgerView implements Chain {
     private final Tail tail;
     private final Optional<SigningKey> key;
     private final boolean blank;
+    private final Restoration restoration;
     private final long position;
     private final long sealedBelow;
     private final SegmentFolder folder;
@@ -24,6 +26,7 @@ public final class LedgerView implements Chain {
         this.tail = book.tail();
         this.key = book.key();
         this.blank = book.isBlank();
+        this.restoration = book.restoration();
         this.position = book.position();
         this.sealedBelow = book.sealedBelow();
         this.folder = folder;
@@ -39,7 +42,12 @@ public final class LedgerView implements Chain {
         return key;
     }
 
-    /** The pool has no record yet. */
+    /** All zero, unless the pool was restored. */
+    public Restoration restoration() {
+        return restoration;
+    }
+
+    /** The pool has no record yet, and was not restored. */
     public boolean isBlank() {
         return blank;
     }
