@@ -121,8 +121,14 @@ final class Handshake extends SimpleChannelInboundHandler<MqttMessage> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
         if (!(problem instanceof IOException)) {
-            server.rejected(context.channel(), String.valueOf(problem.getMessage()));
+            server.rejected(context.channel(), cause(problem));
         }
         Sockets.close(context.channel());
+    }
+
+    /** The innermost one: the JDK wraps a client's giving up on its handshake as an "Unexpected exception". */
+    private static String cause(Throwable problem) {
+        Throwable inner = problem.getCause();
+        return inner == null ? String.valueOf(problem.getMessage()) : cause(inner);
     }
 }
