@@ -2,17 +2,15 @@ package tidewell.catalog;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.catalog.wire.Delta;
+import tidewell.input.Durable;
 
 /** This node's last copy of the directory, so that it starts its pools without waiting for any other. */
 final class DirectoryFile {
@@ -54,17 +52,8 @@ final class DirectoryFile {
                 .put(body);
         var next = folder.resolve("directory.next");
         try {
-            Files.createDirectories(folder);
-            Files.write(
-                    next,
-                    bytes.array(),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.SYNC);
-            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-            try (var entries = FileChannel.open(folder)) {
-                entries.force(true);
-            }
+            Durable.createFolder(folder);
+            Durable.install(Files.write(next, bytes.array()), file);
         } catch (IOException problem) {
             LOG.warn("{} cannot be written ({}). Check the disk.", file, problem.toString());
         }

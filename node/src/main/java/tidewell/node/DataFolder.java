@@ -6,7 +6,6 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.Set;
@@ -14,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidewell.input.Durable;
 import tidewell.input.InputException;
 import tidewell.input.TextFiles;
 import tidewell.input.Yaml;
@@ -39,7 +39,7 @@ final class DataFolder implements AutoCloseable {
 
     static DataFolder hold(NodeConfig config) {
         try {
-            DataFolder folder = lock(Files.createDirectories(config.data()).toRealPath(), config);
+            DataFolder folder = lock(Durable.createFolder(config.data()).toRealPath(), config);
             try {
                 folder.checkLabel(config);
                 return folder;
@@ -98,10 +98,7 @@ final class DataFolder implements AutoCloseable {
         Path draft = path.resolve(LABEL + ".new");
         try {
             Files.writeString(draft, label(config));
-            sync(draft);
-            Files.move(draft, path.resolve(LABEL), StandardCopyOption.ATOMIC_MOVE);
-            sync(path);
-            sync(path.resolve(".."));
+            Durable.install(draft, path.resolve(LABEL));
         } catch (IOException problem) {
             throw TextFiles.unwritable(draft, problem);
         }
@@ -126,12 +123,6 @@ final class DataFolder implements AutoCloseable {
             return text.lines().findFirst().map(DataFolder::sealed).filter(text::equals);
         } catch (IOException missingOrDamaged) {
             return Optional.empty();
-        }
-    }
-
-    private static void sync(Path file) throws IOException {
-        try (var channel = FileChannel.open(file)) {
-            channel.force(true);
         }
     }
 

@@ -81,7 +81,8 @@ class RestoreTest {
                 Path kept = Files.copy(backup.resolve("p01/checkpoint.txt"), folder.resolve("kept.txt"));
                 // Records go on arriving, and those after the backup's last segment are lost with the disks.
                 String backedUp = "settlement.csv?epoch=" + before.path("epoch") + "&as_of="
-                        + Checkpoint.parse(kept.toString(), Files.readString(kept)).segments();
+                        + Checkpoint.parse(kept.toString(), Files.readString(kept))
+                                .segments();
                 List<String> rows = read(node, backedUp);
                 assertThat(rows).anyMatch(row -> row.contains("applied"));
                 List<String> roster = read(node, "roster.csv");

@@ -2,7 +2,6 @@ package tidewell.settlement.cli;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tidewell.input.Durable;
 import tidewell.input.InputException;
 import tidewell.input.Subcommand;
 import tidewell.settlement.export.CsvExport;
@@ -64,7 +64,7 @@ public final class BackupCommand implements Subcommand, Callable<Integer> {
     }
 
     private void backUp(RemotePool pool, JsonNode settings) throws IOException {
-        var segments = new SegmentFolder(Files.createDirectories(folder.resolve(pool.name())));
+        var segments = new SegmentFolder(Durable.createFolder(folder.resolve(pool.name())));
         long held = Math.max(0, segments.numbers().getMax());
         Checkpoint checkpoint = pool.seal();
         if (checkpoint.segments() < held) {

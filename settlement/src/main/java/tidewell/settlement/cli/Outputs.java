@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
+import tidewell.input.Durable;
 import tidewell.input.InputException;
 import tidewell.settlement.proof.FileAudit.Source;
 
@@ -38,7 +38,7 @@ final class Outputs {
             try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(partial))) {
                 source.writeTo(out);
             }
-            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            Durable.install(partial, file);
         } finally {
             Files.deleteIfExists(partial);
         }
@@ -52,7 +52,7 @@ final class Outputs {
         try {
             boolean keep = filler.fill(partial);
             if (keep) {
-                Files.move(partial, folder);
+                Durable.install(partial, folder);
             }
             return keep;
         } finally {
@@ -67,8 +67,7 @@ final class Outputs {
     }
 
     private static Path partial(Path path) throws IOException {
-        Path parent =
-                Files.createDirectories(path.toAbsolutePath().resolve("..").normalize());
+        Path parent = Durable.createFolder(path.toAbsolutePath().resolve("..").normalize());
         return parent.resolve(path.getFileName() + "." + ProcessHandle.current().pid() + ".part");
     }
 }

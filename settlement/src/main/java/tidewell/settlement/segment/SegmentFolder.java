@@ -1,14 +1,12 @@
 package tidewell.settlement.segment;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.regex.Pattern;
+import tidewell.input.Durable;
 
 /** One pool's segment files. A file appears whole and synced, or not at all. */
 public record SegmentFolder(Path path) {
@@ -46,22 +44,10 @@ public record SegmentFolder(Path path) {
 
     /** A place for a file that is not whole yet. */
     public Path scratch(String purpose) throws IOException {
-        if (!Files.isDirectory(path)) {
-            Files.createDirectories(path);
-            sync(path.resolve(".."));
-        }
-        return path.resolve(purpose + ".part");
+        return Durable.createFolder(path).resolve(purpose + ".part");
     }
 
     public void install(Path scratch, Path file) throws IOException {
-        sync(scratch);
-        Files.move(scratch, file, StandardCopyOption.ATOMIC_MOVE);
-        sync(path);
-    }
-
-    private static void sync(Path file) throws IOException {
-        try (var channel = FileChannel.open(file, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        Durable.install(scratch, file);
     }
 }

@@ -1,0 +1,38 @@
+package tidewell.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import jdk.jfr.consumer.RecordingStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The flight recorder tells which paths were synced. */
+class DurableTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void contentIsSyncedUnderItsOldNameAndThenEveryFolderThatGainsAName() throws IOException {
+        List<Path> synced = new CopyOnWriteArrayList<>();
+        try (var recording = new RecordingStream()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.onEvent(
+                    event -> synced.add(Path.of(event.getString("path")).normalize()));
+            recording.startAsync();
+            Path draft = Durable.createFolder(root.resolve("backups/draft"));
+            Files.writeString(draft.resolve("units.csv"), "unit");
+            Durable.install(draft, root.resolve("backups/north"));
+            recording.stop();
+        }
+
+        assertThat(root.resolve("backups/north/units.csv")).hasContent("unit");
+        assertThat(synced)
+                .map(path -> root.relativize(path).toString())
+                .containsExactly("", "backups", "backups/draft", "backups/draft/units.csv", "backups");
+    }
+}
