@@ -184,7 +184,8 @@ final class Site {
 
     private void boot() {
         clock = UnitClock.boot(nowMicros(), random);
-        agent = new Agent(random.nextLong() | 1, instruments, journal);
+        // The time keeps a restarted simulator, whose seed is the same, from repeating its boot ids.
+        agent = new Agent((random.nextLong() + 2 * nowMicros()) | 1, instruments, journal);
     }
 
     private long nowMicros() {

@@ -125,6 +125,15 @@ class FleetTest {
     }
 
     @Test
+    void aRestartedSimulatorHasNewBootIds() {
+        var units = List.of(Rig.unit("u", Link.CLOUD));
+        Rig first = new Rig(units).until(2);
+        Rig second = new Rig(Timeline.micros(2), units).until(4);
+        assertThat(second.lastReport().getBootId())
+                .isNotEqualTo(first.lastReport().getBootId());
+    }
+
+    @Test
     void theSameSeedGivesTheSameRun() {
         Rig first = new Rig(flaky(50)).until(2).command(1_000, 4_000).until(20);
         Rig second = new Rig(flaky(50)).until(2).command(1_000, 4_000).until(20);

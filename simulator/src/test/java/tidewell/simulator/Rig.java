@@ -42,15 +42,20 @@ final class Rig implements Network, History {
     private long epoch;
 
     Rig(List<SimUnit> units, Event.OnUnits... events) {
-        fleet = new Fleet(1, units, 0, this, this);
+        this(0, units, events);
+    }
+
+    Rig(long startMicros, List<SimUnit> units, Event.OnUnits... events) {
+        nowMicros = startMicros;
+        fleet = new Fleet(1, units, startMicros, this, this);
         var welcome = Welcome.newBuilder().addShards(ShardHolders.newBuilder().addAddresses("node"));
         for (int slot = 0; slot < units.size(); slot++) {
             welcome.addUnits(Admission.newBuilder()
                     .setUnit(units.get(slot).nameplate().unit())
                     .setSlot(slot));
         }
-        fleet.receive(POOL, Downlink.newBuilder().setWelcome(welcome).build(), 0);
-        fleet.schedule(List.of(events), 0);
+        fleet.receive(POOL, Downlink.newBuilder().setWelcome(welcome).build(), startMicros);
+        fleet.schedule(List.of(events), startMicros);
     }
 
     /** One unit on a cloud, with one fault from 5 s to 15 s, run until 2 s. */

@@ -59,8 +59,13 @@ public final class Json {
             when problem.getCause() instanceof InputException refusal -> "" + refusal.getMessage();
             default ->
                 "the body is not valid JSON" + (field.isEmpty() ? "" : " at field " + field) + ": "
-                        + problem.getOriginalMessage();
+                        + withoutAdviceToProgrammers(problem.getOriginalMessage());
         };
+    }
+
+    /** The parser suggests switching on its own features, which a client cannot do. */
+    private static String withoutAdviceToProgrammers(String message) {
+        return message.replaceFirst(": enable `.*", "");
     }
 
     private static String kind(Class<?> type) {

@@ -84,7 +84,10 @@ class WebServerTest {
             ''                                | one JSON object
             """)
     void badJsonIsNamed(String body, String complaint) throws IOException {
-        assertThat(send("POST /pools/p", JSON, body)).startsWith("HTTP/1.1 400").contains(complaint);
+        assertThat(send("POST /pools/p", JSON, body))
+                .startsWith("HTTP/1.1 400")
+                .contains(complaint)
+                .doesNotContain("JsonReadFeature");
     }
 
     @Test

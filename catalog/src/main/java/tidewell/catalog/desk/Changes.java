@@ -9,6 +9,9 @@ import tidewell.catalog.wire.Outcome;
 
 /** What a request changed, or in a dry run would change. {@code changes} words the first hundred. */
 record Changes(boolean dryRun, long version, Map<String, Integer> counts, List<String> changes, List<String> warnings) {
+    /** A dry run is there to be read through. Once it is done, a screenful is enough. */
+    private static final int MAX_SHOWN_DONE = 12;
+
     static Changes of(Outcome outcome, boolean dryRun) {
         return new Changes(
                 dryRun,
@@ -19,10 +22,11 @@ record Changes(boolean dryRun, long version, Map<String, Integer> counts, List<S
     }
 
     void print(PrintWriter out) {
-        changes.forEach(out::println);
+        List<String> shown = changes.subList(0, dryRun ? changes.size() : Math.min(changes.size(), MAX_SHOWN_DONE));
+        shown.forEach(out::println);
         int changed = counts.values().stream().mapToInt(count -> count).sum() - counts.getOrDefault("unchanged", 0);
-        if (changed > changes.size()) {
-            out.println("... and " + (changed - changes.size()) + " more");
+        if (changed > shown.size()) {
+            out.println("... and " + (changed - shown.size()) + " more");
         }
         warnings.forEach(warning -> out.println("warning: " + warning));
         String summary = counts.entrySet().stream()

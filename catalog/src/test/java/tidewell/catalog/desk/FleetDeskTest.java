@@ -166,7 +166,7 @@ class FleetDeskTest {
         String rows = IntStream.range(0, 10_500)
                 .mapToObj(i -> "u" + i + ",north,m1,cloud,5,5,10\n")
                 .collect(Collectors.joining());
-        assertThat(run("units", "apply", file(HEADER + rows))).contains("... and 10400 more");
+        assertThat(run("units", "apply", file(HEADER + rows))).contains("... and 10488 more");
         assertThat(run("units", "list", "north")).hasLineCount(10_501).endsWith("active,10499,,false\n");
     }
 

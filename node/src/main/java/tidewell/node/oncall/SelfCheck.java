@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -97,8 +98,9 @@ public final class SelfCheck {
 
     private List<Finding> findings(long nowMillis) {
         var found = new ArrayList<Finding>();
+        checkDisk(found);
         subject.pools().all().forEach(pool -> checkPool(pool, nowMillis, found));
-        subject.catalog().seatStatus().ifPresent(seat -> checkLog("the catalog", seat, found));
+        subject.catalog().seatStatus().ifPresent(seat -> checkWait("the catalog", seat, found));
         subject.catalogFailure()
                 .get()
                 .ifPresent(cause -> found.add(Finding.warning(
@@ -110,6 +112,23 @@ public final class SelfCheck {
                         self + ": " + warning, "Check the disk: free space, enlarge it, or lower retention_days.")));
         subject.credentials().ifPresent(credentials -> checkCredentials(credentials, found));
         return Finding.merge(found.stream());
+    }
+
+    /** A full disk stops every log on it, and a finding for each would crowd all others off the screen. */
+    private void checkDisk(List<Finding> found) {
+        var problems = new TreeMap<String, String>();
+        for (HostedPool pool : subject.pools().all()) {
+            pool.sighting()
+                    .flatMap(seen -> seen.log().diskProblem())
+                    .ifPresent(problem -> problems.put(pool.placement().pool(), problem));
+        }
+        problems.values().stream()
+                .findFirst()
+                .or(() -> subject.catalog().seatStatus().flatMap(ReplicaStatus::diskProblem))
+                .ifPresent(problem -> found.add(Finding.critical(
+                        self + " has trouble with its disk: " + problem,
+                        "Free space, or replace the disk. Restart no other node until then.",
+                        problems.keySet().toArray(String[]::new))));
     }
 
     private void checkPool(HostedPool pool, long nowMillis, List<Finding> found) {
@@ -126,7 +145,7 @@ public final class SelfCheck {
                     name));
         }
         pool.sighting().ifPresent(seen -> {
-            checkLog("its pools", seen.log(), found, name);
+            checkWait("its pools", seen.log(), found, name);
             if (seen.log().phase() == ReplicaStatus.Phase.CATCHING_UP || !seen.whole()) {
                 found.add(Finding.warning(
                         self + " is still catching up", "Wait. Stop no other replica of these pools meanwhile.", name));
@@ -134,10 +153,7 @@ public final class SelfCheck {
         });
     }
 
-    private void checkLog(String of, ReplicaStatus log, List<Finding> found, String... pools) {
-        log.diskProblem()
-                .ifPresent(problem -> found.add(Finding.critical(
-                        self + " has trouble with its disk: " + problem, "Free space, or replace the disk.", pools)));
+    private void checkWait(String of, ReplicaStatus log, List<Finding> found, String... pools) {
         if (log.phase() == ReplicaStatus.Phase.ASKING && !log.waitingFor().isEmpty()) {
             found.add(Finding.warning(
                     self + " has restarted, and takes no part in " + of + " until it hears from node"

@@ -108,8 +108,8 @@ final class StatusScreen {
                 pool.pool(),
                 pool.ready() ? "node " + pool.coordinator() : "none",
                 pool.epoch(),
-                format("%,.0f", pool.targetKw()),
-                format("%,.0f", pool.deliveredKw()),
+                format("%,d", Math.round(pool.targetKw())),
+                format("%,d", Math.round(pool.deliveredKw())),
                 format("%,d/%,d", pool.answering(), pool.units()),
                 pool.covered() ? "covers" : "thin");
     }

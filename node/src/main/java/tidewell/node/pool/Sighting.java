@@ -16,7 +16,10 @@ public record Sighting(
     /** A replica that has not been seen for this long is stuck. */
     public static final long STALE_MILLIS = 5_000;
 
+    /** One that cannot write confirms nothing, so it must not pass for a replica that others can rely on. */
     public boolean ready(long nowMillis) {
-        return pool.filter(PoolStatus::ready).isPresent() && nowMillis - takenMillis < STALE_MILLIS;
+        return pool.filter(PoolStatus::ready).isPresent()
+                && log.diskProblem().isEmpty()
+                && nowMillis - takenMillis < STALE_MILLIS;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +22,7 @@ import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
+import tidewell.replication.ReplicaStatus;
 import tidewell.settlement.Archive;
 
 @Timeout(90)
@@ -79,6 +81,24 @@ class HostedPoolsTest {
         assertThat(pool.offer(new Offer(1, 0, 0)).get()).isInstanceOf(Answer.Refused.class);
         Files.delete(obstacle);
         awaitAccepted(pool, 1, 1);
+    }
+
+    @Test
+    void aReplicaThatCannotWriteIsNotReady() throws Exception {
+        HostedPool pool = host("a");
+        awaitAccepted(pool, 1, 1);
+        Eventually.holds(
+                "it is ready",
+                () -> pool.sighting()
+                        .filter(seen -> seen.ready(clock.nowMillis()))
+                        .isPresent());
+        Sighting sound = pool.sighting().orElseThrow();
+        var full = new ReplicaStatus(
+                ReplicaStatus.Phase.CURRENT, List.of(), Optional.of("no space"), 1, 0, List.of(0), 1, 1);
+
+        assertThat(new Sighting(sound.pool(), full, sound.members(), true, sound.takenMillis())
+                        .ready(sound.takenMillis()))
+                .isFalse();
     }
 
     @Test
