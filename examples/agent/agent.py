@@ -38,10 +38,10 @@ class Battery:
     def delivered_joules(self) -> float:
         return self.joules + self.watts * (clock_ms() - self.since_ms) / 1000
 
-    def readings(self) -> dict[str, int]:
+    def readings(self) -> pb.Report:
         """Leave out whatever is not known."""
-        return {"delivered_w": self.watts, "baseline_w": 0, "charge_pct": 50,
-                "discharge_limit_w": self.limit_w, "charge_limit_w": self.limit_w}
+        return pb.Report(delivered_w=self.watts, baseline_w=0, charge_pct=50,
+                         discharge_limit_w=self.limit_w, charge_limit_w=self.limit_w)
 
 
 class Agent:
@@ -99,11 +99,13 @@ class Agent:
         self.expire(now_ms)
         oldest = self.db.execute("SELECT record FROM records ORDER BY epoch, revision LIMIT ?",
                                  (MAX_RECORDS_PER_REPORT,))
-        return pb.Report(
+        report = pb.Report(
             slot=slot, boot_id=self.boot_id, clock_ms=now_ms, epoch=self.applied[0], revision=self.applied[1],
             applied_age_ms=min(now_ms - self.applied_ms, 2**31 - 1) if self.applied[0] else 0,
             setpoint_w=self.setpoint_w, hold_left_ms=(self.hold_ends_ms or now_ms) - now_ms,
-            records=[pb.DeliveryRecord.FromString(row[0]) for row in oldest], **self.battery.readings())
+            records=[pb.DeliveryRecord.FromString(row[0]) for row in oldest])
+        report.MergeFrom(self.battery.readings())
+        return report
 
 
 class Unit:
