@@ -1,0 +1,118 @@
+package tidewell.cli.docs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Pastes the manual's commands into a shell, against real clusters. Each must succeed. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WalkthroughTest {
+    private static final Pattern NOT_RUN = Pattern.compile(String.join(
+            "|",
+            // These need root, a prompt, or the build that this test is part of.
+            "^(useradd|tar|ln|install|cp|systemctl|openssl|packaging/release|export PATH)",
+            "tidewell (demo|test)",
+            // These need more machines, or a fault. The node's MembershipTest and ClusterTest do them.
+            "tidewell nodes (add|drain|remove|replace|restart)"));
+
+    private static final String TABLES = """
+            printf 'pool,sold_kw\\nsouth,100\\n' >pools.csv
+            printf 'unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\\nu2,north,m1,cloud,5,5,10\\n' >fleet.csv
+            """;
+
+    /** One node and a tenth of the fleet, with the sold power that the pages' targets need. */
+    private static final String SMALL_AND_IN_THE_BACKGROUND = """
+             --units 600 --nodes 1 --replicas 1 --any-ports >local.log 2>&1 &
+            until grep -q 'cluster is up' local.log; do kill -0 $! || { cat local.log; return 1; }; sleep 0.2; done
+            export TIDEWELL_NODE=$(grep -o -m1 '127.0.0.1:[0-9]*' local.log)
+            tidewell pools set p01 sold_kw=5000
+            """;
+
+    private final Terminal terminal;
+
+    WalkthroughTest(@TempDir Path folder) throws IOException {
+        terminal = new Terminal(folder, NOT_RUN);
+    }
+
+    @AfterEach
+    void endEveryProcess() {
+        terminal.close();
+    }
+
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    void theReadmeAndTheDailyWorkRunOnALocalCluster() throws IOException {
+        assertThat(terminal.follow("README.md", WalkthroughTest::onLocal))
+                .contains("{\"answer\":\"accepted\",\"epoch\":1}", "\"kind\":\"short\"", "\"setpoint_w\"");
+        String today = LocalDate.now(ZoneOffset.UTC).toString();
+        assertThat(terminal.follow(
+                        "docs/reference/settlement-queries.md",
+                        command -> command.replace("2027-03-28", today)
+                                .replace("--epoch 7", "--epoch 1")
+                                .replace("examples/", "\"$CHECKOUT\"/examples/")
+                                .replace("u0000005", "u0000002")))
+                .contains("your checkpoint vouches");
+        assertThat(terminal.follow(
+                        "docs/reference/http-api.md",
+                        command -> onLocal(command).replace("p01", "p02")))
+                .contains("\"accepted\"");
+
+        terminal.type(TABLES);
+        assertThat(terminal.follow("docs/operating/fleet.md", WalkthroughTest::onLocal))
+                .contains("Dry run, nothing was changed", "enrol u1 in north");
+        terminal.follow("docs/reference/pool-settings.md", WalkthroughTest::onLocal);
+        terminal.follow("docs/reference/scenarios.md", WalkthroughTest::onLocal);
+    }
+
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    void theInstallGuideLeadsToAVerifiedRecordOverTls() throws IOException {
+        // All of 127/8 is loopback, so a subnet of its own keeps the guide's ports free.
+        var random = ThreadLocalRandom.current();
+        String subnet = "127.%d.%d.".formatted(random.nextInt(1, 255), random.nextInt(255));
+        UnaryOperator<String> onThree = command -> command.replace("10.0.0.", subnet)
+                .replace("127.0.0.1:7200", "$TIDEWELL_NODE")
+                .replace("/var/lib/tidewell", "../data/$n")
+                .replace("/backups/", "backups/")
+                .replaceFirst(
+                        "^export TIDEWELL_NODE",
+                        "for n in 0 1 2; do cp -r pki/node-\\$n .; tidewell node node-\\$n/node.yaml & done\n$0")
+                .replaceFirst(
+                        "(tidewell simulate .*)&$",
+                        "$1 >fleet.log &\nuntil grep -sqx ready fleet.log; do sleep 0.2; done");
+
+        assertThat(terminal.follow("docs/operating/install.md", onThree))
+                .contains(
+                        "{\"answer\":\"accepted\",\"epoch\":1}", "\"outcome\":\"applied\"", "your checkpoint vouches");
+        assertThat(terminal.follow("docs/operating/backup.md", onThree)).contains("ok pool p01");
+        terminal.follow(
+                "docs/operating/security.md",
+                command -> onThree.apply(command)
+                        .replace("init pki", "init second")
+                        .replaceAll("\\w+\\.csv", "site/$0"));
+        terminal.follow("docs/reference/iec104.md", onThree);
+        terminal.follow("docs/operating/monitoring.md", onThree);
+        terminal.follow("docs/operating/runbook.md", onThree);
+        terminal.follow("docs/operating/membership.md", onThree);
+    }
+
+    private static String onLocal(String command) {
+        if (command.equals("./tidewell local")) {
+            return command + " " + SMALL_AND_IN_THE_BACKGROUND;
+        }
+        return command.replaceAll("'?http://127.0.0.1:7200([^'\\s]*)'?", "\"http://\\$TIDEWELL_NODE$1\"")
+                .replaceFirst("^curl -N .*", "grep -m1 '\"kind\":\"short\"' <($0)");
+    }
+}
