@@ -55,6 +55,7 @@ public final class PoolReplica implements StateMachine {
     private Layout layout = new Layout(0, List.of());
     private int successor = ReplicatedLog.NOBODY;
     private long lastTokenHeld;
+    private Runnable beforeTick = () -> {};
     private @Nullable Parts running;
     private @Nullable Term term;
     private @Nullable Figures figures;
@@ -76,6 +77,11 @@ public final class PoolReplica implements StateMachine {
         running = new Parts(world, log, state, planner, ledger, new Peers(world, log), target, notices);
         running.peers().layout(layout);
         world.loop().execute(this::tick);
+    }
+
+    /** For a host that holds reports back, so that it can hand them over just before they are needed. */
+    public void beforeEachTick(Runnable task) {
+        beforeTick = task;
     }
 
     public void stop() {
@@ -340,6 +346,7 @@ public final class PoolReplica implements StateMachine {
         world.loop().schedule(this::tick, TICK_MILLIS);
         announceLayout();
         followLeadership();
+        beforeTick.run();
         long nowMillis = world.nowMillis();
         int leader = parts.log().leader();
         Term leading = term;

@@ -12,15 +12,14 @@ import tidewell.protocol.Loop;
 import tidewell.protocol.unit.Hello;
 
 /**
- * What units have sent to a pool, in order. It is emptied in batches, which spares the pool's thread thousands of
- * wake-ups a second, and in slices, so that a target waits for one slice at most.
+ * What units have sent to a pool, in order. The pool empties it at each tick, just before it relays reports and plans on
+ * them, so reports cost its thread no wake-up until a whole slice waits. A target waits for one slice at most.
  */
 final class Inbox {
     static final int MAX_BYTES = 32 << 20;
     /** One link cannot fill the inbox and so silence the others. */
     static final int MAX_LINK_BYTES = 8 << 20;
 
-    private static final long GATHER_MILLIS = 20;
     private static final int SLICE_BYTES = 128 << 10;
     private static final int ITEM_OVERHEAD_BYTES = 96;
 
@@ -54,26 +53,32 @@ final class Inbox {
         }
         count(item, weight(item));
         items.add(item);
-        if (!drainDue.get() && drainDue.compareAndSet(false, true)) {
-            loop.schedule(this::drain, GATHER_MILLIS);
+        if (bytes.get() >= SLICE_BYTES) {
+            drainSoon();
         }
         return true;
     }
 
-    private void drain() {
+    /** Passes one slice on now, and the rest after the loop's other work. */
+    void drain() {
         for (int taken = 0; taken < SLICE_BYTES; ) {
             Item item = take();
             if (item == null) {
-                drainDue.set(false);
-                if (items.isEmpty() || !drainDue.compareAndSet(false, true)) {
-                    return;
-                }
-            } else {
-                taken += weight(item);
-                pool.accept(item);
+                return;
             }
+            taken += weight(item);
+            pool.accept(item);
         }
-        loop.execute(this::drain);
+        drainSoon();
+    }
+
+    private void drainSoon() {
+        if (!drainDue.get() && drainDue.compareAndSet(false, true)) {
+            loop.execute(() -> {
+                drainDue.set(false);
+                drain();
+            });
+        }
     }
 
     /** Gives the links their allowance back, since they outlive a replica that has failed. */

@@ -31,14 +31,14 @@ class InboxTest implements Loop {
     }
 
     @Test
-    void manyReportsWakeThePoolOnceAndKeepTheirOrder() {
+    void lessThanASliceWaitsForTheTickAndKeepsItsOrder() {
         var sent = new ArrayList<Inbox.Item>();
         for (int i = 0; i < 500; i++) {
             sent.add(new Inbox.Reported(link, ByteString.EMPTY, i));
             inbox.offer(sent.getLast());
         }
-        assertThat(tasks).hasSize(1);
-        tasks.remove().run();
+        assertThat(tasks).isEmpty();
+        inbox.drain();
         assertThat(taken).isEqualTo(sent);
         assertThat(tasks).isEmpty();
     }
