@@ -38,13 +38,20 @@ public final class Doorman extends ChannelInboundHandlerAdapter {
         }
         if (++admitted == perSlice) {
             context.channel().config().setAutoRead(false);
-            var _ = context.executor()
-                    .schedule(() -> resume(context), 1_000 / SLICES_PER_SECOND, TimeUnit.MILLISECONDS);
+            resumeLater(context);
         }
     }
 
+    private void resumeLater(ChannelHandlerContext context) {
+        var _ = context.executor().schedule(() -> resume(context), 1_000 / SLICES_PER_SECOND, TimeUnit.MILLISECONDS);
+    }
+
     private void resume(ChannelHandlerContext context) {
-        admitted = 0;
-        context.channel().config().setAutoRead(true);
+        if (sockets.behindWithHandshakes()) {
+            resumeLater(context);
+        } else {
+            admitted = 0;
+            context.channel().config().setAutoRead(true);
+        }
     }
 }

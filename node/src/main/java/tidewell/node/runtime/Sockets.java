@@ -44,7 +44,12 @@ public final class Sockets implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
 
+    private static final int MAX_WAITING_HANDSHAKE_STEPS = 32;
+
     private final EventLoopGroup threads;
+    /** Netty accepts one connection for each look at the sockets, so the listener cannot share a thread that rests. */
+    private final EventLoopGroup listening;
+
     private final @Nullable Credentials credentials;
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
@@ -55,8 +60,13 @@ public final class Sockets implements AutoCloseable {
     /** What arrives may wait {@code readGap} to be read. What is sent never waits. */
     public Sockets(String name, int threadCount, @Nullable Credentials credentials, Duration readGap) {
         this.credentials = credentials;
-        threads = new MultiThreadIoEventLoopGroup(
-                threadCount,
+        threads = startThreads(name, threadCount, readGap);
+        listening = readGap.isZero() ? threads : startThreads(name + "-door", 1, Duration.ZERO);
+    }
+
+    private static EventLoopGroup startThreads(String name, int count, Duration readGap) {
+        return new MultiThreadIoEventLoopGroup(
+                count,
                 new DefaultThreadFactory(name, true),
                 PacedIo.around(EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(), readGap));
     }
@@ -73,10 +83,15 @@ public final class Sockets implements AutoCloseable {
         return connections.size();
     }
 
+    /** More newcomers would only make those before them run out of time. A client that is slow does not count. */
+    boolean behindWithHandshakes() {
+        return secure() && ForkJoinPool.commonPool().getQueuedSubmissionCount() > MAX_WAITING_HANDSHAKE_STEPS;
+    }
+
     /** Takes the port. Nothing is accepted until the returned channel is set to read. */
     public Channel bind(InetSocketAddress address, ChannelHandler doorman, Consumer<Channel> setUp) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
-                .group(threads)
+                .group(listening, threads)
                 .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -153,6 +168,7 @@ public final class Sockets implements AutoCloseable {
 
     @Override
     public void close() {
+        listening.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }
