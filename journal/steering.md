@@ -1,0 +1,72 @@
+# Steering a forecast
+
+Figures are from `tidewell lab` with 4,000 to 6,000 units. The tuning runs had one or two seeds, so a difference of one or two
+misses means nothing. [The comparison](planner-comparison.md) has the final scores.
+
+## Why a forecast
+
+The first planner (a11b019, now `first` in the lab) split in proportion and corrected for the pool's gain. It delivers nearly
+all of a smooth signal, and under 60% of a sharp one. A fifth of the fleet needs seconds to settle, and after a step toward
+zero the band is 0.3% of the sold power, so their tails alone are many bands wide. Feedback on meters that are 0.8 s old
+cannot cancel that. A model of each unit can, and the same model says when a silent unit's power will fade. So substitution,
+feedback and "quick units first" became one problem: keep a forecast inside the corridor (a14a319).
+
+The model has the form that the simulator's physics has: dead time, ramp, first-order settling and gain. Its values are
+learned from reports alone, but a real inverter that overshoots or has two time constants will fit less well than anything
+measured here.
+
+## Revision 0 and the band
+
+A revision 0 whose setpoints are outside the band costs the operator a notice.
+
+| version | sharp signal: delivered | targets with such a notice |
+| --- | --- | --- |
+| a weak price on the sum (a14a319) | 100% | 40.3% |
+| a high price | 99.4% | 0% |
+| a middling price | 95.8% | 0.9% |
+| a high price, paid only if the forecast shows no added risk; slow tiers drift slowly | 100% | 0.6% |
+
+The first guess, that the price was too low, was wrong. Traces showed setpoints leading power by three bands on a flat
+target. Load was drifting to slow tiers, and the sum must lead by the drift rate times their lag. Forcing it back every 2 s
+made a dip. Now the drift is limited by lag, and slow units take a base only from a high target that has lasted.
+
+A fleet whose mean gain is under about 0.97 still gets that notice on most targets, since the sum of its setpoints must be
+outside the band for its power to be inside.
+
+## The price of a move
+
+| price, and its power of lag | energy error, RegD | throughput |
+| --- | --- | --- |
+| 0.2, 2.5 | 1.41% | 1.009 |
+| 0.06, 3 | 1.21% | 1.046 |
+| 0.025, 3.5 | 1.13% | 1.171 |
+
+Delivery did not change in pools of ordinary size. 0.09 and 2.7 take most of the gain before the wear sets in. On a sharp
+signal about a fifth more energy goes through the batteries than is delivered, because slow units are left where they are
+while quick ones work against them.
+
+## What did not help
+
+- Finer tiers at the quick end: energy error 2.07% against 1.99%.
+- Revisions at least 0.35 s apart, to save the command budget of an all-slow fleet: 88.5% against 90.3%.
+- Sharing each small move among 40 units in pools of a few dozen: 98.2% on a sharp signal, against about 98.7% with 16.
+
+Capping a large unit's fair share at 1.5% of the sold power is a wash in those tiny pools: about 0.4 points better in an outage,
+and as much worse on steps. It stays, because it keeps the loss of one unit inside the band.
+
+## Cost
+
+One plan for a pool of 60,000 units, survey included, by JMH on a shared 32-core machine:
+
+| version | step of 2% | full reversal | machine load |
+| --- | --- | --- | --- |
+| the survey reads each unit's objects | 28 ms | 67 ms | 50 to 80 |
+| it reads flat rows (d9a0555) | 4.4 ms | 13.6 ms | about 70 |
+| the same, at c2f4d8a | 4.3 ms | 9.8 ms | about 16 |
+
+The goal of 2 ms is missed. Over half of an ordinary plan is the survey, at about 50 ns a unit. Keeping its sums up to date
+with each report would remove it, but would add to every replica's cost for each report, which is the larger bill.
+OpenEMS's split was not timed on this machine.
+
+Reading reports was 29% of a node's Java time, spread over cache misses. Touching 32 units before reading their reports
+cut its profile samples in the lab from 525 to 248, with identical scores (c2f4d8a).

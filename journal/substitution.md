@@ -1,0 +1,75 @@
+# Silent units: holds, evidence and proof
+
+## When to substitute
+
+All three timings are in the planner, and the lab runs each. Delivery rate over 660 targets at c2f4d8a, with 15% of the units hit at full
+activation:
+
+| timing | maker silent | random share silent | maker trips | random share trips |
+| --- | --- | --- | --- | --- |
+| at once | 95.15% | 95.00% | 97.42% | 96.82% |
+| as holds end | 100.00% | 99.70% | 94.85% | 95.00% |
+| by evidence | 100.00% | 99.70% | 97.27% | 95.00% |
+
+Waiting is free when the link failed, and costs one to one and a half more targets than acting at once when the units tripped. Acting at
+once costs nearly three when the link failed. So with no evidence it pays to wait, unless trips are about twice as common as
+failed links. The evidence that is used is a cloud that still speaks while all its units are gone. A trip of a random share
+looks exactly like lost messages, and is the largest gap to the oracle.
+
+The same evidence misleads when only one pool's messages of a maker are lost while its cloud stays up. That overshoots as
+substituting at once does.
+
+The first rule took any recent message from the cloud for a sign of life. Reports that were already on their way then made
+a delayed cloud look like a trip: overshoot 10.7%, and 96.1% delivered. Now it takes a later message with no report in it,
+and no break in the last 3 s: 100%.
+
+## Which commands got through
+
+A round of renewals that leaves just as a link fails decides whether a quarter of the silent power lasts 2 s longer. The cut is
+dated from the mean of the times at which the silent units were last heard. Errors were always overshoots. A unit's events
+are dated late by its quickest uplink delay, so commands seemed to arrive after the cut. With that allowed for, a maker outage
+cost none of 1,320 targets; a run with shorter holds just before it had lost 4 of 660.
+
+## How long a hold
+
+| renewal cycle, least time left | random trip: delivered, longest outside | failover: delivered | commands a unit and second |
+| --- | --- | --- | --- |
+| 2 s, 1.4 s | 94.85%, 4.0 s | not run | 0.71 |
+| 2 s, 1.1 s | 95.15%, 3.7 s | 99.24% | 0.72 |
+| 1.5 s, 1.2 s | 95.45%, 3.5 s | 99.55% | 0.83 |
+
+Short holds end the doubt sooner, but the lab was too kind to them. With 1.75 s and 1.35 s, 9 of 163 failovers on a real cluster
+lost a target. A successor waits out the fence from the last revision, and a revision that renewed nothing left holds too
+short for that. Now every correction renews, a round goes just ahead of each target, and at least 1.5 s is left (7efa246).
+
+Aiming high while a silence is unexplained buys little. Going from 0.4 to 0.65 of a band won 2 targets in trips and lost 1 in
+failed links. It is 0.5.
+
+## When the fault is ours
+
+A starved node makes every unit look silent or deaf at once. Treating each by the usual rules was worse than the first planner.
+
+| case | before | change | after |
+| --- | --- | --- | --- |
+| reports of the whole pool stall for 1 to 8 s | 82.7% | steer as if the units heard (01b13fc) | 91.8% |
+| every message is 1 s late for 10 s | overshoot 40% | give up no command while most are late (c2f4d8a) | 6% |
+
+The first row also includes the lab keeping more than one clock pair, as a holder does.
+
+## Proof
+
+The first planner called a target met when the latest reports summed to it. Those reports are of different ages, and seeded
+simulation of a whole pool found a silent miss in about 4% of seeds. The witness instead bounds pool power at common instants.
+The same simulation then found two more holes:
+
+- A new process cannot tell that all of a unit's reports are late. Now no report is proof until a command's round trip has
+  bounded its age.
+- Power between two readings was taken to be near a straight line. A unit that settles at once, or turns back, is not. 16 of
+  20,000 seeds failed; with a margin for both, none does.
+
+The margins are statistical (3.5 deviations, with a meter noise of 0.3% of nameplate assumed), so a false proof is rare and
+not impossible.
+
+The price is a needless notice on the target that is due just before an outage is noticed: about one for each pool and outage.
+Trusting the model while a cloud is down would remove it, and would be a silent miss whenever the same units also tripped.
+That trade was refused, so runs with several outages in two minutes are above the goal of 2%.
