@@ -24,9 +24,9 @@ final class PredictivePlanner implements Planner {
     private static final double CALM_SURVEY_SECONDS = 0.25;
 
     /** About twenty times what a survey costs, so that those of a very large pool leave its thread time for reports. */
- private static final double SURVEY_GAP_SECONDS_PER_UNIT = 1.5e-6;
+    private static final double SURVEY_GAP_SECONDS_PER_UNIT = 1.5e-6;
 
- /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
+    /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
     private static final double ALARM_BANDS = 0.15;
 
     /** After a move of this many bands the pool is watched closely. */
@@ -209,7 +209,7 @@ final class PredictivePlanner implements Planner {
     private boolean isWorthALook(double nowSeconds) {
         judgeMakers(nowSeconds);
         return nowSeconds > commandedSeconds + LEAST_REVISION_GAP_SECONDS
- && nowSeconds > survey.nowSeconds() + SURVEY_GAP_SECONDS_PER_UNIT * units.size()
+                && nowSeconds > survey.nowSeconds() + SURVEY_GAP_SECONDS_PER_UNIT * units.size()
                 && (offCourse
                         || makers.values().stream().anyMatch(maker -> maker.isFading(nowSeconds))
                         || nowSeconds > survey.nowSeconds() + CALM_SURVEY_SECONDS

@@ -184,7 +184,9 @@ final class Survey {
 
     /** Whether all the units that fell silent together with this one have been noticed by now. */
     boolean isDated(TrackedUnit unit) {
-        return unit.maker.isQuiet() || listenedSeconds > unit.link.heardSeconds() + unit.link.patienceSeconds() + Link.REPORT_PERIOD_SECONDS;
+        return unit.maker.isQuiet()
+                || listenedSeconds
+                        > unit.link.heardSeconds() + unit.link.patienceSeconds() + Link.REPORT_PERIOD_SECONDS;
     }
 
     double nowSeconds() {
