@@ -5,6 +5,9 @@ final class Maker {
     private static final int FEWEST_TELLING_UNITS = 8;
     private static final double RELAY_SECONDS = 0.35;
 
+    /** How far apart a cloud's messages to different holders, sent together, may be heard. */
+    private static final double STRAGGLE_SECONDS = 0.12;
+
     /** A cloud speaks every 250 ms, so a longer pause is a break in its link. */
     private static final double BREAK_SECONDS = 0.35;
 
@@ -61,8 +64,11 @@ final class Maker {
         quiet = reportGapSeconds < Link.REPORT_PERIOD_SECONDS / FEWEST_TELLING_UNITS
                 && nowSeconds - reportSeconds > RELAY_SECONDS + ageSeconds + TELLING_GAPS * reportGapSeconds;
         cloudDown = cloudSeconds > Double.NEGATIVE_INFINITY && nowSeconds - cloudSeconds > 2 * BREAK_SECONDS;
-        // Reports that were on their way prove nothing of the cloud. Only a later message without any does.
-        lostItsUnits = quiet && !cloudDown && cloudSeconds > heardSeconds && nowSeconds > brokeSeconds + SHAKY_SECONDS;
+        // Reports that were on their way prove nothing of the cloud, and nor does an empty message that chance or a
+        // relay
+        // put just after them. Only one that comes when more reports were surely due does.
+        boolean spokeAlone = cloudSeconds > heardSeconds + STRAGGLE_SECONDS + TELLING_GAPS * reportGapSeconds;
+        lostItsUnits = quiet && !cloudDown && spokeAlone && nowSeconds > brokeSeconds + SHAKY_SECONDS;
     }
 
     /** None of many units has reported for far longer than chance explains. That shows sooner than one unit's silence. */
