@@ -154,7 +154,7 @@ public final class Cluster implements Clock {
     }
 
     static NodeAddress address(int id) {
-        return new NodeAddress(id, "node" + id, 7100, 7200, 7300);
+        return new NodeAddress(id, "host" + id, 7100, 7200, 7300);
     }
 
     public Node node(int id) {

@@ -134,7 +134,7 @@ final class Bench {
             replica.layout(new Layout(
                     1,
                     IntStream.range(0, 3)
-                            .mapToObj(n -> new Layout.Holder(n, "node" + n + ":1883"))
+                            .mapToObj(n -> new Layout.Holder(n, "host" + n + ":1883"))
                             .toList()));
             replica.define(1, POOL, UNITS);
             replica.start(this);

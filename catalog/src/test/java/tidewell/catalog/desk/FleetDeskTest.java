@@ -211,7 +211,7 @@ class FleetDeskTest {
     @Test
     void nodesAreListed() {
         assertThat(run("nodes", "list"))
-                .containsPattern("0 +node0:7200 +active .* member")
+                .containsPattern("0 +host0:7200 +active .* member")
                 .hasLineCount(5);
     }
 }
