@@ -1,5 +1,6 @@
 package tidewell.drill.client;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -51,15 +52,20 @@ record Attempt(DueTarget target, int node, long sentMicros, long answeredMicros,
 
     static Attempt make(DueTarget target, int node, NodeClient client) {
         long sentMicros = WallClock.nowMicros();
-        var offer = new Offer(target.seq(), target.kw(), Math.max(0, sentMicros - target.dueMicros()) / 1_000);
         Outcome outcome = exchange(
                 client,
                 client.request("/v1/pools/" + target.pool() + "/targets")
                         .timeout(TIMEOUT)
                         .header("Content-Type", "application/json")
-                        .POST(BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(offer)))
+                        .POST(BodyPublishers.ofInputStream(() -> offer(target)))
                         .build());
         return new Attempt(target, node, sentMicros, WallClock.nowMicros(), outcome);
+    }
+
+    /** Made as the body is sent, so that the age counts the time spent on connecting. */
+    private static InputStream offer(DueTarget target) {
+        long ageMillis = Math.max(0, WallClock.nowMicros() - target.dueMicros()) / 1_000;
+        return new ByteArrayInputStream(Json.MAPPER.writeValueAsBytes(new Offer(target.seq(), target.kw(), ageMillis)));
     }
 
     private static Outcome exchange(NodeClient client, HttpRequest request) {
