@@ -51,7 +51,7 @@ targets. Most of the rest are `unconfirmed` from a replica whose last call fell 
 | Targets were accepted after their deadline (seed 3). | A restarting node bound its HTTP port 4 s before it served. | Fixed: it binds late, and refuses targets just after a stall. |
 | Every node was killed while a target was open (seeds 1 and 204). | No process was left to send the notice. | Stays. The third promise needs one live replica. |
 | The first targets after a restart of the cluster were silent misses (seed 202, and the 8-vCPU runs). | A cold JVM was slow to read them, and had no earlier target to time them by. | Changed in 97d2b5c. No campaign has been run on it. |
-| A target was judged by a deadline 3.5 s too late (seed 204, p12 at 196 s). | It waited out a cut between the operator and a node while the majority was lost. Lateness is measured modulo the period, which hides whole periods. | Open. |
+| A target was judged by a deadline 3.5 s too late (seed 204, p12 at 196 s). | It waited out a cut between the operator and a node while the majority was lost. Lateness was measured modulo the period, which hid whole periods. | Fixed in be715dc: when seqs were skipped, whole periods count too. `NoticesTest` has the case, but no campaign has been run on it. |
 
 The operator client could have hidden the late acceptances by hanging up at each target's deadline. It was left as it
 is, since a real operator may wait.

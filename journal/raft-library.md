@@ -72,3 +72,4 @@ sockets and with 12 groups, so the two are not like for like.
 - An entry proposed while another is on its way to a follower waits for that follower's reply: at most one sync more.
 - The log in memory is bounded by count, not bytes: about 440 entries and one snapshot.
 - With an even number of voters MicroRaft commits on half. That lasts a moment in a swap, and survives any minority.
+  As a lasting size it is refused: a drill that split 4 replicas two and two went on accepting targets, which breaks the fifth promise.

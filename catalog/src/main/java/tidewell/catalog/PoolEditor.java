@@ -13,13 +13,12 @@ import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.input.InputException;
+import tidewell.input.Replicas;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 
 /** Creates and places pools, and changes their settings. */
 final class PoolEditor {
-    private static final Set<Integer> REPLICA_COUNTS = Set.of(1, 3, 5, 7);
-
     private final Draft draft;
     private final Tally tally;
     private final int defaultReplicas;
@@ -67,7 +66,7 @@ final class PoolEditor {
         if (other != null) {
             throw refusal(edit, "differs from pool " + other + " only in letter case. Choose another name.");
         }
-        int possible = Math.min(defaultReplicas, Directory.largestOddUpTo(homes.size()));
+        int possible = defaultReplicas <= homes.size() ? defaultReplicas : Directory.largestOddUpTo(homes.size());
         if (!edit.hasReplicas() && possible < defaultReplicas) {
             tally.warn("pool %s has %d of the usual %d replicas, for lack of nodes"
                     .formatted(name, possible, defaultReplicas));
@@ -159,9 +158,9 @@ final class PoolEditor {
         if (!edit.hasReplicas()) {
             return otherwise;
         }
-        if (!REPLICA_COUNTS.contains(edit.getReplicas())) {
-            throw refusal(edit, "cannot have " + edit.getReplicas() + " replicas. Give 1, 3, 5 or 7.");
-        }
+        Replicas.problem(edit.getReplicas()).ifPresent(problem -> {
+            throw refusal(edit, problem);
+        });
         if (edit.getReplicas() > homes.size()) {
             throw refusal(
                     edit,

@@ -18,8 +18,12 @@ import tidewell.catalog.wire.PoolRow;
 
 class PlacementTest {
     private static Contents after(Contents base, CatalogRequest.Builder request) {
+        return after(base, request, 3);
+    }
+
+    private static Contents after(Contents base, CatalogRequest.Builder request, int usualReplicas) {
         var draft = new Draft(base);
-        Requests.judge(request.build(), draft, new Census(0, Map.of(), Set.of(), List.of()), 3);
+        Requests.judge(request.build(), draft, new Census(0, Map.of(), Set.of(), List.of()), usualReplicas);
         return base.with(draft.delta().orElseThrow());
     }
 
@@ -52,6 +56,13 @@ class PlacementTest {
             assertThat(directory.pools())
                     .allSatisfy(pool -> assertThat(pool.replicas()).hasSize(3).doesNotHaveDuplicates());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 2, 2", "4, 3, 3", "2, 3, 1", "4, 5, 3"})
+    void aNewPoolGetsTheUsualReplicasIfThereAreNodesForThem(int nodes, int usual, int expected) {
+        var directory = after(cluster(nodes), Edits.pools(100), usual).directory();
+        assertThat(directory.poolRow("p0").orElseThrow().getReplicasList()).hasSize(expected);
     }
 
     @Test

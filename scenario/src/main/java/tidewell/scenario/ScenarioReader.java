@@ -20,6 +20,7 @@ import tidewell.input.InputException;
 import tidewell.input.Numbers;
 import tidewell.input.PoolRow;
 import tidewell.input.Range;
+import tidewell.input.Replicas;
 import tidewell.input.Table;
 import tidewell.input.TextFiles;
 import tidewell.input.Yaml;
@@ -81,6 +82,9 @@ final class ScenarioReader {
     }
 
     static void requireRoom(Yaml file, int nodes, int replicas) {
+        Replicas.problem(replicas).ifPresent(problem -> {
+            throw file.get("replicas").error("a pool " + problem);
+        });
         if (replicas > nodes) {
             throw file.find("replicas")
                     .orElseGet(() -> file.get("nodes"))

@@ -119,6 +119,15 @@ class ScenarioTest {
         assertThatThrownBy(this::load).hasMessageContaining("line 8, fleet: there is no file");
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, cannot have 4 replicas", "9, cannot have 9 replicas", "5, do not fit on 3 nodes"})
+    void replicasThatNoClusterCouldRunAreRefused(int replicas, String message) throws IOException {
+        load();
+        String text = Files.readString(folder.resolve("s.yaml"));
+        Path file = write("s.yaml", text.replace("replicas: 3", "replicas: " + replicas));
+        assertThatThrownBy(() -> Scenario.load(file)).hasMessageContainingAll("line 5, replicas", message);
+    }
+
     private Scenario load(String... events) throws IOException {
         return Scenario.load(write("s.yaml", """
                 name: test
