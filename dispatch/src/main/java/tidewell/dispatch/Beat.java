@@ -12,6 +12,9 @@ final class Beat {
     /** A target this little ahead of a beat is on it, and not a whole period behind the one before. */
     private static final int JITTER_MILLIS = 80;
 
+    /** Doubt passes from each target to the next, less this much, since a slow node is slow for a while. */
+    private static final int FORGIVEN_MILLIS = 300;
+
     private Beat() {}
 
     /** How much older than it says the attempt may be. */
@@ -29,6 +32,7 @@ final class Beat {
         // Skipped seqs show that the operator kept its beat through an outage, so that whole periods count too.
         double beats = attempt.seq() - last.getSeq();
         int bySeqMillis = beats > 1 ? (int) Math.clamp(gapMillis - beats * periodMillis, 0, pool.getDeadlineMs()) : 0;
-        return Math.max(byPhaseMillis, bySeqMillis);
+        long inheritedMillis = last.getOffBeatMs() + Math.min(0, gapMillis - periodMillis) - FORGIVEN_MILLIS;
+        return Math.max(Math.max(byPhaseMillis, bySeqMillis), Math.clamp(inheritedMillis, 0, halfDeadlineMillis));
     }
 }

@@ -82,6 +82,18 @@ class NoticesTest {
     }
 
     @Test
+    void twoTargetsInARowThatSatInASocketBothGetTheirNoticesInTime() {
+        bench.answer(0, 1, 50_000);
+        bench.run(2_000 + 600);
+        bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());
+        bench.answer(0, 2, 60_000);
+        bench.run(2_000);
+        bench.answer(0, 3, 70_000);
+        bench.run(4_000 - 600);
+        assertThat(bench.node(0).notices).extracting(Notice::getEpoch).containsExactly(2L, 3L);
+    }
+
+    @Test
     void theFirstTargetAfterARestartIsJudgedEarly() {
         bench.answer(0, 1, 50_000);
         bench.restart(1).planner.outlook = new Outlook.Open();
