@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import tidewell.checker.PoolScore;
 import tidewell.input.PoolRow;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.scenario.Event;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.Seeds;
@@ -39,6 +41,10 @@ record PoolCase(
 
     <E extends Event> List<E> events(Class<E> kind) {
         return events.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    PoolSettings defaultSettings() {
+        return Pools.defaults(pool.name(), pool.soldWatts());
     }
 
     PoolScore judge(Recording recording) {

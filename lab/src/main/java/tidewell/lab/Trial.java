@@ -67,10 +67,10 @@ final class Trial implements History {
     private long resumeMillis = Long.MIN_VALUE / 2;
     private boolean takingOver;
 
-    private Trial(PoolCase pool, Supplier<Planner> newPlanner, boolean toldTheTruth) {
+    private Trial(PoolCase pool, PoolSettings settings, Supplier<Planner> newPlanner, boolean toldTheTruth) {
         this.pool = pool;
         this.newPlanner = newPlanner;
-        settings = Pools.defaults(pool.pool().name(), pool.pool().soldWatts());
+        this.settings = settings;
         random = new SplittableRandom(pool.seed());
         tickPhaseMillis = STEP_MILLIS * random.nextInt(TICK_MILLIS / STEP_MILLIS);
         startMillis = nowMillis = Math.min(0, pool.dueMillis(0)) - LEAD_IN_MILLIS;
@@ -80,12 +80,16 @@ final class Trial implements History {
     }
 
     static Recording run(PoolCase pool, Contender contender) {
-        return new Trial(pool, contender::create, contender == Contender.ORACLE).run();
+        return new Trial(pool, pool.defaultSettings(), contender::create, contender == Contender.ORACLE).run();
     }
 
     /** Runs a planner that the caller can go on to ask. */
     static Recording run(PoolCase pool, Planner planner) {
-        return new Trial(pool, () -> planner, false).run();
+        return run(pool, pool.defaultSettings(), planner);
+    }
+
+    static Recording run(PoolCase pool, PoolSettings settings, Planner planner) {
+        return new Trial(pool, settings, () -> planner, false).run();
     }
 
     private Recording run() {

@@ -84,6 +84,19 @@ tight-sharp: {nameplate_ratio: 1.3, shape: sharp}
 shortfall:
   activations: [{from_s: 35, to_s: 85, level: 1}]
   events: [{at_s: 45, do: derate, units: {share: 1}, to_pct: 30, for_s: 25}]
+derate-to-the-limit:
+  activations: [{from_s: 15, to_s: 115, level: 1}]
+  events:
+    - {at_s: 30, do: derate, units: {share: 1}, to_pct: 56, for_s: 12}
+    - {at_s: 60, do: derate, units: {share: 1}, to_pct: 52, for_s: 12}
+    - {at_s: 90, do: derate, units: {share: 1}, to_pct: 48, for_s: 12}
+large-one-way-in-steps:
+  shape: sharp
+  events:
+    - {at_s: 20, do: silence, units: {maker: m1}, direction: up, for_s: 10}
+    - {at_s: 45, do: silence, units: {maker: m1}, direction: down, for_s: 10}
+    - {at_s: 70, do: silence, units: {share: 0.4}, direction: up, for_s: 10}
+    - {at_s: 95, do: silence, units: {share: 0.4}, direction: down, for_s: 10}
 heard-blind:
   activations: [{from_s: 35, to_s: 85, level: 1}]
   events: [{at_s: 41, do: silence, units: {share: 0.7}, direction: up, for_s: 30}]

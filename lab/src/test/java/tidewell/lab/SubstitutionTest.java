@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SubstitutionTest {
@@ -23,6 +24,19 @@ class SubstitutionTest {
             })
     void aFailedLinkOrCoordinatorCostsNoTarget(String event) {
         assertThat(Run.of(event).tally().misses()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 2", "3000, 1", "3000, 2", "3000, 4"})
+    void setpointsOutlastAFailoverWithAnyFenceWindow(int fenceMillis, int periodSeconds) {
+        var recipe = Run.recipe("{at_s: 17.9, do: pause, node: 0, for_s: 10}").with("period_s", periodSeconds);
+        PoolCase pool = PoolCase.of(recipe.generate(), 0).getFirst();
+        var settings =
+                pool.defaultSettings().toBuilder().setFenceMs(fenceMillis).setPeriodMs(periodSeconds * 1000);
+
+        Recording recording = Trial.run(pool, settings.build(), Contender.TIDEWELL.create());
+
+        assertThat(pool.judge(recording).outsideSeconds()).isZero();
     }
 
     @Test

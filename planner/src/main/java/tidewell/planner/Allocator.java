@@ -28,9 +28,9 @@ final class Allocator {
 
     private double soldWatts = 1;
 
-    Allocator(Survey survey, Targets targets) {
+    Allocator(Survey survey, Targets targets, Lateness lateness) {
         this.survey = survey;
-        split = new Split(survey.sheet, commands);
+        split = new Split(survey.sheet, commands, lateness);
         this.targets = targets;
     }
 

@@ -3,6 +3,8 @@ package tidewell.planner;
 /**
  * How long setpoints last, and when they are renewed. Each unit is renewed at its own phase of a fixed cycle, so that
  * the holds of any group that falls silent run out evenly, as a ramp that substitutes can follow.
+ *
+ * <p>A whole fence window is left of a hold at its renewal. That rides out a failover, and delays the cover for a trip.
  */
 final class Holds {
     /** Renewals go out in rounds this far apart. */
@@ -10,10 +12,8 @@ final class Holds {
 
     private static final double CYCLE_SECONDS = 1.75;
 
-    /** The least that is left of a hold at its renewal. It rides out a failover, and delays the cover for a trip. */
-    private static final double MARGIN_SECONDS = 1.5;
-
-    static final double LONGEST_SECONDS = ROUND_SECONDS + CYCLE_SECONDS + MARGIN_SECONDS;
+    /** The longest hold, with the longest fence window that a pool may have. */
+    static final double LONGEST_SECONDS = longestSeconds(3);
 
     /** A renewal that is this late does not wait for a round. */
     static final double OVERDUE_SECONDS = 0.35;
@@ -31,15 +31,19 @@ final class Holds {
         return turns - Math.floor(turns);
     }
 
+    static double longestSeconds(double fenceSeconds) {
+        return ROUND_SECONDS + CYCLE_SECONDS + fenceSeconds;
+    }
+
     /** The hold for a command that leaves now. It lasts past the unit's next turn in a later round. */
-    static double seconds(int slot, double nowSeconds) {
+    static double seconds(int slot, double nowSeconds, double fenceSeconds) {
         double phase = phase(slot);
         double turns = (nowSeconds + ROUND_SECONDS) * (1 / CYCLE_SECONDS) - phase;
-        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS - nowSeconds + MARGIN_SECONDS;
+        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS - nowSeconds + fenceSeconds;
     }
 
     /** When the command that renews this hold should leave. */
     static double renewBySeconds(Link link, double holdEndSeconds) {
-        return holdEndSeconds - link.latencySeconds() - MARGIN_SECONDS;
+        return holdEndSeconds - link.latencySeconds() - link.fenceSeconds();
     }
 }

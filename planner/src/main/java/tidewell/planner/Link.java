@@ -163,7 +163,11 @@ final class Link {
 
     /** How long after it was sent a command that has not been applied is taken for lost. */
     double overdueSeconds() {
-        return lateness.isCommon() ? Math.max(Orders.LATEST_SECONDS, usualLimitSeconds()) : usualLimitSeconds();
+        return lateness.isCommon() ? Math.max(fenceSeconds(), usualLimitSeconds()) : usualLimitSeconds();
+    }
+
+    double fenceSeconds() {
+        return lateness.fenceSeconds();
     }
 
     private double usualLimitSeconds() {

@@ -18,11 +18,8 @@ final class Orders {
     private static final int WATTS = 4;
     private static final int FIELDS = 5;
 
-    /** No fence window is as long as this, so an older command can no longer be applied. */
-    private static final double VOID_AFTER_SECONDS = 3;
-
-    /** A command that has not been confirmed may have been applied this much later than expected. */
-    static final double LATEST_SECONDS = 1.5;
+    /** A command that is this many fence windows old can surely no longer be applied. */
+    private static final double VOID_AFTER_FENCES = 2;
 
     private static final int LONGEST_HOLD_MILLIS = 10_000;
 
@@ -75,7 +72,7 @@ final class Orders {
                 rows[i * FIELDS + END] += lateSeconds;
             }
         }
-        while (confirmed < count && atSeconds > get(confirmed, SENT) + VOID_AFTER_SECONDS) {
+        while (confirmed < count && atSeconds > get(confirmed, SENT) + VOID_AFTER_FENCES * link.fenceSeconds()) {
             remove(confirmed);
         }
     }
@@ -149,13 +146,13 @@ final class Orders {
         return furthest;
     }
 
-    /** When every setpoint other than zero has run out, whichever commands were applied. */
-    double allEndedSeconds() {
+    /** When every setpoint other than zero has run out, whichever commands were applied and however late. */
+    double allEndedSeconds(double fenceSeconds) {
         double latest = Double.NEGATIVE_INFINITY;
         for (int i = 0; i < count; i++) {
             if (get(i, WATTS) != 0) {
                 double endSeconds = i + 1 < confirmed ? Math.min(get(i, END), get(i + 1, START)) : get(i, END);
-                latest = Math.max(latest, i < confirmed ? endSeconds : endSeconds + LATEST_SECONDS);
+                latest = Math.max(latest, i < confirmed ? endSeconds : endSeconds + fenceSeconds);
             }
         }
         return latest;

@@ -59,7 +59,7 @@ final class Outreach {
         boolean due =
                 Holds.renewBySeconds(unit.link, unit.orders.newestEndSeconds()) < nowSeconds + Holds.ROUND_SECONDS;
         if (Math.abs(watts - sentWatts) > 0.01 * Math.abs(watts) || (due && watts != 0)) {
-            commands.add(unit.slot, watts, Holds.seconds(unit.slot, nowSeconds));
+            commands.add(unit.slot, watts, Holds.seconds(unit.slot, nowSeconds, unit.link.fenceSeconds()));
         }
     }
 

@@ -63,13 +63,14 @@ final class PredictivePlanner implements Planner {
 
     PredictivePlanner(Substitution substitution) {
         survey = new Survey(substitution, sheet, witness);
-        allocator = new Allocator(survey, targets);
+        allocator = new Allocator(survey, targets, lateness);
     }
 
     @Override
     public void enrol(PoolSettings settings, List<Unit> changed) {
         inbox.read();
         this.settings = settings;
+        lateness.fence(settings.getFenceMs());
         allocator.sold(settings.getSoldW());
         surveyOutdated = true;
         for (Unit unit : changed) {

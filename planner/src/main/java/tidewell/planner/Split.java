@@ -31,6 +31,7 @@ final class Split {
 
     private final Sheet sheet;
     private final Commands commands;
+    private final Lateness lateness;
 
     // By the tier's rows. Between splits every goal is UNCHANGED.
     private float[] newGoalWatts = {};
@@ -43,7 +44,8 @@ final class Split {
     private Fill fill = new Fill(0, 0);
     private int levelSign;
 
-    Split(Sheet sheet, Commands commands) {
+    Split(Sheet sheet, Commands commands, Lateness lateness) {
+        this.lateness = lateness;
         this.sheet = sheet;
         this.commands = commands;
     }
@@ -172,7 +174,7 @@ final class Split {
             int row = commandedRows[i];
             int slot = tier.slots[row];
             int watts = (int) Math.rint(newGoalWatts[row] / sheet.value(slot, Sheet.GAIN));
-            commands.add(slot, watts, Holds.seconds(slot, nowSeconds));
+            commands.add(slot, watts, Holds.seconds(slot, nowSeconds, lateness.fenceSeconds()));
             changeWatts += watts - (double) sheet.value(slot, Sheet.SETPOINT_WATTS);
             newGoalWatts[row] = UNCHANGED;
         }

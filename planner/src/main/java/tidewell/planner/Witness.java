@@ -112,14 +112,16 @@ final class Witness {
 
     private void bound(TrackedUnit unit, double fromSeconds, double toSeconds, double[] leastSums, double[] mostSums) {
         Response response = unit.response;
+        double fenceSeconds = unit.link.fenceSeconds();
         double sinceSeconds = fromSeconds - response.deadSeconds();
         double upWatts = Math.max(unit.mostWatts(), unit.orders.furthestWatts(1, sinceSeconds));
         double downWatts = Math.max(-unit.leastWatts(), unit.orders.furthestWatts(-1, sinceSeconds));
-        double endSeconds = Math.max(fromSeconds, unit.orders.allEndedSeconds() + SLOWER * response.deadSeconds());
-        if (!unit.link.isTimed() && fromSeconds < listeningSinceSeconds + Holds.LONGEST_SECONDS) {
+        double endSeconds =
+                Math.max(fromSeconds, unit.orders.allEndedSeconds(fenceSeconds) + SLOWER * response.deadSeconds());
+        if (!unit.link.isTimed() && fromSeconds < listeningSinceSeconds + Holds.longestSeconds(fenceSeconds)) {
             // It may be under a command from before this planner began.
             upWatts = downWatts = unit.nameplateWatts;
-            endSeconds = Math.max(endSeconds, listeningSinceSeconds + Holds.LONGEST_SECONDS);
+            endSeconds = Math.max(endSeconds, listeningSinceSeconds + Holds.longestSeconds(fenceSeconds));
         }
         double tauSeconds = SLOWER * response.tauSeconds();
         double ramp = response.rampWattsPerSecond() / SLOWER;
