@@ -35,4 +35,5 @@ A comparison of two whole drills gave nothing usable, because the machine's load
 read after the socket, and a later reading only shortens a command's life: by at most 20 ms of 1,500. Commands do not
 wait, because handing the thread a write ends its rest.
 
-For the same reason a pool's inbox is emptied every 20 ms, and not for each message.
+For the same reason a pool's inbox is emptied once a tick, and not for each message. The rests also throttled the
+accepting of connections, which [showed only at 500,000 units](cost.md).

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Hello;
+import tidewell.protocol.unit.Reports;
 
 class ReportsTest {
     private final Bench bench = new Bench();
@@ -30,6 +31,16 @@ class ReportsTest {
 
         assertThat(first.sent.getLast().getWelcome().getLayoutVersion()).isGreaterThan(bench.tokenBase);
         assertThat(first.sent.getLast().getWelcome().getShardsCount()).isEqualTo(3);
+    }
+
+    @Test
+    void aCloudsHeartbeatsAreAllRelayedThoughTheyAreAlike() {
+        var heartbeat = Reports.newBuilder().setCloud("acme").build().toByteString();
+        for (int i = 0; i < 3; i++) {
+            bench.node(0).replica.reports(first, heartbeat, 0);
+            bench.run(200);
+        }
+        assertThat(bench.node(2).planner.cloudsHeard).isEqualTo(3);
     }
 
     @Test

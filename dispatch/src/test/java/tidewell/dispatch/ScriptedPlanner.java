@@ -17,6 +17,7 @@ final class ScriptedPlanner implements Planner {
     final List<Report> heard = new ArrayList<>();
     final List<Integer> closed = new ArrayList<>();
     Outlook outlook = new Outlook.Met();
+    int cloudsHeard;
     long heldWatts;
     long shortWatts;
     private long targetWatts;
@@ -30,7 +31,9 @@ final class ScriptedPlanner implements Planner {
     }
 
     @Override
-    public void cloudHeard(String maker, long heardMillis) {}
+    public void cloudHeard(String maker, long heardMillis) {
+        cloudsHeard++;
+    }
 
     @Override
     public void linkClosed(int slot, long nowMillis) {

@@ -1,0 +1,60 @@
+# Where a node's CPU goes
+
+The aim was 50,000 units for each busy core. It is missed: 22,000 at 60,000 units, up from 14,000 to 20,000.
+
+## The profile
+
+A calm drill of 60,000 units and 3 nodes at 42b3ea2, on a shared 32-core AMD EPYC machine, sampled by CPU time
+(`jdk.CPUTimeSample`). It leaves out compilers and collectors, which took another 0.3 of 2.8 cores.
+
+| work | share |
+| --- | --- |
+| the planner follows reports, on all three replicas | 23% |
+| MQTT threads, over half of it in the kernel | 14% |
+| Raft, and applying entries | 13% |
+| peer threads | 9% |
+| parsing | 9% |
+| disk threads | 4% |
+| figures for people | 4% |
+| revising | 4% |
+| the rest of the pool threads | 16% |
+
+Nothing stands out, and the hottest lines only read a unit's state: the cost is waiting for memory, three times over.
+Deciding what to command is under a tenth.
+
+## What was tried
+
+One run each on that machine, with the profiler on in the first three. Cores over three nodes, from 22 to 40 s.
+
+| change | pool threads | G1's marking |
+| --- | --- | --- |
+| before; relayed copies already skipped by checksum, and figures shared for a second | 1.64 | 0.11 |
+| reports taken once a tick and not every 20 ms; heap starts at 512 MB (eae1747) | 1.48 | under 0.02 |
+| and each batch's units read ahead from dispatch (dropped for the planner's own way) | 1.38 | under 0.02 |
+| 8cf91dc, with the planner's read-ahead, and no profiler | 1.18 | under 0.02 |
+
+Followers could hear only every second report, which would save about a tenth. That was not built: the planner takes a
+gap of 1.25 s for a silence, and a successor would start with worse knowledge just when it is needed. Reaching 50,000
+needs both that and a unit's state in one flat row, since sockets, disks and the JVM alone take about a core.
+
+## 500,000 units on 32 cores
+
+`tidewell bench --units 500000 --pools 50 --largest-pool 120000 --nodes 10` at first never started: after 300 s
+no simulator had linked its units. Netty accepts one connection for each look at the sockets, and the MQTT threads
+[look every 20 ms](reading-reports.md), so a node took in about 50 links a second. The listener now has a thread of its own
+(8cf91dc). That drill then reached its first target in 45 s, and one of 60,000 units in 13 s, down from about 50.
+
+It runs, and fails. In the one run made, the host also withheld about 2.5 of the 32 cores.
+
+| | measured | aim |
+| --- | --- | --- |
+| delivered | 48.1% | 96% |
+| dispatch latency | p50 353 ms; over 1% of targets never accepted | p99 250 ms |
+| cores in use | 27.5: nodes 17, simulators 10 | |
+| a node's peak memory | 1.7 to 3.8 GB | |
+
+The machine was full within 20 s. The threads of the largest pool got under half a core each, and its targets
+took 1 to 4 s to accept. No miss was silent, and promises 1, 2, 3 and 5 held. Promise 4 was scored as broken, for 17,680
+rows: at least one pool had no answering unit in the last minute, so the drill gave up waiting for its records. The
+likely cause is a simulator that never caught up, but that was not traced. With a broken promise the run has no official
+figures. At today's cost this fleet needs its simulators on another machine.
