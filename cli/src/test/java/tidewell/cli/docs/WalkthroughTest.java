@@ -24,7 +24,7 @@ class WalkthroughTest {
             // These need root, a prompt, or the build that this test is part of.
             "^(useradd|tar|ln|install|cp|systemctl|openssl|packaging/release|export PATH)",
             "tidewell (demo|test)",
-            // These need more machines, or a fault. The node's MembershipTest and ClusterTest do them.
+            // These need more than three nodes, or a service manager.
             "tidewell nodes (add|drain|remove|replace|restart)"));
 
     private static final String TABLES = """
