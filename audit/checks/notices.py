@@ -66,6 +66,16 @@ def misses_are_told(history: History) -> Cases:
     return _warned(history, (target for target in targets(history) if not reached(history, target)))
 
 
+def silence_ends_at_zero(history: History) -> Cases:
+    """After its last target a pool says that the operator is silent, and comes to rest."""
+    for pool, taken in grouped(targets(history), lambda each: each.pool).items():
+        last = max(taken, key=lambda each: each.epoch)
+        told = [each.received - last.due for each in history.notices
+                if (each.pool, each.epoch, each.kind) == (pool, last.epoch, "operator_silent")]
+        final_kw = next(each.true_kw for each in reversed(history.samples) if each.pool == pool)
+        yield bool(told) and abs(final_kw) <= band_kw(history, pool, 0), (last, "told after", told, "ends at", final_kw)
+
+
 def streams_resume_exactly(history: History) -> Cases:
     """A listener that keeps hanging up gets the same sequence from each node as one that stays."""
     streams = grouped(history.notices, lambda each: (each.listener, each.node))

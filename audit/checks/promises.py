@@ -81,6 +81,8 @@ PROMISES = [
     Promise("reads", "A read holds all that was accepted before it",
             targets.reads_are_complete, _changed("readings", asked=FAR_FUTURE)),
     Promise("resume", "A notice stream resumes exactly", notices.streams_resume_exactly, _fitful_skips),
+    Promise("silence", "A pool whose operator falls silent says so, and goes to zero",
+            notices.silence_ends_at_zero, _changed("samples", true_kw=100)),
     Promise("stream", "An operator hears only of its own pools",
             notices.only_own_pools_are_streamed, _changed("notices", pool="another")),
     _probed("rights", "Each role can do what it may, and no more"),

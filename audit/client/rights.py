@@ -5,7 +5,7 @@ from pathlib import Path
 
 from ..history import History
 from .mqtt import LINK_ERRORS, Connection
-from .protobuf import nested
+from .protobuf import fixed64, nested, uint
 from .unit import Unit
 from .web import Directory, Web, identity
 
@@ -48,6 +48,22 @@ def try_mqtt(pki: Path, holder: str, unit: Unit, rival: Unit, operator: str, his
                                   (f"maker-{unit.maker}", unit, True), (f"unit-{unit.name}", unit, True)]:
         got = asyncio.run(_admitted(holder, identity(pki / role), named))
         history.probe("rights", f"{role} gets a slot for {named.name}", admitted, got)
+    for role in [f"maker-{unit.maker}", f"unit-{unit.name}"]:
+        thrown_out = asyncio.run(_thrown_out(holder, identity(pki / role), rival))
+        history.probe("rights", f"{role} is disconnected for a report in the name of {rival.name}", True, thrown_out)
+
+
+async def _thrown_out(holder: str, tls: ssl.SSLContext, unit: Unit) -> bool:
+    link = await Connection.dial(holder, tls)
+    try:
+        link.publish(unit.pool, "reports", nested(3, uint(1, unit.slot or 0) + fixed64(2, 1)))
+        async with asyncio.timeout(WELCOME_S):
+            while True:
+                await link.downlink()
+    except LINK_ERRORS as error:
+        return isinstance(error, ConnectionAbortedError)
+    finally:
+        link.close()
 
 
 async def _admitted(holder: str, tls: ssl.SSLContext, unit: Unit) -> bool:

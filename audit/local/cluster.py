@@ -11,17 +11,22 @@ from ..launcher import Launcher
 from .relays import Relays
 
 HOST = "127.0.0.1"
+PORTS_IN_BLOCK = 20
 PORT_KINDS = ["peer_port", "http_port", "mqtt_port"]
 
 
-def free_ports(count: int) -> list[int]:
-    """Ports below the range that outgoing connections draw from, so that none is taken while its node is down."""
+def free_ports() -> tuple[socket.socket, range]:
+    """
+    A block below the range that outgoing connections draw from, so that no port is taken while its node is down.
+    The socket holds the block's first port, which keeps other audits out of it.
+    """
     while True:
-        first = random.randrange(10_000, 30_000)
+        first = random.randrange(10_000, 30_000, PORTS_IN_BLOCK)
+        ports = range(first + 1, first + PORTS_IN_BLOCK)
         try:
-            for port in range(first, first + count):
+            for port in ports:
                 socket.create_server((HOST, port)).close()
-            return list(range(first, first + count))
+            return socket.create_server((HOST, first)), ports
         except OSError:
             continue
 
@@ -33,7 +38,8 @@ class Cluster:
         self.tidewell = tidewell
         self.founders = list(range(replicas))
         self.spare = replicas
-        ports = iter(free_ports(len(PORT_KINDS) * (replicas + 1)))
+        self.port_holder, block = free_ports()
+        ports = iter(block)
         self.ports = {node: {kind: next(ports) for kind in PORT_KINDS} for node in [*self.founders, self.spare]}
         self.relays = Relays({node: own["peer_port"] for node, own in self.ports.items()})
         self.processes: dict[int, subprocess.Popen[bytes]] = {}

@@ -1,9 +1,10 @@
 """A whole audit on one machine: a cluster, its load, the faults, and a restore from the backup."""
+import shutil
 import subprocess
 import time
 from pathlib import Path
 
-from ..client.web import await_true
+from ..client.web import Web, await_true
 from ..history import History, now
 from ..launcher import Launcher
 from ..run import PATIENCE_S, Run, say
@@ -14,6 +15,7 @@ from .faults import Faults
 LOAD_POOLS = 3
 LOAD_LEAD_S = 10
 TARGETS_AFTER_RESTORE = 6
+REVOCATION_S = 5
 
 
 def audit_here(tidewell: Launcher, seed: int, replicas: int, load_units: int, duration_s: int) -> History:
@@ -41,6 +43,7 @@ def audit_here(tidewell: Launcher, seed: int, replicas: int, load_units: int, du
         for process in load:
             process.kill()
         _restore(cluster, run)
+        _revoke(run)
         run.stop()
         history.probes = run.history.probes
         return history
@@ -87,3 +90,18 @@ def _restore(cluster: Cluster, run: Run) -> None:
         probe("restore", f"{pool} hears {heard} of {units} units, which is nine tenths", True, heard >= 0.9 * units)
         probe("restore", f"units of {pool} apply commands", True,
               any(command.pool == pool and command.outcome == "applied" for command in commands))
+
+
+def _revoke(run: Run) -> None:
+    """The second operator has connections open, and is revoked. The first is not."""
+    def served(web: Web) -> list[int]:
+        return [node for node, address in run.nodes.http.items() if web.get(address, "/v1/status").status == 200]
+
+    probe, nodes = run.history.probe, list(run.nodes.http)
+    probe("rights", "nodes that serve an operator", nodes, served(run.operators.second))
+    run.tidewell.must("pki", "revoke", run.pki, "operator", run.operator_names[1])
+    for node in nodes:
+        shutil.copy(run.pki / "authority/crl.pem", run.pki / f"node-{node}")
+    await_true(lambda: not served(run.operators.second), REVOCATION_S)
+    probe("rights", "nodes that serve it once it is revoked", [], served(run.operators.second))
+    probe("rights", "nodes that still serve the other", nodes, served(run.operators.first))
