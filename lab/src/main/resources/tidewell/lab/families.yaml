@@ -128,6 +128,15 @@ stalls-up:
     - {at_s: 60, do: delay, units: {share: 0.66}, delay_s: 1.2, direction: up, for_s: 6}
     - {at_s: 80, do: silence, units: {share: 1}, direction: up, for_s: 1.5}
     - {at_s: 100, do: silence, units: {share: 1}, direction: up, for_s: 8}
+blinks:
+  activations: [{from_s: 10, to_s: 120, level: 0.8}]
+  events:
+    - {at_s: 20, do: silence, units: {share: 1}, for_s: 1}
+    - {at_s: 35, do: silence, units: {share: 1}, direction: up, for_s: 1.2}
+    - {at_s: 50, do: silence, units: {share: 1}, direction: up, for_s: 3}
+    - {at_s: 65, do: silence, units: {maker: m1}, for_s: 50}
+    - {at_s: 80, do: silence, units: {share: 1}, direction: up, for_s: 1.5}
+    - {at_s: 100, do: silence, units: {share: 1}, direction: up, for_s: 5}
 stalls-down:
   activations: [{from_s: 10, to_s: 120, level: 0.8}]
   events:

@@ -123,7 +123,7 @@ final class Allocator {
         double heldWatts = survey.heldWatts();
         if (survey.isBlind()) {
             heldWatts = survey.outOfReach.stream()
-                    .filter(unit -> survey.mayHear(unit) && !survey.isAnswering(unit))
+                    .filter(unit -> survey.isSteeredBlind(unit) && !survey.isAnswering(unit))
                     .mapToDouble(
                             unit -> commands.wattsOr(unit.slot, survey.sheet.value(unit.slot, Sheet.SETPOINT_WATTS)))
                     .sum();

@@ -26,6 +26,9 @@ final class PredictivePlanner implements Planner {
     /** About twenty times what a survey costs, so that those of a very large pool leave its thread time for reports. */
     private static final double SURVEY_GAP_SECONDS_PER_UNIT = 1.5e-6;
 
+    /** A unit that is out of reach has no row to go by, and costs a survey as much as this many others. */
+    private static final int OUT_OF_REACH_COST = 10;
+
     /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
     private static final double ALARM_BANDS = 0.15;
 
@@ -209,8 +212,9 @@ final class PredictivePlanner implements Planner {
     /** A survey reads every unit, so between rounds one is taken only at a slow pace or for a reason. */
     private boolean isWorthALook(double nowSeconds) {
         judgeMakers(nowSeconds);
+        int surveyCost = units.size() + OUT_OF_REACH_COST * survey.outOfReach.size();
         return nowSeconds > commandedSeconds + LEAST_REVISION_GAP_SECONDS
-                && nowSeconds > survey.nowSeconds() + SURVEY_GAP_SECONDS_PER_UNIT * units.size()
+                && nowSeconds > survey.nowSeconds() + SURVEY_GAP_SECONDS_PER_UNIT * surveyCost
                 && (offCourse
                         || makers.values().stream().anyMatch(maker -> maker.isFading(nowSeconds))
                         || nowSeconds > survey.nowSeconds() + CALM_SURVEY_SECONDS
@@ -246,7 +250,11 @@ final class PredictivePlanner implements Planner {
         if (surveyOutdated || commandedSince || Math.abs(nowSeconds - survey.nowSeconds()) > oldestSeconds) {
             judgeMakers(nowSeconds);
             survey.take(
-                    units, makers.values().stream().anyMatch(Maker::isQuiet), nowSeconds, listenedSeconds(nowSeconds));
+                    units,
+                    makers.values().stream().anyMatch(Maker::isQuiet),
+                    nowSeconds,
+                    listenedSeconds(nowSeconds),
+                    heardSeconds);
             surprisedWatts = 0;
             surveyOutdated = false;
         }

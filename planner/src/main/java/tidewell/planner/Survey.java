@@ -18,9 +18,6 @@ final class Survey {
     /** After this long a silent unit's charge, and our reading of its clock, are too old to command it by. */
     private static final double LONGEST_BLIND_SECONDS = 300;
 
-    /** The pool is steered blind when the power within reach is less than this share of the power that is not. */
-    private static final double BLIND_SHARE = 0.25;
-
     final Tier[] tiers = new Tier[2 * Tier.CLASSES];
 
     /** The units that are silent, or that do not hear their commands. */
@@ -34,6 +31,7 @@ final class Survey {
     private final Forecast certain = new Forecast();
     private final Forecast doubtful = new Forecast();
     private final Silences silences = new Silences();
+    private final Blindness blindness = new Blindness();
 
     private double nowSeconds = Double.NEGATIVE_INFINITY;
     private double listenedSeconds;
@@ -42,9 +40,10 @@ final class Survey {
     private double allocatedWatts;
     private double heldWatts;
     private double deafWatts;
+    private double swingOutOfReachWatts;
     private double upWatts;
     private double downWatts;
-    private boolean blind;
+    private boolean mostlyOlderLosses;
     private boolean urgent;
 
     Survey(Substitution substitution, Sheet sheet, Witness witness) {
@@ -55,7 +54,12 @@ final class Survey {
     }
 
     /** Silence is judged as of {@code listenedSeconds}, so that a stall of this process is not blamed on the units. */
-    void take(List<TrackedUnit> units, boolean anyMakerQuiet, double nowSeconds, double listenedSeconds) {
+    void take(
+            List<TrackedUnit> units,
+            boolean anyMakerQuiet,
+            double nowSeconds,
+            double listenedSeconds,
+            double heardSeconds) {
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;
         Arrays.stream(tiers).forEach(Tier::clear);
@@ -64,7 +68,7 @@ final class Survey {
         doubtful.clear(nowSeconds);
         silences.clear(nowSeconds);
         witness.startSurvey(nowSeconds);
-        allocatedWatts = heldWatts = deafWatts = 0;
+        allocatedWatts = heldWatts = deafWatts = swingOutOfReachWatts = 0;
         urgent = false;
         for (int slot = 0; slot < units.size(); slot++) {
             if (nowSeconds < sheet.seconds(slot, Sheet.ENOUGH_UNTIL)
@@ -78,7 +82,8 @@ final class Survey {
         }
         upWatts = usableWatts(1);
         downWatts = usableWatts(-1);
-        blind = upWatts + downWatts < BLIND_SHARE * swingOutOfReachWatts();
+        blindness.judge(upWatts + downWatts, swingOutOfReachWatts, heardSeconds, nowSeconds);
+        mostlyOlderLosses = isBlind() && swingOfOlderLossesWatts() > swingOutOfReachWatts / 2;
         outOfReach.forEach(this::addOutOfReach);
         witness.finishSurvey();
         watts = certain.watts();
@@ -92,11 +97,15 @@ final class Survey {
                 .sum();
     }
 
-    private double swingOutOfReachWatts() {
+    private double swingOfOlderLossesWatts() {
         return outOfReach.stream()
-                .filter(this::mayHear)
-                .mapToDouble(unit -> unit.usableWatts(1) + unit.usableWatts(-1))
+                .filter(unit -> blindness.isOlderLoss(unit.link))
+                .mapToDouble(this::swingIfHearingWatts)
                 .sum();
+    }
+
+    private double swingIfHearingWatts(TrackedUnit unit) {
+        return mayHear(unit) ? unit.usableWatts(1) + unit.usableWatts(-1) : 0;
     }
 
     boolean isAnswering(TrackedUnit unit) {
@@ -107,6 +116,7 @@ final class Survey {
         boolean answering = isAnswering(unit);
         if (!answering || unit.link.isDeaf()) {
             outOfReach.add(unit);
+            swingOutOfReachWatts += swingIfHearingWatts(unit);
             if (!answering) {
                 silences.add(unit.link.heardSeconds());
             }
@@ -139,7 +149,7 @@ final class Survey {
 
     private void addOutOfReach(TrackedUnit unit) {
         witness.missed(unit);
-        boolean steered = blind && mayHear(unit);
+        boolean steered = isSteeredBlind(unit);
         if (steered) {
             sheet.write(unit, stretch, nowSeconds);
             certain.add(unit, stretch);
@@ -152,7 +162,7 @@ final class Survey {
         } else if (silences.isRecent(unit.link.heardSeconds()) || unit.cutSeconds < unit.link.heardSeconds()) {
             unit.cutSeconds = silences.beganSeconds(unit.link.heardSeconds()) + unit.link.skewSeconds();
         }
-        unit.presumedTripped |= !answering && !blind && seemsTripped(unit);
+        unit.presumedTripped |= !answering && !isBlind() && seemsTripped(unit);
         if (!atRest && !unit.presumedTripped) {
             addRunningOut(unit, answering, steered);
         }
@@ -205,7 +215,7 @@ final class Survey {
 
     /** The sum of the setpoints in force on answering units, and on those that are steered blind. */
     double allocatedWatts() {
-        return blind ? allocatedWatts : allocatedWatts + deafWatts;
+        return isBlind() ? allocatedWatts : allocatedWatts + deafWatts;
     }
 
     /** The sum of the setpoints that silent units are thought still to follow. */
@@ -222,12 +232,13 @@ final class Survey {
         return !unit.link.isClosed() && unit.link.reportSeconds() > nowSeconds - LONGEST_BLIND_SECONDS;
     }
 
-    /**
-     * Nearly all units are out of reach. No substitute could cover for them, and the fault may well be on our side, so
-     * they are steered as if they heard.
-     */
     boolean isBlind() {
-        return blind;
+        return blindness.isBlind();
+    }
+
+    /** A unit that was lost before the rest stays lost, unless there is little else to steer. */
+    boolean isSteeredBlind(TrackedUnit unit) {
+        return isBlind() && mayHear(unit) && (mostlyOlderLosses || !blindness.isOlderLoss(unit.link));
     }
 
     /** Some unit cannot wait for the next round of renewals. */
