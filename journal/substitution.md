@@ -23,6 +23,30 @@ The first rule took any recent message from the cloud for a sign of life. Report
 a delayed cloud look like a trip: overshoot 10.7%, and 96.1% delivered. Now it takes a later message with no report in it,
 and no break in the last 3 s: 100%.
 
+That rule still failed in pools of a few hundred units, where a cloud's last message before an outage is often empty. On real
+processes a plain outage of 45% of such a pool overshot by 41%. Since 21c64f7 the empty message must come when more reports were surely due,
+and the same drill overshot by nothing.
+
+## Substitutes that ran ahead
+
+The generated fleets hid a bias. With a constant target, identical units at the default physics, and outages of makers with 20 to 45% of a
+pool, power rose 4% above the target while the holds ran out. Poorly learned units were the first guess, but the bias stayed after 24 s of
+random steps, and the oracle had it too. The cause was the plan's own timetable. Its first move was sized to last half a second, but revisions
+came every 0.2 s and topped it up each time.
+
+Delivery rate in the lab, one seed each:
+
+| moves at, in s | the uniform fleet | a calm fleet of very quick units | all 34 families |
+| --- | --- | --- | --- |
+| 0, 0.5, 1, 2 | 81.3% | 98.7% | 96.44% |
+| 0, 0.25, 0.5, 1, 2, always | 97.3% | 93.8% | 96.10% |
+| 0, 0.3, 0.6, 1, 2, always, at a higher price | not run | not run | 96.43%, and energy error in calm 1.78% against 1.65% |
+| 0, 0.3, 0.6, 1, 2, only while silent units hold over a band | 92.9% | not run | not run |
+
+The last was chosen, since it leaves a calm pool's steering as it was. Of ten families with silent units, it cost 1.2 points in `stalls-up` and
+`heard-blind`, and moved the others by 0.3 at most. On real processes the uniform fleet went from 83.0% to 95.1%, and one with
+shorter outages from 86.8% to 100%, in one run each.
+
 ## Which commands got through
 
 A round of renewals that leaves just as a link fails decides whether a quarter of the silent power lasts 2 s longer. The cut is

@@ -6,6 +6,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.scenario.Scenario;
+import tidewell.scenario.SimUnit;
 
 class SubstitutionTest {
     private static final String OUTAGE = "{at_s: 16.3, do: silence, units: {maker: m1}, for_s: 12}";
@@ -40,6 +42,32 @@ class SubstitutionTest {
         Recording recording = Trial.run(pool, settings.build(), Contender.TIDEWELL.create());
 
         assertThat(pool.judge(recording).outsideSeconds()).isZero();
+    }
+
+    /** Identical quick units fall all the more steeply, and nothing blurs an error of timing. */
+    @ParameterizedTest
+    @ValueSource(doubles = {16.1, 16.6, 17.1, 17.6})
+    void substitutesDoNotRunAheadOfTheHoldsInAUniformFleet(double atSeconds) {
+        Scenario drawn = Run.recipe(OUTAGE.replace("16.3", String.valueOf(atSeconds)))
+                .with("maker_shares", "[0.4, 0.3, 0.3]")
+                .generate();
+        var uniform = drawn.fleet().stream()
+                .map(unit -> new SimUnit(unit.nameplate(), 50, 60, 300, 100, 200, 1, 0, 0, 30))
+                .toList();
+        var scenario = new Scenario(
+                drawn.name(),
+                drawn.seed(),
+                drawn.durationSeconds(),
+                drawn.nodes(),
+                drawn.replicas(),
+                drawn.pools(),
+                uniform,
+                drawn.targets(),
+                drawn.events());
+        PoolCase pool = PoolCase.of(scenario, 0).getFirst();
+
+        assertThat(pool.judge(Trial.run(pool, Contender.TIDEWELL.create())).outsideSeconds())
+                .isZero();
     }
 
     @Test

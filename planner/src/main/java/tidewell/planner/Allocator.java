@@ -44,7 +44,7 @@ final class Allocator {
      */
     Plan first(Course course, boolean round) {
         Targets.Target target = targets.newest();
-        List<Lever> levers = levers(round);
+        List<Lever> levers = levers(course, round);
         Steering.Moves free = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
         double gain = meanGain(levers);
         double toTarget = (target.watts - survey.allocatedWatts()) / target.bandWatts * gain;
@@ -74,12 +74,13 @@ final class Allocator {
                 .sum();
     }
 
-    private List<Lever> levers(boolean round) {
+    private List<Lever> levers(Course course, boolean round) {
         List<Tier> movable = Arrays.stream(survey.tiers)
                 .filter(tier -> tier.swingWatts() > 0)
                 .toList();
         double lastingShare = targets.lastingWatts(survey.nowSeconds() - LASTING_SECONDS) / soldWatts;
-        return Lever.of(movable, targets.newest(), new Duties(movable, targets.newest().watts, lastingShare), round);
+        return Lever.of(
+                movable, course, targets.newest(), new Duties(movable, targets.newest().watts, lastingShare), round);
     }
 
     /** Adds to the move of the quickest tier that has room, and says whether there was one. */
@@ -95,7 +96,7 @@ final class Allocator {
 
     /** A later split of the same target. Unless units are to be renewed anyway, a small one is left out. */
     Optional<Plan> correction(Course course, boolean round, boolean renewing) {
-        List<Lever> levers = levers(round);
+        List<Lever> levers = levers(course, round);
         Steering.Moves moves = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
         return renewing || Math.abs(moves.sum()) >= LEAST_CORRECTION
                 ? Optional.of(account(share(levers, moves.bands(), round ? Split.Upkeep.ROUND : Split.Upkeep.RENEWALS)))

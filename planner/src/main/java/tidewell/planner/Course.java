@@ -35,6 +35,15 @@ final class Course {
     /** The furthest that the aim leans, in bands, toward covering units that may have tripped. */
     private static final double HEDGE = 0.5;
 
+    /** When the planned moves are made, from now. */
+    private static final double[] MOVE_SECONDS = {0, 0.5, 1, 2};
+
+    /**
+     * While holds run out, revisions follow each other closely. A first move that was sized to last half a second would
+     * be topped up well before then, each time, and the substitutes would run ahead of the loss.
+     */
+    private static final double[] CLOSE_MOVE_SECONDS = {0, 0.3, 0.6, 1, 2};
+
     /** Power should come to {@code level}, moving in the direction of the sign, at some step up to the last. */
     private record Reach(Targets.Target target, int sign, double level, int lastStep, double weight) {}
 
@@ -45,6 +54,7 @@ final class Course {
     private final double[] high = new double[STEPS + 1];
     private final List<Reach> reaches = new ArrayList<>();
     private final double scale;
+    private final double[] moveSeconds;
 
     Course(Survey survey, Targets targets) {
         target = targets.newest();
@@ -58,6 +68,7 @@ final class Course {
             furthest = Math.max(furthest, step <= LAST_FIXED_STEP ? 0 : Math.abs(free[step]));
         }
         scale = furthest;
+        moveSeconds = Math.abs(survey.heldWatts()) > target.bandWatts ? CLOSE_MOVE_SECONDS : MOVE_SECONDS;
         for (Targets.Target open : targets.open(survey.nowSeconds())) {
             addReach(open, open.deadlineSeconds - EARLY_SECONDS - survey.nowSeconds(), REACH_WEIGHT);
             addReach(open, open.deadlineSeconds - PROOF_SECONDS - survey.nowSeconds(), PROOF_WEIGHT);
@@ -80,6 +91,11 @@ final class Course {
     /** Power at each step if nothing is moved. */
     double[] free() {
         return free;
+    }
+
+    /** When the moves of a plan are made, from now. */
+    double[] moveSeconds() {
+        return moveSeconds;
     }
 
     /** How far power has to go, and at least one band. Costs that are divided by it grow in step with the move. */

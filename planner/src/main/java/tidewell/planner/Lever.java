@@ -9,9 +9,6 @@ import java.util.List;
 
 /** A tier as steering sees it: one large battery, with a price on moving it. Power is in bands. */
 final class Lever {
-    /** When the planned moves are made, from now. */
-    static final double[] MOVE_SECONDS = {0, 0.5, 1, 2};
-
     /** The price of moving the whole pool. A lower one overdrives more: less energy error, and more wear. */
     private static final double EFFORT = 0.09;
 
@@ -38,12 +35,12 @@ final class Lever {
     private final double settling;
     private final double rampPerStep;
     private final double backlog;
-    private final double[][] arrived = new double[MOVE_SECONDS.length][STEPS + 1];
+    private final double[][] arrived;
     private final double[] unmoved = new double[STEPS + 1];
     private final double effortWeight;
     private final double drift;
 
-    private Lever(Tier tier, double bandWatts, double effortWeight, double drift) {
+    private Lever(Tier tier, double[] moveSeconds, double bandWatts, double effortWeight, double drift) {
         this.tier = tier;
         this.effortWeight = effortWeight;
         least = -tier.down.roomWatts / bandWatts;
@@ -52,19 +49,20 @@ final class Lever {
         settling = -Math.expm1(-STEP_SECONDS / tier.tauSeconds());
         rampPerStep = tier.rampWattsPerSecond() * STEP_SECONDS / bandWatts;
         backlog = (tier.levelWatts - tier.meteredWatts) / bandWatts;
-        for (int move = 0; move < MOVE_SECONDS.length; move++) {
-            double startSeconds = MOVE_SECONDS[move] + Survey.COMMIT_SECONDS + tier.delaySeconds();
+        arrived = new double[moveSeconds.length][STEPS + 1];
+        for (int move = 0; move < moveSeconds.length; move++) {
+            double startSeconds = moveSeconds[move] + Survey.COMMIT_SECONDS + tier.delaySeconds();
             Arrays.setAll(
                     arrived[move],
                     step -> Math.clamp(0.5 + ((step - 0.5) * STEP_SECONDS - startSeconds) / SPREAD_SECONDS, 0, 1));
         }
         double[] still = new double[STEPS + 1];
-        addResponse(new double[MOVE_SECONDS.length], 0, still);
+        addResponse(new double[moveSeconds.length], 0, still);
         System.arraycopy(still, 0, unmoved, 0, still.length);
     }
 
     /** A lever for each of these tiers. In a round of renewals each also drifts toward where it should rest. */
-    static List<Lever> of(List<Tier> tiers, Targets.Target target, Duties duties, boolean round) {
+    static List<Lever> of(List<Tier> tiers, Course course, Targets.Target target, Duties duties, boolean round) {
         double pull = tiers.stream().mapToDouble(Lever::pull).sum();
         double quickLagSeconds = Duties.quickLagSeconds(tiers);
         List<Lever> levers = new ArrayList<>();
@@ -73,7 +71,7 @@ final class Lever {
             // While a tier drifts, the sum of setpoints runs ahead of power by the drift over the tier's extra lag.
             double most = DRIFT_BANDS / (1 + Math.max(0, tier.lagSeconds() - quickLagSeconds) / DRIFT_LAG_SECONDS);
             double drift = round ? Math.clamp(DRIFT_SHARE * away, -most, most) : 0;
-            levers.add(new Lever(tier, target.bandWatts, EFFORT * pull / pull(tier), drift));
+            levers.add(new Lever(tier, course.moveSeconds(), target.bandWatts, EFFORT * pull / pull(tier), drift));
         }
         return levers;
     }

@@ -10,7 +10,6 @@ import java.util.List;
  * Gauss-Newton steps, and only the first is made: the rest are planned again when their time comes.
  */
 final class Steering {
-    private static final int MOVES = Lever.MOVE_SECONDS.length;
     private static final int MAX_ITERATIONS = 25;
     private static final int MAX_HALVINGS = 8;
     private static final double CONVERGED = 0.002;
@@ -18,6 +17,7 @@ final class Steering {
 
     private final Course course;
     private final List<Lever> levers;
+    private final int moves;
     private final int size;
 
     /** The sum of the first moves should lie between these. */
@@ -44,9 +44,10 @@ final class Steering {
         this.levers = levers;
         this.leastSum = leastSum;
         this.mostSum = mostSum;
-        size = levers.size() * MOVES;
+        moves = course.moveSeconds().length;
+        size = levers.size() * moves;
         offsets = new double[size];
-        Arrays.setAll(offsets, i -> levers.get(i / MOVES).within(0));
+        Arrays.setAll(offsets, i -> levers.get(i / moves).within(0));
     }
 
     /** The first moves are kept near a sum between these two, in bands. */
@@ -60,7 +61,7 @@ final class Steering {
             descend();
         }
         double[] first = new double[levers.size()];
-        Arrays.setAll(first, lever -> offsets[lever * MOVES]);
+        Arrays.setAll(first, lever -> offsets[lever * moves]);
         return new Moves(first, course.risk(path));
     }
 
@@ -92,8 +93,8 @@ final class Steering {
         System.arraycopy(course.free(), 0, path, 0, path.length);
         double cost = ALLOCATION_WEIGHT * Math.pow(sumExcess(trial), 2);
         for (int lever = 0; lever < levers.size(); lever++) {
-            levers.get(lever).addResponse(trial, lever * MOVES, path);
-            for (int move = 0; move < MOVES; move++) {
+            levers.get(lever).addResponse(trial, lever * moves, path);
+            for (int move = 0; move < moves; move++) {
                 cost += effortWeight(lever) * Math.pow(effort(trial, lever, move), 2);
             }
         }
@@ -101,7 +102,7 @@ final class Steering {
     }
 
     private double effort(double[] trial, int lever, int move) {
-        int at = lever * MOVES + move;
+        int at = lever * moves + move;
         return trial[at] - (move == 0 ? levers.get(lever).drift() : trial[at - 1]);
     }
 
@@ -111,7 +112,7 @@ final class Steering {
 
     private double sumExcess(double[] trial) {
         double sum = 0;
-        for (int at = 0; at < size; at += MOVES) {
+        for (int at = 0; at < size; at += moves) {
             sum += trial[at];
         }
         return sum - Math.clamp(sum, leastSum, mostSum);
@@ -119,28 +120,28 @@ final class Steering {
 
     private double[] newtonStep() {
         double[][] effects = new double[size][];
-        Arrays.setAll(effects, i -> levers.get(i / MOVES).effect(offsets, i - i % MOVES, i % MOVES));
+        Arrays.setAll(effects, i -> levers.get(i / moves).effect(offsets, i - i % moves, i % moves));
         var problem = new BoxedQuadratic(size);
         double[] weighted = new double[STEPS + 1];
         double excess = sumExcess(offsets);
         double sumWeight = excess == 0 ? 0 : ALLOCATION_WEIGHT;
         for (int i = 0; i < size; i++) {
-            Lever lever = levers.get(i / MOVES);
+            Lever lever = levers.get(i / moves);
             problem.bound(i, lever.least() - offsets[i], lever.most() - offsets[i]);
-            problem.addSlope(i, dot(effects[i], slope) + (i % MOVES == 0 ? sumWeight * excess : 0));
+            problem.addSlope(i, dot(effects[i], slope) + (i % moves == 0 ? sumWeight * excess : 0));
             for (int step = 0; step <= STEPS; step++) {
                 weighted[step] = effects[i][step] * curvature[step];
             }
             for (int j = 0; j <= i; j++) {
-                problem.addCurvature(i, j, dot(weighted, effects[j]) + (i % MOVES + j % MOVES == 0 ? sumWeight : 0));
+                problem.addCurvature(i, j, dot(weighted, effects[j]) + (i % moves + j % moves == 0 ? sumWeight : 0));
             }
-            addEffort(problem, i / MOVES, i % MOVES);
+            addEffort(problem, i / moves, i % moves);
         }
         return problem.minimum();
     }
 
     private void addEffort(BoxedQuadratic problem, int lever, int move) {
-        int at = lever * MOVES + move;
+        int at = lever * moves + move;
         double weight = effortWeight(lever);
         problem.addSlope(at, weight * effort(offsets, lever, move));
         problem.addCurvature(at, at, weight);
