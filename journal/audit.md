@@ -52,8 +52,8 @@ for the next round.
 
 ## Runs
 
-On one shared 32-core machine, with TLS, 150 s of targets for two pools, and 1,500 simulated units as load, at `d992547`.
-All 32 checks were `kept` in each. Faults include one brief pause of each founder to copy its disk. Rival targets make
+On one shared 32-core machine, with TLS, 150 s of targets for two pools, and 1,500 simulated units as load, at `d992547`
+(seeds 31 and 32 at `b3ca3f9`). All 32 checks were `kept` in each. Faults include one brief pause of each founder to copy its disk. Rival targets make
 "accepted" exceed the 150 periods, and blackouts of the whole cluster lower it.
 
 | seed | replicas | faults | accepted | reached | left out of `3b` and `3c` |
@@ -64,6 +64,11 @@ All 32 checks were `kept` in each. Faults include one brief pause of each founde
 | 27 | 3 | 23 | 128 | 123 | 5 |
 | 24 | 5 | 26 | 147 | 139 | 4 |
 | 25 | 5 | 25 | 138 | 124 | 8 |
+| 31 | 3 | 23 | 144 | 136 | 8 |
+| 32 | 5 | 25 | 146 | 139 | 7 |
+
+The restart rule's cost shows in seeds 25 and 27. After a restart of the whole cluster, further faults kept one node
+from being heard, and no target was accepted for about 12 s and 22 s. In seed 25 four of five replicas were in reach.
 
 Seed 22 never started: two audits drew the same ports, so each now holds its block. Six earlier runs, with 140 faults,
 broke only the restore (seeds 2 to 5) and the wrong probe of revocation (11 and 12).
