@@ -121,3 +121,7 @@ battery, its units reach their ramp limits at different times, and overdrive the
 When a maker's uplink failed just as a large step was sent, its units obeyed a command that was presumed lost, and were not
 told otherwise for 1.4 s. A maker that is quiet as a whole is now told at once. With 40% of the units hit that way, overshoot
 fell from 124% to 3%, and delivery rose from 97.6% to 99.3%.
+
+Later changes are in [substitution](substitution.md). Over all 37 families, with 3,000 units and seeds 501 and 502, the planner
+at 4adbbf0 delivers 96.52%, against 95.99% at d992547. Neither had a silent miss. Nearly all of the gain is in `stalls-up` and
+`blinks`. The largest losses are `heard-blind` (94.70% to 94.09%) and `stalls-down` (95.76% to 95.30%), of 4 and 3 targets.

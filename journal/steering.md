@@ -50,6 +50,10 @@ while quick ones work against them.
 - Finer tiers at the quick end: energy error 2.07% against 1.99%.
 - Revisions at least 0.35 s apart, to save the command budget of an all-slow fleet: 88.5% against 90.3%.
 - Sharing each small move among 40 units in pools of a few dozen: 98.2% on a sharp signal, against about 98.7% with 16.
+- Pricing a slow tier only against the tiers that still have room, so that it is loaded at once when the quick ones are used
+  up: 94.89% against 94.95% over 14 hard families, with more wear. The guess was that this price made power crawl to the
+  limit after a whole pool is derated. It is the slow units' own settling: they are asked for all they have within about a
+  second, and an inverter at its limit cannot be overdriven.
 
 Capping a large unit's fair share at 1.5% of the sold power is a wash in those tiny pools: about 0.4 points better in an outage,
 and as much worse on steps. It stays, because it keeps the loss of one unit inside the band.
@@ -67,6 +71,18 @@ One plan for a pool of 60,000 units, survey included, by JMH on a shared 32-core
 The goal of 2 ms is missed. Over half of an ordinary plan is the survey, at about 50 ns a unit. Keeping its sums up to date
 with each report would remove it, but would add to every replica's cost for each report, which is the larger bill.
 OpenEMS's split was not timed on this machine.
+
+All calls into the planner for one pool of 120,000 units, in seconds of its thread for each second in the lab. These are
+single runs of wall time on the shared machine, and leave out the rest of the pool's thread, such as parsing and the ledger.
+
+| state | surveys spaced by units | and by units out of reach (0457287) |
+| --- | --- | --- |
+| the first 10 s, with a cold JVM | 0.69 | 0.52 |
+| calm, at 90% activation | 0.32 | 0.30 |
+| one maker silent | 0.46 to 0.51 | 0.33 to 0.35 |
+
+Both delivered every target. Reports take 0.16 to 0.20 of it. A unit that is out of reach costs a survey about ten times
+as much as one that has a row, so the gap between surveys now counts it so.
 
 Reading reports was 29% of a node's Java time, spread over cache misses. Touching 32 units before reading their reports
 cut its profile samples in the lab from 525 to 248, with identical scores (c2f4d8a).

@@ -80,6 +80,18 @@ A starved node makes every unit look silent or deaf at once. Treating each by th
 
 The first row also includes the lab keeping more than one clock pair, as a holder does.
 
+Traces of the misses that were left put them at the two edges of such a stall. Units are missed, and come back, over half a
+second, and for that long the pool looked as if it had lost only a part. So the rest was moved to make up for power that was
+still there. Blind steering now starts when nobody at all is heard, and outlasts the return (0457287). It also used to count
+on a maker that had been out for long before. Leaving those units out was most of the gain in `blinks`.
+
+| family, seeds 501 and 502, 3,000 units | before | after |
+| --- | --- | --- |
+| stalls-up | 93.18% | 98.18% |
+| blinks: pool-wide silences of 1 to 5 s, two of them during a maker's outage | 86.21% | 99.85% |
+
+Outlasting the return by 0.6 s or by 1 s made no difference. It is 0.75 s.
+
 ## Proof
 
 The first planner called a target met when the latest reports summed to it. Those reports are of different ages, and seeded
@@ -97,3 +109,14 @@ not impossible.
 The price is a needless notice on the target that is due just before an outage is noticed: about one for each pool and outage.
 Trusting the model while a cloud is down would remove it, and would be a silent miss whenever the same units also tripped.
 That trade was refused, so runs with several outages in two minutes are above the goal of 2%.
+
+A fleet that is both flaky and far away (40 drops of 10 s a unit and hour, latency 200 to 900 ms) gets a needless notice on
+about 70% of its targets. That is unsolved. Each row is 51 targets or more:
+
+| change | needless notices | verdict |
+| --- | --- | --- |
+| the same fleet with a latency of 50 ms | 8% | |
+| the same fleet with no drops | 39% | Reports of a unit with a round trip over 1 s are never proof. |
+| no drops, and round trips up to 2 s taken as proof | 22% | Unsound: a reading could be from before the due time. With drops it gains nothing. |
+| aiming up to 0.7 of a band high, in place of 0.5 | 73% | No gain, and more misses in other families. |
+| reaching each target 0.5 s sooner | 71% | No gain. |
