@@ -37,6 +37,21 @@ Followers could hear only every second report, which would save about a tenth. T
 gap of 1.25 s for a silence, and a successor would start with worse knowledge just when it is needed. Reaching 50,000
 needs both that and a unit's state in one flat row, since sockets, disks and the JVM alone take about a core.
 
+Calm drills of 230 and 270 s, in which the start counts for less, gave 25,200 and 25,600 units for each core.
+
+## Memory
+
+A node with 60,000 units has 205 MB of live objects. How much more it takes depends on the heap's limit, because G1 lowers
+its bar for growing while the heap is far below that. Peak resident memory of three nodes, in calm drills of about 4 minutes:
+
+| limit | MB |
+| --- | --- |
+| 30 GB, the JVM's default on that machine | 1,531 to 1,813 |
+| the same, with `G1ExpandByPercentOfAvailable=0` | 1,273 to 1,294, and still growing |
+| 4 GB, which is now the default | 803 to 908, read near the last target |
+
+A limit of 700 MB would guarantee 1 GB, but would halt a node whose queues fill during a fault, or whose fleet has grown.
+
 ## 500,000 units on 32 cores
 
 `tidewell bench --units 500000 --pools 50 --largest-pool 120000 --nodes 10` at first never started: after 300 s
