@@ -6,7 +6,7 @@ import tidewell.protocol.log.PoolSettings;
 
 /**
  * A target cannot say how long it sat in a stalled connection or a busy node's socket. The operator's period shows it,
- * with no common clock. It only brings the verdict forward, so an irregular operator risks a notice and nothing more.
+ * with no common clock. A target that is sent when it is due risks an early verdict, and nothing more.
  */
 final class Beat {
     /** A target this little ahead of a beat is on it, and not a whole period behind the one before. */

@@ -99,11 +99,14 @@ final class Coordinator {
     private void accept(Attempt attempt) {
         long ageMillis = world.nowMillis() - attempt.dueMillis();
         PoolSettings pool = state.settings();
-        // The last quarter of the deadline is too little to commit a target and still warn of it in time.
-        if (ageMillis > pool.getDeadlineMs() * 3L / 4) {
+        int offBeatMillis = Beat.behindMillis(pool, state.last(), parts.target().dueMillis(state.last()), attempt);
+        // The last quarter of the deadline is too little to commit a target and still warn of it in time. Doubt counts
+        // for half the deadline at most, so that a fresh attempt is always taken.
+        if (ageMillis + Math.min(offBeatMillis, pool.getDeadlineMs() / 2) > pool.getDeadlineMs() * 3L / 4) {
             attempt.refuse(
                     Answer.Cause.INVALID,
-                    "the target was due %d ms ago, too long to meet its deadline: send the next".formatted(ageMillis));
+                    "the target was due at least %d ms ago, too long to meet its deadline: send the next"
+                            .formatted(ageMillis));
             return;
         }
         boolean outdated = intake.hasNewerThan(attempt);
@@ -112,8 +115,7 @@ final class Coordinator {
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
                 .setDueUs(world.clock().wallMicros() - ageMillis * 1_000)
-                .setOffBeatMs(
-                        Beat.behindMillis(pool, state.last(), parts.target().dueMillis(state.last()), attempt))
+                .setOffBeatMs(offBeatMillis)
                 .setOutdated(outdated);
         Plan plan = new Plan(Setpoints.getDefaultInstance(), 0, 0, attempt.targetWatts());
         if (!outdated) {

@@ -75,6 +75,16 @@ class AcceptingTargetsTest {
     }
 
     @Test
+    void aRestartedCoordinatorRefusesALateRetryThatItCannotTime() {
+        bench.answer(0, 1, 5_000);
+        bench.restart(1);
+        bench.elect(1);
+        bench.run(3_000);
+        assertRefused(bench.node(1).offer(2, 6_000, 1_800).getFirst(), Answer.Cause.INVALID);
+        assertThat(bench.answer(1, 3, 7_000)).isEqualTo(new Answer.Accepted(2));
+    }
+
+    @Test
     void aTargetThatIsOvertakenIsRecordedButMovesNothing() {
         bench.node(0).offer(1, 5_000, 0);
         List<Answer> answers = bench.node(0).offer(2, 50_000, 0);
