@@ -27,7 +27,11 @@ final class Attempt {
     }
 
     long dueMillis() {
-        return arrivedMillis - Math.clamp(offer.ageMillis(), 0, Integer.MAX_VALUE);
+        return arrivedMillis - ageOnArrivalMillis();
+    }
+
+    long ageOnArrivalMillis() {
+        return Math.clamp(offer.ageMillis(), 0, Integer.MAX_VALUE);
     }
 
     boolean waitedTooLong(long nowMillis) {

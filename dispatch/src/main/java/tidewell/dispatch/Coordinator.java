@@ -102,7 +102,8 @@ final class Coordinator {
         int offBeatMillis = Beat.behindMillis(pool, state.last(), parts.target().dueMillis(state.last()), attempt);
         // The last quarter of the deadline is too little to commit a target and still warn of it in time. Doubt counts
         // for half the deadline at most, so that a fresh attempt is always taken.
-        if (ageMillis + Math.min(offBeatMillis, pool.getDeadlineMs() / 2) > pool.getDeadlineMs() * 3L / 4) {
+        long doubtedMillis = attempt.ageOnArrivalMillis() + Math.min(offBeatMillis, pool.getDeadlineMs() / 2);
+        if (Math.max(ageMillis, doubtedMillis) > pool.getDeadlineMs() * 3L / 4) {
             attempt.refuse(
                     Answer.Cause.INVALID,
                     "the target was due at least %d ms ago, too long to meet its deadline: send the next"
