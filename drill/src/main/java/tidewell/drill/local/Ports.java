@@ -13,9 +13,10 @@ import tidewell.input.InputException;
 public final class Ports implements AutoCloseable {
     public static final String HOST = "127.0.0.1";
 
-    // Below the ranges from which Linux and macOS number outgoing connections, which could take a dead node's port.
+    // Below the ranges from which kernels number outgoing connections, which could take a starting or dead node's port.
+    // Linux starts at 32,768 by default, but some hosts lower that by half.
     private static final int FIRST_PORT = 10_000;
-    private static final int END_PORT = 32_768;
+    private static final int END_PORT = 16_384;
     private static final int BLOCK_PORTS = 4;
     private static final int MAX_TRIES = 1_000;
 
