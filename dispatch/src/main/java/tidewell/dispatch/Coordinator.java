@@ -117,6 +117,7 @@ final class Coordinator {
                 .setTargetW(attempt.targetWatts())
                 .setDueUs(world.clock().wallMicros() - ageMillis * 1_000)
                 .setOffBeatMs(offBeatMillis)
+                .setDeadlineMs(pool.getDeadlineMs())
                 .setOutdated(outdated);
         Plan plan = new Plan(Setpoints.getDefaultInstance(), 0, 0, attempt.targetWatts());
         if (!outdated) {

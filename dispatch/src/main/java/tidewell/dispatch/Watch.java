@@ -47,7 +47,7 @@ final class Watch {
 
     void appended(Allocation first, long nowMillis) {
         // However old a target may be, it gets a last call.
-        int oldestMillis = state.settings().getDeadlineMs() - LAST_CALL_LEAD_MILLIS;
+        int oldestMillis = first.getDeadlineMs() - LAST_CALL_LEAD_MILLIS;
         long dueMillis = nowMillis - Math.min((long) first.getAgeMs() + first.getOffBeatMs(), oldestMillis);
         if (first.getEpoch() <= newestEpochSeen) {
             notices.forget(first.getEpoch());
@@ -71,7 +71,7 @@ final class Watch {
     private boolean judge(Watched target, long nowMillis, boolean coordinating, boolean inTouch) {
         Allocation first = target.first();
         long epoch = first.getEpoch();
-        long leftMillis = target.dueMillis() + state.settings().getDeadlineMs() - nowMillis;
+        long leftMillis = target.dueMillis() + first.getDeadlineMs() - nowMillis;
         boolean committed = epoch <= state.last().getEpoch();
         boolean lastCall = leftMillis <= LAST_CALL_LEAD_MILLIS;
         if (first.getOutdated()) {

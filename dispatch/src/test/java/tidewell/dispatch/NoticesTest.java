@@ -94,6 +94,19 @@ class NoticesTest {
     }
 
     @Test
+    void aReplicaThatHasNotAppliedThePoolsSettingsStillKeepsTheDeadline() {
+        bench.committing = false;
+        Bench.Node restarted = bench.restart(1);
+        restarted.planner.outlook = new Outlook.Open();
+        bench.node(0).offer(1, 50_000, 900);
+        bench.run(1);
+        bench.node(0).paused = true;
+        bench.committing = true;
+        bench.run(3_000);
+        assertThat(restarted.notices).extracting(Notice::getEpoch).containsExactly(1L);
+    }
+
+    @Test
     void theFirstTargetAfterARestartIsJudgedEarly() {
         bench.answer(0, 1, 50_000);
         bench.restart(1).planner.outlook = new Outlook.Open();
