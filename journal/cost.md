@@ -59,7 +59,7 @@ no simulator had linked its units. Netty accepts one connection for each look at
 [look every 20 ms](reading-reports.md), so a node took in about 50 links a second. The listener now has a thread of its own
 (8cf91dc). That drill then reached its first target in 45 s, and one of 60,000 units in 13 s, down from about 50.
 
-It runs, and fails. In the one run made, the host also withheld about 2.5 of the 32 cores.
+The first run failed. Its host also withheld about 2.5 of the 32 cores.
 
 | | measured | aim |
 | --- | --- | --- |
@@ -72,4 +72,7 @@ The machine was full within 20 s. The threads of the largest pool got under half
 took 1 to 4 s to accept. No miss was silent, and promises 1, 2, 3 and 5 held. Promise 4 was scored as broken, for 17,680
 rows: at least one pool had no answering unit in the last minute, so the drill gave up waiting for its records. The
 likely cause is a simulator that never caught up, but that was not traced. With a broken promise the run has no official
-figures. At today's cost this fleet needs its simulators on another machine.
+figures.
+
+The second run, at c38b322 on another 32-core machine, delivered 97.6% and kept every promise, by both checkers. Large pools
+surveyed less often by then, and reports cost less. Nodes took 14 cores and simulators 10, so there is little to spare.

@@ -4,7 +4,9 @@
 Each run has 12 pools on 3 or 5 nodes, which all replicate every pool, so one fault is a failover for some pools and a
 lost shard holder for the rest. A fault is one node hit by one event.
 
-## Results
+## The first results
+
+The current ones are in the [figures](../docs/figures.md).
 
 | | 60,000 units, 3 replicas | 30,000 units, 5 replicas | 3,000 units, 3 and 5 | goal |
 | --- | --- | --- | --- | --- |
@@ -50,7 +52,7 @@ targets. Most of the rest are `unconfirmed` from a replica whose last call fell 
 | A notice came 0.6 s late (seed 101). | The target waited in a busy node's socket, which its `age_ms` cannot show. | Fixed: lateness against the pool's period brings the verdict forward. |
 | Targets were accepted after their deadline (seed 3). | A restarting node bound its HTTP port 4 s before it served. | Fixed: it binds late, and refuses targets just after a stall. |
 | Every node was killed while a target was open (seeds 1 and 204). | No process was left to send the notice. | Stays. The third promise needs one live replica. |
-| The first targets after a restart of the cluster were silent misses (seed 202, and the 8-vCPU runs). | A cold JVM was slow to read them, and had no earlier target to time them by. | Changed in 97d2b5c. No campaign has been run on it. |
+| The first targets after a restart of the cluster were silent misses (seed 202, and the 8-vCPU runs). | A cold JVM was slow to read them, and had no earlier target to time them by. | Fixed in steps: see [late targets](late-targets.md). |
 | A target was judged by a deadline 3.5 s too late (seed 204, p12 at 196 s). | It waited out a cut between the operator and a node while the majority was lost. Lateness was measured modulo the period, which hid whole periods. | Fixed in be715dc: when seqs were skipped, whole periods count too. `NoticesTest` has the case, but no campaign has been run on it. |
 
 The operator client could have hidden the late acceptances by hanging up at each target's deadline. It was left as it

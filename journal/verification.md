@@ -67,3 +67,10 @@ model break that assumption on purpose.
 
 The first fence model, with a window of 3 ticks and clocks up to 7, ran out of 8 GB at 77 million states. It was cut to 2
 and 5, which is still enough for each drift margin to be missed when it is taken out.
+
+## After the last fixes
+
+100,000 seeds at bc7a6e8 broke promise 3 five times. Four were one bug, a [deadline taken for zero](late-targets.md), fixed in d0b3919. The
+same seeds then broke it once. In seed 58789 the planner took a target of 2,508 W for met, when true power came to 2,388 W and the band
+began at 2,433 W. Its proof reads between meter samples with a statistical margin, so this is rare and not impossible. It is not fixed.
+Another 27 misses got no notice, where the check demands none because no replica had the target in time and stayed up.

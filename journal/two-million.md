@@ -1,0 +1,42 @@
+# Two million units
+
+## The runs
+
+200 pools with the largest at 250,000 units, on 101 virtual machines with TLS: 40 nodes of 8 vCPU, 60 simulators of 3, and an operator.
+150 s of PJM RegD, with a maker outage, then a power loss at the largest pool's coordinator, a paused node and a cut-off node.
+
+| | first run, 42b3ea2 | second run, c38b322 |
+| --- | --- | --- |
+| delivered | 98.1% | 99.5% |
+| pools with no miss | about half | 199 |
+| the pool of 250,000 | 26% | 1.4% |
+| silent misses | 16 | 0 |
+| promises | 3 and 4 scored broken | all five kept |
+| units for each busy core | 29,300 | 31,500 |
+
+## What the first run found
+
+- Only 7 of 60 simulators ever linked all their units, because a node accepted 50 connections a second. One never drained, which is
+  the likely reason that 27 revisions each lacked a record or so at the export.
+- All 16 silent misses were of the target at 10 s. The operator's client was cold and had 200 pools to connect for. It wrote `age_ms`
+  before its TLS handshake, so targets claimed to be seconds younger than they were. It now writes it with the body, and got 8 vCPU instead of 4.
+
+## What limits it
+
+**One thread for each pool.** In the first run the largest pool's thread was at 97% of a core, on a machine with cores idle. The pool of
+136,000 missed nothing in the second. We had counted 330,000 reports a second on a holder as 5% of a core, from the cost of parsing
+alone. Following a unit costs far more than parsing its report, and every replica follows every unit.
+
+The second run's largest pool was not profiled, and why it did worse than in the first is not known. All its units were linked that time,
+so its thread had more to do. Its delivery records also differ from true power by 14%, which would follow from setpoints running out
+all the time, since a unit's fall to zero is in no record.
+
+The most promising design is to follow units on a thread for each shard, and to hand the planner sums and flat rows. Only the split needs
+the whole pool, and that is under a tenth of the work.
+
+## What could not be measured
+
+Dispatch latency spans two machines' clocks. Its median came out at -20 ms, so the offsets were larger than the latency, and the p99 of
+37 ms means only "well under 500 ms for 199 pools". The largest pool has 0.5% of the targets, so a p99 does not see it.
+
+The checker's summaries were meant to be small. The one that held the largest pool's export was 75 MB, and the others under 3 MB.
