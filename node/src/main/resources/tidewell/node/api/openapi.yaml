@@ -41,7 +41,7 @@ paths:
           description: Refused. The seq is outdated, or was used for another value.
           content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
         "422":
-          description: Refused. The target makes no sense for this pool.
+          description: Refused. The target makes no sense for this pool, or is too old to meet its deadline.
           content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
         "503":
           description: Refused here and now. Another node may take it.
