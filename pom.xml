@@ -10,25 +10,25 @@
   <!-- A module imports only from those above it. -->
   <modules>
     <module>protocol</module>
-    <module>testkit</module>
-    <module>input</module>
-    <module>planner</module>
-    <module>agent</module>
-    <module>replication</module>
-    <module>dispatch</module>
-    <module>web</module>
-    <module>settlement</module>
-    <module>catalog</module>
-    <module>mqtt</module>
-    <module>iec104</module>
-    <module>dashboard</module>
+    <module>rig/testkit</module>
+    <module>edge/input</module>
+    <module>core/planner</module>
+    <module>site/agent</module>
+    <module>core/replication</module>
+    <module>core/dispatch</module>
+    <module>edge/web</module>
+    <module>core/settlement</module>
+    <module>core/catalog</module>
+    <module>edge/mqtt</module>
+    <module>edge/iec104</module>
+    <module>edge/dashboard</module>
     <module>node</module>
-    <module>scenario</module>
-    <module>simulator</module>
-    <module>checker</module>
-    <module>drill</module>
-    <module>lab</module>
-    <module>verification</module>
+    <module>rig/scenario</module>
+    <module>rig/simulator</module>
+    <module>rig/checker</module>
+    <module>rig/drill</module>
+    <module>rig/lab</module>
+    <module>rig/verification</module>
     <module>cli</module>
   </modules>
 

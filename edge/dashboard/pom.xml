@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>tidewell</groupId>
+    <artifactId>tidewell</artifactId>
+    <version>0.3.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tidewell-dashboard</artifactId>
+  <description>The control room page that every node serves.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-dispatch</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-web</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

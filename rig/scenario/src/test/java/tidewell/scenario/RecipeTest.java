@@ -1,0 +1,157 @@
+package tidewell.scenario;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tidewell.input.PoolRow;
+
+class RecipeTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void theDefaultFleetIsUnkind() {
+        Scenario scenario = Recipe.named("maker-outage").generate();
+        List<SimUnit> fleet = scenario.fleet();
+
+        assertThat(fleet).hasSize(60_000);
+        assertThat(scenario.pools().stream().mapToLong(PoolRow::soldWatts).sum())
+                .isEqualTo(240_000_000);
+        assertThat(fleet.stream()
+                                .mapToDouble(unit -> unit.nameplate().dischargeWatts())
+                                .sum()
+                        / 240e6)
+                .isCloseTo(2.4, within(0.05));
+        assertThat((double) poolSizes(scenario).getMax()
+                        / (double) poolSizes(scenario).getMin())
+                .isCloseTo(10, within(0.1));
+        assertThat(fleet.stream().filter(unit -> unit.deadMillis() >= 600).count())
+                .isBetween(11_500L, 12_500L);
+        assertThat(hit(scenario, 0)).hasSize(9_000);
+    }
+
+    @Test
+    void everyShippedRecipeIsListedAndReadsBackAsItWasMade() throws IOException {
+        try (Stream<Path> files = Files.list(Path.of("../../scenarios"))) {
+            assertThat(files.map(file -> String.valueOf(file.getFileName()).replace(".yaml", "")))
+                    .containsExactlyInAnyOrderElementsOf(Recipe.SHIPPED);
+        }
+        for (String name : Recipe.SHIPPED) {
+            Recipe recipe = Recipe.named(name).with("units", 600);
+            assertThat(Scenario.load(recipe.writeTo(folder))).isEqualTo(recipe.generate());
+        }
+    }
+
+    @Test
+    void shippedFaultsStrikeNearFullActivation() {
+        for (String name : Recipe.SHIPPED) {
+            Scenario scenario = Recipe.named(name).with("units", 600).generate();
+            double soldKw = scenario.pools().getFirst().soldWatts() / 1000.0;
+            for (Event event : scenario.events()) {
+                assertThat(scenario.targets())
+                        .filteredOn(target ->
+                                target.pool().equals("p01") && Math.abs(target.atSeconds() - event.atSeconds()) <= 2)
+                        .isNotEmpty()
+                        .allMatch(target -> Math.abs(target.kw()) >= 0.9 * soldKw);
+            }
+        }
+    }
+
+    @Test
+    void theSeedDecidesEverything() {
+        Recipe recipe = Recipe.parse("{units: 100, shape: sharp}");
+        Scenario other = recipe.with("seed", 2).generate();
+
+        assertThat(recipe.generate())
+                .isEqualTo(Recipe.parse("{shape: sharp, units: 100}").generate());
+        assertThat(recipe.generate().fleet()).isNotEqualTo(other.fleet());
+        assertThat(recipe.generate().targets()).isNotEqualTo(other.targets());
+    }
+
+    @Test
+    void theLargestPoolCanBeSet() {
+        LongSummaryStatistics sizes = poolSizes(
+                Recipe.parse("{units: 20000, pools: 200, largest_pool: 2500}").generate());
+
+        assertThat(sizes.getMax()).isEqualTo(2_500);
+        assertThat(sizes.getMin()).isGreaterThan(10);
+        assertThatThrownBy(Recipe.parse("{units: 100, pools: 2, largest_pool: 10}")::generate)
+                .hasMessageContaining("from 50 to 99");
+    }
+
+    @Test
+    void equalSelectionsHitTheSameShareUnlessDrawnAgain() {
+        Scenario scenario = Recipe.parse("""
+                units: 5000
+                events:
+                - {at_s: 1, do: freeze, units: {share: 0.3}}
+                - {at_s: 2, do: drain, units: {share: 0.3}, to_pct: 1}
+                - {at_s: 3, do: trip, units: {share: 0.3, draw: 1}}
+                """).generate();
+
+        assertThat(hit(scenario, 0)).hasSizeBetween(1_400, 1_600).isEqualTo(hit(scenario, 1));
+        assertThat(hit(scenario, 2).stream().filter(hit(scenario, 0)::contains).count())
+                .isBetween(350L, 550L);
+    }
+
+    @Test
+    void aRecordedSignalIsHeldScaledAndStaggered() throws IOException {
+        Files.writeString(folder.resolve("s.csv"), "t_s,signal\n100,0.5\n103,-1\n106,0\n");
+        Path file = Files.writeString(
+                folder.resolve("r.yaml"), "{units: 1000, pools: 2, signal: s.csv, duration_s: 6, signal_stagger_s: 2}");
+        Scenario scenario = Recipe.named(file.toString()).generate();
+
+        assertThat(IntStream.range(0, 6)
+                        .mapToObj(i -> scenario.targets().get(i).kw()
+                                * 1000
+                                / scenario.pools().get(i % 2).soldWatts()))
+                .containsExactly(0.5, 0.5, 0.5, -1.0, -1.0, 0.0);
+        assertThatThrownBy(Recipe.named(file.toString()).with("duration_s", 60)::generate)
+                .hasMessageContaining("it holds 6 s");
+        assertThatThrownBy(() -> Scenario.load(file)).hasMessageContaining("tidewell generate");
+    }
+
+    @Test
+    void theCommandAppliesItsOptionsAndOverwritesNothingUnasked() {
+        String[] arguments = {
+            "calm", "--units", "40", "--name", "it's: mine", "--maker-shares", "[1,1]", "--out", folder.toString()
+        };
+        assertThat(new CommandLine(new GenerateCommand()).execute(arguments)).isZero();
+
+        Scenario scenario = Scenario.load(folder.resolve("scenario.yaml"));
+        assertThat(scenario.name()).isEqualTo("it's: mine");
+        assertThat(scenario.fleet())
+                .filteredOn(unit -> unit.nameplate().maker().equals("m2"))
+                .hasSize(20);
+        assertThatThrownBy(CommandLine.populateCommand(new GenerateCommand(), arguments)::run)
+                .hasMessageContaining("--force");
+    }
+
+    private static LongSummaryStatistics poolSizes(Scenario scenario) {
+        return scenario.fleet().stream()
+                .collect(groupingBy(unit -> unit.nameplate().pool(), counting()))
+                .values()
+                .stream()
+                .mapToLong(size -> size)
+                .summaryStatistics();
+    }
+
+    private static List<SimUnit> hit(Scenario scenario, int event) {
+        return scenario.fleet().stream()
+                .filter(unit -> scenario.unitEvents().get(event).units().matches(unit.nameplate()))
+                .toList();
+    }
+}

@@ -1,0 +1,36 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>tidewell</groupId>
+    <artifactId>tidewell</artifactId>
+    <version>0.3.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tidewell-verification</artifactId>
+  <description>Seeded simulation of whole pools in virtual time, with a checker for each promise.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-dispatch</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-agent</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

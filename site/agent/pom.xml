@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>tidewell</groupId>
+    <artifactId>tidewell</artifactId>
+    <version>0.3.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tidewell-agent</artifactId>
+  <description>The state machine on site, small enough for a maker to embed.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
