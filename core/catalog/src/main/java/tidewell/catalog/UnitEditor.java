@@ -220,6 +220,8 @@ final class UnitEditor {
                 .setDischargeW(edit.hasDischargeW() ? edit.getDischargeW() : old.getDischargeW())
                 .setChargeW(edit.hasChargeW() ? edit.getChargeW() : old.getChargeW())
                 .setCapacityWh(edit.hasCapacityWh() ? edit.getCapacityWh() : old.getCapacityWh())
+                .setMeterLagMs(edit.hasMeterLagMs() ? edit.getMeterLagMs() : old.getMeterLagMs())
+                .setCommandGapMs(edit.hasCommandGapMs() ? edit.getCommandGapMs() : old.getCommandGapMs())
                 .setOwner(edit.hasOwner() ? edit.getOwner() : old.getOwner())
                 .setStanding(edit.hasStanding() ? edit.getStanding() : old.getStanding())
                 .build();
@@ -252,6 +254,8 @@ final class UnitEditor {
                 .note("discharge_kw", old.getDischargeW() / 1e3, unit.getDischargeW() / 1e3)
                 .note("charge_kw", old.getChargeW() / 1e3, unit.getChargeW() / 1e3)
                 .note("capacity_kwh", old.getCapacityWh() / 1e3, unit.getCapacityWh() / 1e3)
+                .note("meter_lag_ms", old.getMeterLagMs(), unit.getMeterLagMs())
+                .note("command_gap_ms", old.getCommandGapMs(), unit.getCommandGapMs())
                 .note("owner", old.getOwner(), unit.getOwner());
     }
 

@@ -4,12 +4,35 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** The seven columns of a fleet table that the dispatcher is told. */
+/**
+ * The columns of a fleet table that the dispatcher is told.
+ *
+ * @param meterLagMillis how late the meter shows a value, by the maker's data sheet
+ * @param commandGapMillis the least time that the maker allows between two changes of setpoint
+ */
 public record FleetRow(
-        String unit, String pool, String maker, Link link, int dischargeWatts, int chargeWatts, int capacityWattHours) {
+        String unit,
+        String pool,
+        String maker,
+        Link link,
+        int dischargeWatts,
+        int chargeWatts,
+        int capacityWattHours,
+        int meterLagMillis,
+        int commandGapMillis) {
+    /** What every table that enrols a unit must have. */
     public static final List<String> COLUMNS =
             List.of("unit", "pool", "maker", "link", "discharge_kw", "charge_kw", "capacity_kwh");
+
+    /** Those, and the ones that have a default. */
+    public static final List<String> ALL_COLUMNS = Stream.concat(
+                    COLUMNS.stream(), Stream.of("meter_lag_ms", "command_gap_ms"))
+            .toList();
+
+    public static final int MAX_METER_LAG_MILLIS = 60_000;
+    public static final int MAX_COMMAND_GAP_MILLIS = 3_600_000;
     public static final int MAX_UNITS = 5_000_000;
     public static final int MAX_UPLOAD_BYTES = 400 << 20;
     public static final double MAX_RATING_KW = 100_000;
@@ -22,11 +45,23 @@ public record FleetRow(
         DIRECT
     }
 
+    /** A unit whose meter is prompt, and which takes a new setpoint at any time. */
+    public FleetRow(
+            String unit,
+            String pool,
+            String maker,
+            Link link,
+            int dischargeWatts,
+            int chargeWatts,
+            int capacityWattHours) {
+        this(unit, pool, maker, link, dischargeWatts, chargeWatts, capacityWattHours, 0, 0);
+    }
+
     public boolean direct() {
         return link == Link.DIRECT;
     }
 
-    /** Writes the cells of {@link #COLUMNS}, and leaves the row open. */
+    /** Writes the cells of {@link #ALL_COLUMNS}, and leaves the row open. */
     public TableWriter writeTo(TableWriter table) {
         return table.text(unit)
                 .text(pool)
@@ -34,12 +69,19 @@ public record FleetRow(
                 .text(Words.of(link))
                 .number(dischargeWatts / 1000.0)
                 .number(chargeWatts / 1000.0)
-                .number(capacityWattHours / 1000.0);
+                .number(capacityWattHours / 1000.0)
+                .whole(meterLagMillis)
+                .whole(commandGapMillis);
     }
 
     /** A rating in kW or kWh, as whole watts or watt-hours. */
     public static int thousandths(Table row, String column, double max) {
         return (int) Math.round(row.number(column, 0.001, max) * 1000);
+    }
+
+    /** A time in whole milliseconds, which is 0 where none is given. */
+    public static int millis(Table row, String column, int max) {
+        return (int) Math.round(row.number(column, 0, max, 0));
     }
 
     /** Reads the rows of one table, and remembers them in order to refuse a repeat. */
@@ -83,7 +125,9 @@ public record FleetRow(
                     row.choice("link", Link.class),
                     thousandths(row, "discharge_kw", MAX_RATING_KW),
                     thousandths(row, "charge_kw", MAX_RATING_KW),
-                    thousandths(row, "capacity_kwh", MAX_CAPACITY_KWH));
+                    thousandths(row, "capacity_kwh", MAX_CAPACITY_KWH),
+                    millis(row, "meter_lag_ms", MAX_METER_LAG_MILLIS),
+                    millis(row, "command_gap_ms", MAX_COMMAND_GAP_MILLIS));
         }
 
         public int count() {

@@ -171,7 +171,7 @@ class TableTest {
         FleetRow unit = new FleetRow("Müller, \"Hof\"; 2", "p", "m", FleetRow.Link.DIRECT, 5_001, 1, 2_000_000_000);
         try (TableWriter table = TableWriter.create(
                 file,
-                Stream.concat(FleetRow.COLUMNS.stream(), Stream.of("token")).toList())) {
+                Stream.concat(FleetRow.ALL_COLUMNS.stream(), Stream.of("token")).toList())) {
             unit.writeTo(table).whole(Long.MAX_VALUE - 1).endRow();
         }
         List<Object> read = new ArrayList<>();

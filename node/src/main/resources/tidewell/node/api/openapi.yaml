@@ -204,7 +204,7 @@ paths:
       summary: Enrols or changes units, all or none
       description: >-
         The columns are unit, pool, maker, link, discharge_kw, charge_kw and capacity_kwh, and optionally
-        owner and standing.
+        owner, standing, meter_lag_ms and command_gap_ms.
       parameters:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/move"
@@ -939,6 +939,8 @@ components:
         slot: {type: integer}
         moving_to: {type: string}
         superseded: {type: boolean, description: "It has since been enrolled in another slot."}
+        meter_lag_ms: {type: integer}
+        command_gap_ms: {type: integer}
     Units:
       type: object
       required: [units]

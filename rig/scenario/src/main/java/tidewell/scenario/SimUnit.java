@@ -32,7 +32,7 @@ public record SimUnit(
     private static final double MAX_MILLIS = 3_600_000;
 
     static final List<String> COLUMNS =
-            Stream.concat(FleetRow.COLUMNS.stream(), SIM_COLUMNS.stream()).toList();
+            Stream.concat(FleetRow.ALL_COLUMNS.stream(), SIM_COLUMNS.stream()).toList();
 
     static SimUnit parse(FleetRow nameplate, Table row) {
         return new SimUnit(

@@ -1,5 +1,6 @@
 package tidewell.catalog.desk;
 
+import static tidewell.input.FleetRow.millis;
 import static tidewell.input.FleetRow.thousandths;
 
 import java.io.Reader;
@@ -130,6 +131,12 @@ final class Sheets {
         given(row, "discharge_kw", column -> thousandths(row, column, FleetRow.MAX_RATING_KW), edit::setDischargeW);
         given(row, "charge_kw", column -> thousandths(row, column, FleetRow.MAX_RATING_KW), edit::setChargeW);
         given(row, "capacity_kwh", column -> thousandths(row, column, FleetRow.MAX_CAPACITY_KWH), edit::setCapacityWh);
+        given(row, "meter_lag_ms", column -> millis(row, column, FleetRow.MAX_METER_LAG_MILLIS), edit::setMeterLagMs);
+        given(
+                row,
+                "command_gap_ms",
+                column -> millis(row, column, FleetRow.MAX_COMMAND_GAP_MILLIS),
+                edit::setCommandGapMs);
         given(row, "owner", column -> row.text(column).equals(NO_OWNER) ? "" : row.name(column), edit::setOwner);
         given(
                 row,

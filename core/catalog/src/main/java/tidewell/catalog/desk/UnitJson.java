@@ -25,11 +25,27 @@ record UnitJson(
         String standing,
         int slot,
         @Nullable String movingTo,
-        boolean superseded) {
-    static final List<String> EDITABLE =
-            List.of("pool", "maker", "link", "discharge_kw", "charge_kw", "capacity_kwh", "owner", "standing");
-    static final List<String> COLUMNS = Stream.of(List.of("unit"), EDITABLE, List.of("slot", "moving_to", "superseded"))
-            .flatMap(List::stream)
+        boolean superseded,
+        int meterLagMs,
+        int commandGapMs) {
+    static final List<String> COLUMNS = List.of(
+            "unit",
+            "pool",
+            "maker",
+            "link",
+            "discharge_kw",
+            "charge_kw",
+            "capacity_kwh",
+            "owner",
+            "standing",
+            "slot",
+            "moving_to",
+            "superseded",
+            "meter_lag_ms",
+            "command_gap_ms");
+    static final List<String> EDITABLE = COLUMNS.stream()
+            .filter(column ->
+                    !List.of("unit", "slot", "moving_to", "superseded").contains(column))
             .toList();
 
     /** {@code nextSlot} is where the listing goes on, and is left out at its end. */
@@ -49,7 +65,9 @@ record UnitJson(
                         standing,
                         slot,
                         movingTo,
-                        superseded)
+                        superseded,
+                        meterLagMs,
+                        commandGapMs)
                 .map(Columns::text)
                 .toList();
     }
@@ -69,6 +87,8 @@ record UnitJson(
                 Words.of(unit.getStanding()),
                 unit.getSlot(),
                 row.hasTransfer() ? row.getTransfer().getPool() : null,
-                row.getSuperseded());
+                row.getSuperseded(),
+                unit.getMeterLagMs(),
+                unit.getCommandGapMs());
     }
 }

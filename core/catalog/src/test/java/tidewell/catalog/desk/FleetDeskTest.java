@@ -102,6 +102,15 @@ class FleetDeskTest {
     }
 
     @Test
+    void aUnitKeepsItsMeterLagAndCommandGapUntilTheyAreChanged() throws IOException {
+        String table = HEADER.strip() + ",meter_lag_ms,command_gap_ms\nu1,north,m1,cloud,5,5,10,750,5000\n";
+        assertThat(run("units", "apply", file(table))).endsWith("1 enrolled\n");
+        assertThat(run("units", "change", "u1", "meter_lag_ms=0")).contains("1 changed");
+        assertThat(run("units", "list", "north")).endsWith(",false,0,5000\n");
+        assertThat(run("units", "apply", file(table), "--dry-run")).contains("meter_lag_ms 0 -> 750");
+    }
+
+    @Test
     void whatASpreadsheetAddedOrSpoiltIsNotTakenForData() throws IOException {
         assertThat(run("pools", "apply", file("pool,sold_kw\neast,5\nTotal,5\n")))
                 .contains("refused", "line 3", "spreadsheet's sum");
@@ -125,7 +134,7 @@ class FleetDeskTest {
                 """;
         assertThat(run("units", "apply", file(saved))).endsWith("1 enrolled\n");
         assertThat(run("units", "list", "north"))
-                .endsWith("u2,north,m2,direct,7.5,6,13.5,\"M\u00fcller; S\u00f6hne\",active,0,,false\n");
+                .endsWith("u2,north,m2,direct,7.5,6,13.5,\"M\u00fcller; S\u00f6hne\",active,0,,false,0,0\n");
     }
 
     @ParameterizedTest
@@ -161,8 +170,8 @@ class FleetDeskTest {
     @Test
     void anExportThatHoldsTwoSpellingsIsRestoredAndCanBeMended() throws IOException {
         String export = run("units", "list") + """
-                u1,north,Acme,cloud,5,5,10,7,active,0,,false
-                u2,north,ACME,cloud,5,5,10,,active,1,,false
+                u1,north,Acme,cloud,5,5,10,7,active,0,,false,0,0
+                u2,north,ACME,cloud,5,5,10,,active,1,,false,0,0
                 """;
         assertThat(run("units", "apply", file(export))).endsWith("2 enrolled\n");
         assertThat(run("units", "list")).isEqualTo(export);
@@ -228,7 +237,7 @@ class FleetDeskTest {
                 .mapToObj(i -> "u" + i + ",north,m1,cloud,5,5,10\n")
                 .collect(Collectors.joining());
         assertThat(run("units", "apply", file(HEADER + rows))).contains("... and 10488 more");
-        assertThat(run("units", "list", "north")).hasLineCount(10_501).endsWith("active,10499,,false\n");
+        assertThat(run("units", "list", "north")).hasLineCount(10_501).endsWith("active,10499,,false,0,0\n");
     }
 
     @Test

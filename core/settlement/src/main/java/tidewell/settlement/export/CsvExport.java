@@ -86,7 +86,8 @@ public final class CsvExport {
     /** The fleet as a table that enrols each unit in the slot that it has now. */
     public static void units(String pool, List<Unit> bySlot, OutputStream out) {
         var table = TableWriter.to(
-                out, "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded");
+                out,
+                "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms");
         for (Unit unit : bySlot) {
             table.text(unit.getName());
             table.text(pool).text(unit.getMaker()).text(unit.getDirect() ? "direct" : "cloud");
@@ -95,8 +96,8 @@ public final class CsvExport {
                     .number(kilo(unit.getCapacityWh()));
             table.text(unit.getOwner()).text(Words.of(unit.getStanding()));
             // The name of a retired slot may be in service in another.
-            table.text(Boolean.toString(unit.getStanding() == Unit.Standing.RETIRED))
-                    .endRow();
+            table.text(Boolean.toString(unit.getStanding() == Unit.Standing.RETIRED));
+            table.whole(unit.getMeterLagMs()).whole(unit.getCommandGapMs()).endRow();
         }
         table.flush();
     }
