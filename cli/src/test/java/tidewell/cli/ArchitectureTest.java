@@ -70,6 +70,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void estimatesKnowNothingOfWhatIsDoneWithThem() {
+        noClasses()
+                .that()
+                .resideInAPackage("tidewell.planner.estimate")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("tidewell.planner", "tidewell.planner.control", "tidewell.planner.proof")
+                .check(PRODUCT);
+    }
+
+    @Test
     void theDispatcherNeverSeesTheSimulatorsTruth() {
         noClasses()
                 .that()
@@ -109,7 +120,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(
                         "tidewell.agent",
-                        "tidewell.planner",
+                        "tidewell.planner..",
                         "tidewell.dispatch",
                         "tidewell.replication",
                         "tidewell.simulator")

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import tidewell.planner.estimate.Maker;
+import tidewell.planner.estimate.TrackedUnit;
 
 /** Works out a pool's figures for the people who watch it. */
 final class Census {

@@ -4,6 +4,21 @@ import java.nio.FloatBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import tidewell.planner.control.Allocator;
+import tidewell.planner.control.Course;
+import tidewell.planner.control.Forecast;
+import tidewell.planner.control.Holds;
+import tidewell.planner.control.Survey;
+import tidewell.planner.control.Targets;
+import tidewell.planner.control.UnitTable;
+import tidewell.planner.estimate.CommandDelays;
+import tidewell.planner.estimate.Makers;
+import tidewell.planner.estimate.Response;
+import tidewell.planner.estimate.SuddenLoss;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.Trajectory;
+import tidewell.planner.proof.PowerBounds;
+import tidewell.planner.proof.Verdict;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
@@ -55,13 +70,13 @@ final class PredictivePlanner implements Planner {
     private final List<TrackedUnit> units = new ArrayList<>();
     private final Makers makers = new Makers();
     private final Targets targets = new Targets();
-    private final Lateness lateness = new Lateness();
-    private final Sheet sheet = new Sheet(units, makers);
-    private final Witness witness = new Witness();
-    private final Slump slump = new Slump();
-    private final Stretch stretch = new Stretch();
+    private final CommandDelays delays = new CommandDelays();
+    private final UnitTable table = new UnitTable(units, makers);
+    private final PowerBounds bounds = new PowerBounds();
+    private final SuddenLoss suddenLoss = new SuddenLoss();
+    private final Trajectory trajectory = new Trajectory();
     private final Response.Prediction prediction = new Response.Prediction();
-    private final Inbox inbox = new Inbox(units, sheet, this::read);
+    private final ReportBatch batch = new ReportBatch(units, table, this::read);
     private final Survey survey;
     private final Allocator allocator;
 
@@ -82,15 +97,15 @@ final class PredictivePlanner implements Planner {
     private boolean offCourse;
 
     PredictivePlanner(Substitution substitution) {
-        survey = new Survey(substitution, sheet);
-        allocator = new Allocator(survey, targets, lateness);
+        survey = new Survey(substitution, table);
+        allocator = new Allocator(survey, targets, delays);
     }
 
     @Override
     public void enrol(PoolSettings settings, List<Unit> changed) {
-        inbox.read();
+        batch.read();
         this.settings = settings;
-        lateness.settings(settings);
+        delays.settings(settings);
         allocator.sold(settings.getSoldW());
         surveyOutdated = true;
         for (Unit unit : changed) {
@@ -100,35 +115,35 @@ final class PredictivePlanner implements Planner {
                         .setMaker(unit.getMaker())
                         .setStanding(Unit.Standing.RETIRED)
                         .build();
-                sheet.outdate(units.size());
+                table.outdate(units.size());
                 units.add(track(units.size() == unit.getSlot() ? unit : vacant));
             }
             if (!units.get(unit.getSlot()).amend(unit)) {
                 units.set(unit.getSlot(), track(unit));
             }
-            sheet.outdate(unit.getSlot());
+            table.outdate(unit.getSlot());
         }
-        sheet.enrolled(settings.getSoldW());
+        table.enrolled(settings.getSoldW());
     }
 
     private TrackedUnit track(Unit unit) {
-        return new TrackedUnit(unit, makers.enrolled(unit.getMaker()), lateness);
+        return new TrackedUnit(unit, makers.enrolled(unit.getMaker()), delays);
     }
 
     @Override
     public void heard(Report report, long heardMillis) {
-        inbox.add(report, seconds(heardMillis));
+        batch.add(report, seconds(heardMillis));
     }
 
     private void read(Report report, double atSeconds) {
         if (atSeconds > heardSeconds) {
             heardSeconds = atSeconds;
-            witness.advanceTo(atSeconds);
+            bounds.advanceTo(atSeconds);
         }
         TrackedUnit unit = units.get(report.getSlot());
-        surprisedWatts += unit.heard(report, atSeconds, stretch, prediction, witness, slump);
+        surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, bounds, suddenLoss);
         unit.maker.unitHeard(unit.link);
-        sheet.changed(unit, atSeconds);
+        table.changed(unit, atSeconds);
     }
 
     @Override
@@ -138,37 +153,38 @@ final class PredictivePlanner implements Planner {
 
     @Override
     public void linkClosed(int slot, long nowMillis) {
-        inbox.read();
+        batch.read();
         units.get(slot).link.closed();
-        sheet.changed(units.get(slot), seconds(nowMillis));
+        table.changed(units.get(slot), seconds(nowMillis));
     }
 
     @Override
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
-        inbox.read();
+        batch.read();
         commandedSeconds = seconds(nowMillis);
-        sheet.inUse(commandedSeconds < ledSeconds + LEADS_SECONDS);
-        lateness.sent(setpoints.getFenceMs(), commandedSeconds);
-        witness.commands.committed(stamp, commandedSeconds);
+        table.inUse(commandedSeconds < ledSeconds + LEADS_SECONDS);
+        delays.sent(setpoints.getFenceMs(), commandedSeconds);
+        bounds.commands.committed(stamp, commandedSeconds);
         for (int i = 0; i < setpoints.getSlotsCount(); i++) {
-            if (i % Inbox.BATCH == 0) {
-                inbox.fetchCommanded(setpoints::getSlots, i, Math.min(i + Inbox.BATCH, setpoints.getSlotsCount()));
+            if (i % ReportBatch.BATCH == 0) {
+                batch.fetchCommanded(
+                        setpoints::getSlots, i, Math.min(i + ReportBatch.BATCH, setpoints.getSlotsCount()));
             }
             TrackedUnit unit = units.get(setpoints.getSlots(i));
             unit.link.commandSent(commandedSeconds);
-            unit.orders.sent(
+            unit.commands.sent(
                     stamp,
                     setpoints.getWatts(i),
                     setpoints.getHoldMs(i) / 1e3,
                     commandedSeconds,
                     unit.link.latencySeconds());
-            sheet.changed(unit, commandedSeconds);
+            table.changed(unit, commandedSeconds);
         }
     }
 
     @Override
     public void commandsMissed(long nowMillis) {
-        witness.commands.missed(seconds(nowMillis));
+        bounds.commands.missed(seconds(nowMillis));
     }
 
     @Override
@@ -184,7 +200,7 @@ final class PredictivePlanner implements Planner {
             var unread = FloatBuffer.wrap(lessons);
             for (TrackedUnit unit : units.subList(fromSlot, toSlot)) {
                 unit.response.adoptIfSurer(unread);
-                sheet.outdate(unit.slot);
+                table.outdate(unit.slot);
             }
         }
     }
@@ -207,7 +223,7 @@ final class PredictivePlanner implements Planner {
         survey(nowSeconds, 0);
         // Renewals would only delay a new target's commands, unless they are late already.
         boolean round = nowSeconds > roundSeconds + 1.5 * Holds.ROUND_SECONDS;
-        var course = new Course(survey, targets, slump);
+        var course = new Course(survey, targets, suddenLoss);
         offCourse = course.scale() > LARGE_MOVE_BANDS;
         return finish(allocator.first(course, round), round);
     }
@@ -219,14 +235,14 @@ final class PredictivePlanner implements Planner {
             return Optional.empty();
         }
         lead(nowSeconds);
-        inbox.read();
-        witness.commands.coordinating(nowSeconds);
+        batch.read();
+        bounds.commands.coordinating(nowSeconds);
         boolean round = isRoundDue(nowSeconds);
         if (!round && !isWorthALook(nowSeconds)) {
             return Optional.empty();
         }
         survey(nowSeconds, 0);
-        var course = new Course(survey, targets, slump);
+        var course = new Course(survey, targets, suddenLoss);
         offCourse = course.needsSteering();
         boolean renewing = round || survey.isUrgent();
         if (!renewing && !offCourse) {
@@ -240,7 +256,7 @@ final class PredictivePlanner implements Planner {
 
     private void lead(double nowSeconds) {
         ledSeconds = nowSeconds;
-        sheet.inUse(true);
+        table.inUse(true);
     }
 
     /**
@@ -288,16 +304,16 @@ final class PredictivePlanner implements Planner {
                 && nowSeconds > reckonedSeconds + Math.max(CALM_SURVEY_SECONDS, surveyGapSeconds());
         if (lastCall || news) {
             catchUp(nowSeconds);
-            witness.reckon(sheet, nowSeconds, listenedSeconds(nowSeconds));
+            bounds.reckon(table, nowSeconds, listenedSeconds(nowSeconds));
             reckonedSeconds = nowSeconds;
         }
-        return Verdict.of(target.get(), survey, witness, lastCall);
+        return Verdict.of(target.get(), survey, bounds, lastCall);
     }
 
     @Override
     public Figures figures(long nowMillis) {
         double nowSeconds = seconds(nowMillis);
-        inbox.read();
+        batch.read();
         makers.judge(listenedSeconds(nowSeconds));
         var census = new Census(units, makers.byName(), nowSeconds, listenedSeconds(nowSeconds));
         boolean calm = Math.max(census.outOfReach(), survey.absentees.all.count()) <= FEW_OUT_OF_REACH * units.size();
@@ -310,7 +326,7 @@ final class PredictivePlanner implements Planner {
     }
 
     private void survey(double nowSeconds, double oldestSeconds) {
-        inbox.read();
+        batch.read();
         boolean commandedSince = oldestSeconds == 0 && commandedSeconds >= survey.nowSeconds();
         if (surveyOutdated || commandedSince || Math.abs(nowSeconds - survey.nowSeconds()) > oldestSeconds) {
             catchUp(nowSeconds);
@@ -325,7 +341,7 @@ final class PredictivePlanner implements Planner {
 
     private void catchUp(double nowSeconds) {
         makers.judge(listenedSeconds(nowSeconds));
-        sheet.bringUpToDate(nowSeconds);
+        table.bringUpToDate(nowSeconds);
     }
 
     private double listenedSeconds(double nowSeconds) {

@@ -1,14 +1,11 @@
 /**
- * Follows one pool's units and splits its targets. Nothing here has a socket, thread or clock.
+ * Follows one pool's units and splits its targets. Nothing here has a socket, thread or clock. This package has the
+ * {@code Planner} that others call, and the figures for people. Each package below reads only those above it:
  *
  * <ul>
- *   <li>Each report updates a {@code TrackedUnit}: its {@code Link}, {@code Orders}, {@code Charge}, {@code Meter} and
- *       learned {@code Response}. A {@code Scribe} writes the result as a flat row of the {@code Sheet}.
- *   <li>A {@code Survey} sorts the units into {@code Tier}s, and makes a {@code Forecast} of pool power.
- *   <li>The {@code Allocator} makes a revision. {@code Steering} moves each tier's {@code Lever} so that the forecast
- *       follows the {@code Course}, a {@code Split} shares each move among units, and {@code Outreach} deals with those
- *       that are out of reach.
- *   <li>The {@code Witness} keeps what the meters prove, and a {@code Verdict} on a target rests on that.
+ *   <li>{@code estimate} follows one unit at a time.
+ *   <li>{@code control} sums the units, steers the sum, and splits each move.
+ *   <li>{@code proof} keeps what the meters prove, and judges targets by it.
  * </ul>
  */
 package tidewell.planner;

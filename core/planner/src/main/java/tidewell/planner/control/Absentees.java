@@ -1,0 +1,186 @@
+package tidewell.planner.control;
+
+import tidewell.planner.Substitution;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.UnitLink;
+
+/** The units that a survey found out of reach, being silent or deaf, and what they are taken to deliver. */
+public final class Absentees {
+    /** A unit that has been silent this long, with nothing in force, has come to rest. */
+    private static final double AT_REST_SECONDS = 30;
+
+    /** After this long a silent unit's charge, and our reading of its clock, are too old to command it by. */
+    private static final double LONGEST_BLIND_SECONDS = 300;
+
+    public final Slots all = new Slots();
+
+    /** Those that are steered as if they heard. */
+    final Slots steeredBlind = new Slots();
+
+    /** Those that may hear, and that are deaf or whose newest command is not what they are presumed to do. */
+    final Slots astray = new Slots();
+
+    private final Substitution substitution;
+    private final UnitTable table;
+    private final Silences silences = new Silences();
+    private final Blindness blindness = new Blindness();
+    private final Presumption presumption = new Presumption();
+
+    private double nowSeconds;
+    private double listenedSeconds;
+    private double upWatts;
+    private double downWatts;
+    private double idleUpWatts;
+    private double idleDownWatts;
+    private double swingIfHearingWatts;
+    private double heldWatts;
+    private double deafWatts;
+
+    Absentees(Substitution substitution, UnitTable table) {
+        this.substitution = substitution;
+        this.table = table;
+    }
+
+    void clear(double nowSeconds, double listenedSeconds) {
+        this.nowSeconds = nowSeconds;
+        this.listenedSeconds = listenedSeconds;
+        all.clear();
+        steeredBlind.clear();
+        astray.clear();
+        silences.clear(nowSeconds);
+        upWatts = downWatts = idleUpWatts = idleDownWatts = swingIfHearingWatts = heldWatts = deafWatts = 0;
+    }
+
+    public void add(int slot) {
+        all.add(slot);
+        upWatts += table.value(slot, UnitTable.UP_WATTS);
+        downWatts += table.value(slot, UnitTable.DOWN_WATTS);
+        swingIfHearingWatts += swingIfHearingWatts(slot);
+        if (!isAnswering(slot)) {
+            silences.add(table.seconds(slot, UnitTable.HEARD));
+        }
+    }
+
+    /**
+     * Once all are added, decides which are steered blind, and adds the power of the others to a forecast: the doubtful
+     * one if their silence is unexplained, and so may be a trip.
+     */
+    void presume(double swingWithinReachWatts, double heardSeconds, Forecast certain, Forecast doubtful) {
+        blindness.judge(swingWithinReachWatts, swingIfHearingWatts, heardSeconds, nowSeconds);
+        // A unit that was lost before the rest stays lost, unless there is little else to steer.
+        boolean olderLossesToo = isBlind() && swingOfOlderLossesWatts() > swingIfHearingWatts / 2;
+        for (int i = 0; i < all.count(); i++) {
+            int slot = all.get(i);
+            boolean atRest = table.seconds(slot, UnitTable.REPORTED) < nowSeconds - AT_REST_SECONDS;
+            if (isBlind() && mayHear(slot) && (olderLossesToo || !isOlderLoss(slot))) {
+                steeredBlind.add(slot);
+                boolean lasts = table.seconds(slot, UnitTable.HELD_UNTIL) > nowSeconds + Survey.TAKES_EFFECT_SECONDS;
+                hold(slot, lasts ? table.value(slot, UnitTable.HELD_WATTS) : 0);
+            } else if (!atRest || mayHear(slot)) {
+                presume(table.unit(slot), atRest, certain, doubtful);
+            }
+        }
+    }
+
+    private void presume(TrackedUnit unit, boolean atRest, Forecast certain, Forecast doubtful) {
+        UnitLink link = unit.link;
+        boolean answering = isAnswering(unit.slot);
+        if (atRest || !link.isDatable()) {
+            unit.cutSeconds = Double.NEGATIVE_INFINITY;
+        } else if (silences.isRecent(link.heardSeconds()) || unit.cutSeconds < link.heardSeconds()) {
+            unit.cutSeconds = link.cutSeconds(silences.beganSeconds(link.heardSeconds()));
+        }
+        if (!unit.presumedTripped && !answering && !isBlind() && seemsTripped(unit)) {
+            unit.presumedTripped = true;
+            table.changed(unit, nowSeconds);
+        }
+        presumption.of(unit, nowSeconds);
+        if (!atRest && !unit.presumedTripped) {
+            boolean explained = answering || link.isClosed() || unit.maker.isCloudDown();
+            (explained ? certain : doubtful)
+                    .add(unit.response, presumption.trajectory, unit.watts(), link.reportSeconds());
+            hold(unit.slot, presumption.heldWatts());
+        }
+        if (mayHear(unit.slot)) {
+            if (answering || !presumption.isOrdered()) {
+                astray.add(unit.slot);
+            }
+            if (presumption.heldWatts() == 0) {
+                idleUpWatts += table.value(unit.slot, UnitTable.UP_WATTS);
+                idleDownWatts += table.value(unit.slot, UnitTable.DOWN_WATTS);
+            }
+        }
+    }
+
+    private void hold(int slot, double setpointWatts) {
+        if (isAnswering(slot)) {
+            deafWatts += setpointWatts;
+        } else {
+            heldWatts += setpointWatts;
+        }
+    }
+
+    private boolean seemsTripped(TrackedUnit unit) {
+        return switch (substitution) {
+            case AT_ONCE -> true;
+            case AT_HOLD_END -> false;
+            case BY_EVIDENCE -> !unit.link.isClosed() && unit.maker.hasLostItsUnits();
+        };
+    }
+
+    private double swingOfOlderLossesWatts() {
+        double watts = 0;
+        for (int i = 0; i < all.count(); i++) {
+            watts += isOlderLoss(all.get(i)) ? swingIfHearingWatts(all.get(i)) : 0;
+        }
+        return watts;
+    }
+
+    private boolean isOlderLoss(int slot) {
+        return blindness.isOlderLoss(table.seconds(slot, UnitTable.HEARD));
+    }
+
+    private double swingIfHearingWatts(int slot) {
+        return mayHear(slot) ? table.value(slot, UnitTable.UP_WATTS) + table.value(slot, UnitTable.DOWN_WATTS) : 0;
+    }
+
+    boolean mayHear(int slot) {
+        return !table.is(slot, UnitTable.CLOSED)
+                && table.seconds(slot, UnitTable.REPORTED) > nowSeconds - LONGEST_BLIND_SECONDS;
+    }
+
+    public boolean isAnswering(int slot) {
+        return table.isAnswering(slot, listenedSeconds);
+    }
+
+    /** Whether all the units that fell silent together with this one have been noticed by now. */
+    boolean isDated(TrackedUnit unit) {
+        return unit.maker.isQuiet()
+                || listenedSeconds
+                        > unit.link.heardSeconds() + unit.link.patienceSeconds() + UnitLink.REPORT_PERIOD_SECONDS;
+    }
+
+    boolean isBlind() {
+        return blindness.isBlind();
+    }
+
+    /** The sum of the setpoints that silent units are thought still to follow. */
+    public double heldWatts() {
+        return heldWatts;
+    }
+
+    /** The same for deaf units. */
+    double deafWatts() {
+        return deafWatts;
+    }
+
+    /** What they could deliver in the direction of the sign, if they were within reach. */
+    public double usableWatts(int sign) {
+        return sign > 0 ? upWatts : downWatts;
+    }
+
+    /** The part of that on units which may hear, and are presumed to have no setpoint. */
+    double idleWatts(int sign) {
+        return sign > 0 ? idleUpWatts : idleDownWatts;
+    }
+}

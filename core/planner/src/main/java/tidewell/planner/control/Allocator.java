@@ -1,0 +1,161 @@
+package tidewell.planner.control;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import tidewell.planner.Plan;
+import tidewell.planner.estimate.CommandDelays;
+
+/** Turns a survey and a course into one revision: it steers the tiers, splits their moves, and accounts for the sum. */
+public final class Allocator {
+    /** Between rounds, a correction smaller than this share of the band is not worth a revision. */
+    private static final double LEAST_CORRECTION = 0.2;
+
+    /** Setpoints are whole watts and gains differ, so steering keeps further inside the band than the plan must. */
+    private static final double STEERED_BAND_SHARE = 0.8;
+
+    private static final double ALLOCATED_BAND_SHARE = 0.98;
+
+    /** How much more {@link Course#risk} is borne to spare the operator a notice. */
+    private static final double BEARABLE_RISK = 0.05;
+
+    /** What has been asked for this long is a base that slow units can carry. */
+    private static final double LASTING_SECONDS = 25;
+
+    private final Survey survey;
+    private final Targets targets;
+    private final CommandDelays delays;
+    private final Commands commands = new Commands();
+    private final Split split;
+    private final Outreach outreach = new Outreach(commands);
+
+    private double soldWatts = 1;
+
+    public Allocator(Survey survey, Targets targets, CommandDelays delays) {
+        this.survey = survey;
+        split = new Split(survey.table, commands, delays);
+        this.targets = targets;
+        this.delays = delays;
+    }
+
+    public void sold(long watts) {
+        soldWatts = (double) Math.max(1, watts);
+    }
+
+    /**
+     * The first split of a target. Its setpoints sum to the target within the band, unless that would put delivery at
+     * risk: when silent units still carry part of it, slow ones are on their way, or the units give much less than
+     * asked.
+     */
+    public Plan first(Course course, boolean round) {
+        Targets.Target target = targets.newest();
+        List<Lever> levers = levers(course, round);
+        Steering.Moves free = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+        double gain = meanGain(levers);
+        double toTarget = (target.watts - survey.allocatedWatts()) / target.bandWatts * gain;
+        boolean leansOnSilentUnits = Math.abs(survey.absentees.heldWatts()) > target.bandWatts;
+        Steering.Moves summed = leansOnSilentUnits || Math.abs(free.sum() - toTarget) <= STEERED_BAND_SHARE
+                ? free
+                : Steering.solve(course, levers, toTarget - STEERED_BAND_SHARE, toTarget + STEERED_BAND_SHARE);
+        boolean keepSum = !leansOnSilentUnits && summed.risk() <= free.risk() + BEARABLE_RISK;
+        Split.Upkeep upkeep = round ? Split.Upkeep.ROUND : Split.Upkeep.OVERDUE;
+        double[] moves = (keepSum ? summed : free).bands();
+        double allocatedWatts = share(levers, moves, upkeep);
+        double off = (allocatedWatts - target.watts) / target.bandWatts;
+        if (keepSum
+                && Math.abs(off) > ALLOCATED_BAND_SHARE
+                && trim(levers, moves, gain * (Math.copySign(STEERED_BAND_SHARE, off) - off))) {
+            commands.clear();
+            allocatedWatts = share(levers, moves, upkeep);
+        }
+        if (commands.isEmpty()) {
+            // A few commands show that the way to the units works, and how long it takes, for every target.
+            allocatedWatts = share(levers, moves, Split.Upkeep.A_FEW);
+        }
+        return account(allocatedWatts);
+    }
+
+    private static double meanGain(List<Lever> levers) {
+        double swingWatts =
+                levers.stream().mapToDouble(lever -> lever.tier.swingWatts()).sum();
+        return levers.stream()
+                .mapToDouble(lever -> lever.tier.gain() * lever.tier.swingWatts() / swingWatts)
+                .sum();
+    }
+
+    private List<Lever> levers(Course course, boolean round) {
+        List<Tier> movable = Arrays.stream(survey.tiers)
+                .filter(tier -> tier.swingWatts() > 0)
+                .toList();
+        double lastingShare = targets.lastingWatts(survey.nowSeconds() - LASTING_SECONDS) / soldWatts;
+        return Lever.of(
+                movable, course, targets.newest(), new Duties(movable, targets.newest().watts, lastingShare), round);
+    }
+
+    /** Adds to the move of the quickest tier that has room, and says whether there was one. */
+    private static boolean trim(List<Lever> levers, double[] moves, double bands) {
+        for (int lever = 0; lever < moves.length; lever++) {
+            if (levers.get(lever).within(moves[lever] + bands) == moves[lever] + bands) {
+                moves[lever] += bands;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A later split of the same target. Unless units are to be renewed anyway, a small one is left out. */
+    public Optional<Plan> correction(Course course, boolean round, boolean renewing) {
+        List<Lever> levers = levers(course, round);
+        Steering.Moves moves = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+        return renewing || Math.abs(moves.sum()) >= LEAST_CORRECTION
+                ? Optional.of(account(share(levers, moves.bands(), round ? Split.Upkeep.ROUND : Split.Upkeep.RENEWALS)))
+                : Optional.empty();
+    }
+
+    /** Returns the sum of the setpoints that will then be in force on answering units. */
+    private double share(List<Lever> levers, double[] moves, Split.Upkeep upkeep) {
+        double bandWatts = targets.newest().bandWatts;
+        double allocatedWatts = survey.allocatedWatts();
+        int lever = 0;
+        for (Tier tier : survey.tiers) {
+            boolean steered = lever < moves.length && levers.get(lever).tier == tier;
+            double moveWatts = steered ? moves[lever++] * bandWatts : 0;
+            if (tier.count > 0) {
+                allocatedWatts += split.share(tier, moveWatts, upkeep, bandWatts, survey.nowSeconds());
+            }
+        }
+        return allocatedWatts;
+    }
+
+    private Plan account(double steeredWatts) {
+        Targets.Target target = targets.newest();
+        double allocatedWatts = steeredWatts;
+        double heldWatts = survey.absentees.heldWatts();
+        if (survey.absentees.isBlind()) {
+            heldWatts = askedOfSilentUnitsWatts();
+            allocatedWatts -= heldWatts;
+        } else {
+            outreach.reachOut(survey, target);
+        }
+        double restWatts = target.watts - allocatedWatts - heldWatts;
+        // The three figures are rounded apart, and their sum must still be within the band.
+        boolean placed = Math.abs(restWatts) + 2 < ALLOCATED_BAND_SHARE * target.bandWatts;
+        return new Plan(
+                commands.take(delays.wantedFenceMillis()),
+                Math.round(allocatedWatts),
+                Math.round(heldWatts),
+                placed ? 0 : Math.round(restWatts));
+    }
+
+    private double askedOfSilentUnitsWatts() {
+        Slots steered = survey.absentees.steeredBlind;
+        double watts = 0;
+        for (int i = 0; i < steered.count(); i++) {
+            int slot = steered.get(i);
+            if (!survey.absentees.isAnswering(slot)) {
+                watts += commands.wattsOr(slot, survey.table.value(slot, UnitTable.SETPOINT_WATTS));
+            }
+        }
+        return watts;
+    }
+}

@@ -1,0 +1,43 @@
+package tidewell.planner.control;
+
+import tidewell.planner.estimate.UnitLink;
+
+/**
+ * Whether nearly all units are out of reach. No substitute could cover for them, and the fault may well be on our side,
+ * so they are steered as if they heard.
+ *
+ * <p>Units report at different moments, so such a silence is noticed bit by bit, and ends bit by bit. Neither edge may
+ * be taken for the loss of a part, or the rest would be moved to make up for power that is still there.
+ */
+final class Blindness {
+    /** The pool is blind when the power within reach is less than this share of the power that is not. */
+    private static final double SHARE_WITHIN_REACH = 0.25;
+
+    /** Within this time every unit with a working link is heard. */
+    private static final double ROLL_CALL_SECONDS = 1.5 * UnitLink.REPORT_PERIOD_SECONDS;
+
+    /** A silence is noticed within this time. */
+    private static final double NOTICED_SECONDS = 2.5;
+
+    private boolean blind;
+    private double beganSeconds;
+    private double endsSeconds = Double.NEGATIVE_INFINITY;
+
+    /** Takes the swing of the units within reach and out of it, and when any unit was last heard. */
+    void judge(double withinWatts, double outWatts, double heardSeconds, double nowSeconds) {
+        if (withinWatts < SHARE_WITHIN_REACH * outWatts || nowSeconds > heardSeconds + ROLL_CALL_SECONDS) {
+            beganSeconds = blind ? beganSeconds : heardSeconds;
+            endsSeconds = nowSeconds + ROLL_CALL_SECONDS;
+        }
+        blind = nowSeconds < endsSeconds;
+    }
+
+    boolean isBlind() {
+        return blind;
+    }
+
+    /** Whether a link that was last heard then was lost so long before the rest that it has a fault of its own. */
+    boolean isOlderLoss(double heardSeconds) {
+        return heardSeconds < beganSeconds - NOTICED_SECONDS;
+    }
+}

@@ -1,0 +1,47 @@
+package tidewell.planner.control;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import tidewell.protocol.log.Setpoints;
+
+/** Gathers one revision's commands, which come in any order and leave by rising slot. */
+final class Commands {
+    private static final int SHORTEST_HOLD_MILLIS = 50;
+
+    private final BitSet slots = new BitSet();
+    private int[] watts = {};
+    private int[] holdMillis = {};
+
+    void add(int slot, int setpointWatts, double holdSeconds) {
+        if (slot >= watts.length) {
+            watts = Arrays.copyOf(watts, 2 * slot + 1);
+            holdMillis = Arrays.copyOf(holdMillis, watts.length);
+        }
+        slots.set(slot);
+        watts[slot] = setpointWatts;
+        // Whole hundredths of a second are as good, and take less room in the record.
+        holdMillis[slot] = Math.max(SHORTEST_HOLD_MILLIS, 10 * (int) Math.rint(holdSeconds * 100));
+    }
+
+    double wattsOr(int slot, double uncommandedWatts) {
+        return slots.get(slot) ? watts[slot] : uncommandedWatts;
+    }
+
+    boolean isEmpty() {
+        return slots.isEmpty();
+    }
+
+    void clear() {
+        slots.clear();
+    }
+
+    /** Returns the commands, and starts afresh. */
+    Setpoints take(int fenceMillis) {
+        Setpoints.Builder setpoints = Setpoints.newBuilder().setFenceMs(fenceMillis);
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            setpoints.addSlots(slot).addWatts(watts[slot]).addHoldMs(holdMillis[slot]);
+        }
+        slots.clear();
+        return setpoints.build();
+    }
+}

@@ -1,0 +1,211 @@
+package tidewell.planner.control;
+
+import static tidewell.planner.control.Forecast.STEPS;
+import static tidewell.planner.control.Forecast.STEP_SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidewell.planner.estimate.SuddenLoss;
+
+/**
+ * What is wanted of the pool's power over the next seconds, as a cost: stay in the corridor, reach each open target in
+ * time, and otherwise be near the newest one. Power is in bands of the newest target, and counts from that target.
+ */
+public final class Course {
+    /** Steering keeps to this share of the band, and leaves the rest for what the forecast gets wrong. */
+    private static final double BAND_SHARE = 0.3;
+
+    /** Deadlines are taken to come this much sooner, and the corridor to narrow this much sooner. */
+    private static final double EARLY_SECONDS = 0.4;
+
+    // Against a weight of 1 for each second spent one band from the target.
+    private static final double CORRIDOR_WEIGHT = 30;
+    private static final double REACH_WEIGHT = 30;
+
+    /** A target reached this long before its deadline can be proved by the meters in time to spare a notice. */
+    private static final double PROOF_SECONDS = 1.6;
+
+    private static final double PROOF_WEIGHT = 2;
+
+    /** Commands hardly change power up to this step. */
+    private static final int LAST_FIXED_STEP = 4;
+
+    /** A course that is off by less than this many bands can wait for the next round. */
+    private static final double NEGLIGIBLE = 0.1;
+
+    /** The furthest that the aim leans, in bands, toward covering units that may have tripped. */
+    private static final double HEDGE = 0.3;
+
+    /**
+     * The aim goes ahead to where the next target is expected by so many bands at most, and so long after it is due.
+     */
+    private static final double LEAD_BANDS = 1.5;
+
+    private static final double LEAD_AFTER_SECONDS = 0.15;
+
+    /** The corridor gives way to that by this much of the band, so that a wrong guess still leaves power inside it. */
+    private static final double LEAD_BAND_SHARE = 0.4;
+
+    /** When the planned moves are made, from now. */
+    private static final double[] MOVE_SECONDS = {0, 0.5, 1, 2};
+
+    /**
+     * While holds run out, revisions follow each other closely. A first move that was sized to last half a second would
+     * be topped up well before then, each time, and the substitutes would run ahead of the loss.
+     */
+    private static final double[] CLOSE_MOVE_SECONDS = {0, 0.3, 0.6, 1, 2};
+
+    /** Power should come to {@code level}, moving in the direction of the sign, at some step up to the last. */
+    private record Reach(Targets.Target target, int sign, double level, int lastStep, double weight) {}
+
+    private final Targets.Target target;
+    private final double[] free = new double[STEPS + 1];
+    private final double[] aim = new double[STEPS + 1];
+    private final double[] low = new double[STEPS + 1];
+    private final double[] high = new double[STEPS + 1];
+    private final List<Reach> reaches = new ArrayList<>();
+    private final double scale;
+    private final double[] moveSeconds;
+
+    public Course(Survey survey, Targets targets, SuddenLoss suddenLoss) {
+        target = targets.newest();
+        double unseenLossWatts = suddenLoss.unseenWatts(survey.nowSeconds());
+        double furthest = 1;
+        for (int step = 0; step <= STEPS; step++) {
+            double atSeconds = survey.nowSeconds() + step * STEP_SECONDS + EARLY_SECONDS;
+            free[step] = bands(survey.watts()[step] - unseenLossWatts);
+            aim[step] = Math.clamp(survey.doubtfulWatts()[step] / target.bandWatts / 2, -HEDGE, HEDGE);
+            low[step] = bands(targets.edgeWatts(-1, BAND_SHARE, atSeconds)) + Math.min(0, aim[step]);
+            high[step] = bands(targets.edgeWatts(1, BAND_SHARE, atSeconds)) + Math.max(0, aim[step]);
+            furthest = Math.max(furthest, step <= LAST_FIXED_STEP ? 0 : Math.abs(free[step]));
+        }
+        scale = furthest;
+        lead(targets, survey.nowSeconds());
+        moveSeconds = Math.abs(survey.absentees.heldWatts()) > target.bandWatts ? CLOSE_MOVE_SECONDS : MOVE_SECONDS;
+        for (Targets.Target open : targets.open(survey.nowSeconds())) {
+            addReach(open, open.deadlineSeconds - EARLY_SECONDS - survey.nowSeconds(), REACH_WEIGHT);
+            addReach(open, open.deadlineSeconds - PROOF_SECONDS - survey.nowSeconds(), PROOF_WEIGHT);
+        }
+    }
+
+    /** Units take longer to start than is left until the next target, so they can set out for it before it has come. */
+    private void lead(Targets targets, double nowSeconds) {
+        double untilSeconds = targets.nextDueSeconds() - nowSeconds;
+        double lead = Math.clamp(targets.nextStepWatts() / target.bandWatts, -LEAD_BANDS, LEAD_BANDS);
+        double leeway = Math.clamp(lead, -LEAD_BAND_SHARE, LEAD_BAND_SHARE);
+        for (int step = STEPS; untilSeconds > 0 && step * STEP_SECONDS > untilSeconds + LEAD_AFTER_SECONDS; step--) {
+            aim[step] += lead;
+            low[step] = Math.min(low[step], leeway - BAND_SHARE);
+            high[step] = Math.max(high[step], leeway + BAND_SHARE);
+        }
+    }
+
+    private void addReach(Targets.Target open, double withinSeconds, double weight) {
+        int sign = open.stillToGo(1.5 * BAND_SHARE * open.bandWatts);
+        int lastStep = Math.min(STEPS, (int) (withinSeconds / STEP_SECONDS));
+        if (sign != 0 && lastStep > 0) {
+            double level = bands(open.watts - sign * BAND_SHARE * open.bandWatts);
+            reaches.add(new Reach(open, sign, level, lastStep, weight));
+        }
+    }
+
+    private double bands(double watts) {
+        return (watts - target.watts) / target.bandWatts;
+    }
+
+    /** Power at each step if nothing is moved. */
+    double[] free() {
+        return free;
+    }
+
+    /** When the moves of a plan are made, from now. */
+    double[] moveSeconds() {
+        return moveSeconds;
+    }
+
+    /** How far power has to go, and at least one band. Costs that are divided by it grow in step with the move. */
+    public double scale() {
+        return scale;
+    }
+
+    /** Whether power would leave the corridor or miss a target, at a time that a command could still change. */
+    public boolean needsSteering() {
+        for (int step = LAST_FIXED_STEP - 1; step <= STEPS / 2; step++) {
+            if (Math.abs(outside(free, step)) > NEGLIGIBLE) {
+                return true;
+            }
+        }
+        return reaches.stream().anyMatch(reach -> reach.lastStep < STEPS / 2 && gap(reach, free) > NEGLIGIBLE);
+    }
+
+    /** How far a path goes beyond the share of the band that steering keeps to, in band-seconds, or falls short. */
+    double risk(double[] path) {
+        double risk = 0;
+        for (int step = 0; step <= STEPS; step++) {
+            risk += STEP_SECONDS * Math.abs(outside(path, step));
+        }
+        for (Reach reach : reaches) {
+            risk += reach.weight == REACH_WEIGHT ? Math.max(0, gap(reach, path)) : 0;
+        }
+        return risk;
+    }
+
+    /** Stops trying for older targets that this path still misses, and says whether there were any. */
+    boolean giveUp(double[] path) {
+        List<Targets.Target> lost = reaches.stream()
+                .filter(reach -> reach.weight == REACH_WEIGHT && reach.target != target)
+                .filter(reach -> gap(reach, path) * target.bandWatts > 1.5 * reach.target.bandWatts)
+                .map(Reach::target)
+                .toList();
+        return reaches.removeIf(reach -> lost.contains(reach.target));
+    }
+
+    /** The cost of a path. Half its slope and a curvature at each step are written too, for the solver. */
+    double cost(double[] path, double[] slope, double[] curvature) {
+        double cost = 0;
+        for (int step = 0; step <= STEPS; step++) {
+            // What lies far ahead will be planned again, with more moves and better knowledge.
+            double weight = STEP_SECONDS * Math.min(1, 2.2 - 2.0 * step / STEPS);
+            double off = path[step] - aim[step];
+            cost += weight / scale * off * off;
+            slope[step] = weight / scale * off;
+            curvature[step] = weight / scale;
+            cost += penalty(outside(path, step), weight * CORRIDOR_WEIGHT, step, slope, curvature);
+        }
+        for (Reach reach : reaches) {
+            double gap = Math.max(0, gap(reach, path));
+            cost += penalty(-reach.sign * gap, reach.weight, nearestStep(reach, path), slope, curvature);
+        }
+        return cost;
+    }
+
+    /** Quadratic up to a band and linear beyond, so that a miss that cannot be helped does not outweigh all else. */
+    private static double penalty(double excess, double weight, int step, double[] slope, double[] curvature) {
+        if (excess == 0) {
+            return 0;
+        }
+        double root = Math.sqrt(1 + excess * excess);
+        slope[step] += weight * excess / root;
+        curvature[step] += weight / root;
+        return 2 * weight * (root - 1);
+    }
+
+    private double outside(double[] path, int step) {
+        return path[step] - Math.clamp(path[step], low[step], high[step]);
+    }
+
+    private static double gap(Reach reach, double[] path) {
+        return reach.sign * (reach.level - path[nearestStep(reach, path)]);
+    }
+
+    /** The step at which the path comes furthest. If it falls short, only the last can be improved with no haste. */
+    private static int nearestStep(Reach reach, double[] path) {
+        int nearest = reach.lastStep;
+        for (int step = 0; step < reach.lastStep; step++) {
+            if (reach.sign * (path[step] - reach.level) >= 0) {
+                nearest = step;
+            }
+        }
+        return nearest;
+    }
+}

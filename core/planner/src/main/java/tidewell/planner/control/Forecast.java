@@ -1,0 +1,161 @@
+package tidewell.planner.control;
+
+import java.util.Arrays;
+import tidewell.planner.estimate.Response;
+import tidewell.planner.estimate.Schedule;
+import tidewell.planner.estimate.TauClass;
+import tidewell.planner.estimate.Trajectory;
+
+/**
+ * The sum of many units' power over the next seconds. Units that settle alike share one first-order filter, so adding a
+ * unit costs one deposit for each step of its setpoint, however long the horizon.
+ */
+public final class Forecast {
+    public static final double STEP_SECONDS = 0.1;
+
+    /** The forecast has a value for now and for each of this many steps after it. */
+    public static final int STEPS = 40;
+
+    /** The filters start this many steps ago, since each unit is known only as of its last report. */
+    private static final int PAST_STEPS = 15;
+
+    private static final int BINS = PAST_STEPS + STEPS + 2;
+
+    private final double[] jumps = new double[TauClass.COUNT * BINS];
+    private final double[] bends = new double[TauClass.COUNT * BINS];
+    private final boolean[] used = new boolean[TauClass.COUNT];
+    private final Pen pen = new Pen();
+    private double startSeconds;
+    private double startWatts;
+
+    void clear(double nowSeconds) {
+        startSeconds = nowSeconds - PAST_STEPS * STEP_SECONDS;
+        startWatts = 0;
+        Arrays.fill(jumps, 0);
+        Arrays.fill(bends, 0);
+        Arrays.fill(used, false);
+    }
+
+    /** Adds a unit whose row is enough: it has one change of setpoint at most. */
+    public void add(UnitTable table, int slot) {
+        double fromSeconds = table.seconds(slot, UnitTable.START);
+        double turnSeconds = table.seconds(slot, UnitTable.TURNS_TO_GOAL);
+        double fromWatts = table.value(slot, UnitTable.START_WATTS);
+        double firstGoalWatts = table.value(slot, UnitTable.FIRST_GOAL_WATTS);
+        double goalWatts = table.value(slot, UnitTable.GOAL_WATTS);
+        double tau = table.value(slot, UnitTable.TAU_SECONDS);
+        double ramp = table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
+        int tauClass = table.tauClass(slot);
+        double wayWatts = Math.abs(firstGoalWatts - fromWatts) + Math.abs(goalWatts - firstGoalWatts);
+        if (fromSeconds >= startSeconds && wayWatts <= ramp * tau) {
+            // Clear of its ramp limit the unit is the filter itself, wherever it has got to.
+            startWatts += fromWatts;
+            used[tauClass] = true;
+            deposit(jumps, tauClass * BINS, fromSeconds, firstGoalWatts - fromWatts);
+            deposit(jumps, tauClass * BINS, turnSeconds, goalWatts - firstGoalWatts);
+        } else {
+            pen.begin(fromWatts, fromSeconds, tauClass, tau, ramp);
+            pen.head(firstGoalWatts, turnSeconds);
+            pen.head(goalWatts, Double.POSITIVE_INFINITY);
+        }
+    }
+
+    /** Adds a unit that had this power at a time, and follows the trajectory's schedule and limits from then on. */
+    public void add(Response response, Trajectory trajectory, double fromWatts, double fromSeconds) {
+        Schedule schedule = trajectory.schedule;
+        pen.begin(fromWatts, fromSeconds, response.tauClass(), response.tauSeconds(), response.rampWattsPerSecond());
+        for (int step = schedule.stepAt(fromSeconds - response.deadSeconds()); step < schedule.steps(); step++) {
+            pen.head(trajectory.goalWatts(step, response.gain()), schedule.untilSeconds(step) + response.deadSeconds());
+        }
+    }
+
+    /** Draws one unit's power, from goal to goal, as the input of its filter. */
+    private final class Pen {
+        private int row;
+        private double tau;
+        private double ramp;
+        private double atSeconds;
+        private double watts;
+        private double inputWatts;
+
+        void begin(double fromWatts, double fromSeconds, int tauClass, double tauSeconds, double rampWattsPerSecond) {
+            row = tauClass * BINS;
+            tau = tauSeconds;
+            ramp = rampWattsPerSecond;
+            atSeconds = fromSeconds;
+            watts = inputWatts = fromWatts;
+            startWatts += fromWatts;
+            used[tauClass] = true;
+        }
+
+        void head(double goalWatts, double untilSeconds) {
+            if (atSeconds < startSeconds) {
+                advance(goalWatts, Math.min(untilSeconds, startSeconds));
+                startWatts += watts - inputWatts;
+                inputWatts = watts;
+            }
+            if (atSeconds >= untilSeconds) {
+                return;
+            }
+            // Under its ramp limit a unit moves as the filter would if its input ran a fixed way ahead.
+            double rampWatts = Math.abs(goalWatts - watts) - ramp * tau;
+            if (rampWatts > 0) {
+                double slope = Math.copySign(ramp, goalWatts - watts);
+                double rampSeconds = Math.min(rampWatts / ramp, untilSeconds - atSeconds);
+                double leadWatts = watts + slope * tau;
+                deposit(jumps, row, atSeconds, leadWatts - inputWatts);
+                deposit(bends, row, atSeconds, slope);
+                deposit(bends, row, atSeconds + rampSeconds, -slope);
+                inputWatts = leadWatts + slope * rampSeconds;
+            } else {
+                deposit(jumps, row, atSeconds, goalWatts - inputWatts);
+                inputWatts = goalWatts;
+            }
+            advance(goalWatts, untilSeconds);
+        }
+
+        private void advance(double goalWatts, double toSeconds) {
+            if (toSeconds > atSeconds) {
+                watts = Response.approach(watts, goalWatts, toSeconds - atSeconds, tau, ramp);
+                atSeconds = toSeconds;
+            }
+        }
+    }
+
+    private void deposit(double[] bins, int row, double atSeconds, double amount) {
+        double position = (atSeconds - startSeconds) * (1 / STEP_SECONDS);
+        if (position < BINS - 1) {
+            int bin = (int) position;
+            double late = (position - bin) * amount;
+            bins[row + bin] += amount - late;
+            bins[row + bin + 1] += late;
+        }
+    }
+
+    /** The summed power, from now on. */
+    public double[] watts() {
+        double[] watts = new double[STEPS + 1];
+        Arrays.fill(watts, startWatts);
+        for (int tauClass = 0; tauClass < TauClass.COUNT; tauClass++) {
+            if (used[tauClass]) {
+                filter(tauClass, watts);
+            }
+        }
+        return watts;
+    }
+
+    private void filter(int tauClass, double[] watts) {
+        double share = -Math.expm1(-STEP_SECONDS / TauClass.seconds(tauClass));
+        double slope = 0;
+        double input = 0;
+        double output = 0;
+        for (int bin = 0; bin < PAST_STEPS + STEPS; bin++) {
+            slope += bends[tauClass * BINS + bin];
+            input += jumps[tauClass * BINS + bin] + slope * STEP_SECONDS;
+            output += share * (input - slope * STEP_SECONDS / 2 - output);
+            if (bin + 1 >= PAST_STEPS) {
+                watts[bin + 1 - PAST_STEPS] += output;
+            }
+        }
+    }
+}

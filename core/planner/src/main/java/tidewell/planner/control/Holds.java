@@ -1,0 +1,42 @@
+package tidewell.planner.control;
+
+import tidewell.planner.estimate.SentCommands;
+import tidewell.planner.estimate.Stagger;
+import tidewell.planner.estimate.UnitLink;
+
+/**
+ * How long setpoints last, and when they are renewed. Each unit is renewed at its own phase of a fixed cycle, so that
+ * the holds of any group that falls silent run out evenly, as a ramp that substitutes can follow.
+ *
+ * <p>A whole fence window is left of a hold at its renewal. That rides out a failover, and delays the cover for a trip.
+ */
+public final class Holds {
+    /** Renewals go out in rounds this far apart. */
+    public static final double ROUND_SECONDS = 0.5;
+
+    private static final double CYCLE_SECONDS = 1.75;
+
+    /** A renewal that is this late does not wait for a round. */
+    static final double OVERDUE_SECONDS = 0.35;
+
+    /** A turn this share of a cycle after a round is taken in that round, so that jitter never renews a unit twice. */
+    private static final double JITTER_SHARE = 0.03;
+
+    static {
+        assert ROUND_SECONDS + CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
+    }
+
+    private Holds() {}
+
+    /** The hold for a command that leaves now. It lasts past the unit's next turn in a later round. */
+    public static double seconds(int slot, double nowSeconds, double fenceSeconds) {
+        double phase = Stagger.phase(slot);
+        double turns = (nowSeconds + ROUND_SECONDS) * (1 / CYCLE_SECONDS) - phase;
+        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS - nowSeconds + fenceSeconds;
+    }
+
+    /** When the command that renews this hold should leave. */
+    static double renewBySeconds(UnitLink link, double holdEndSeconds) {
+        return holdEndSeconds - link.latencySeconds() - link.fenceSeconds();
+    }
+}

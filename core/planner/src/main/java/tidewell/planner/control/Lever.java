@@ -1,0 +1,139 @@
+package tidewell.planner.control;
+
+import static tidewell.planner.control.Forecast.STEPS;
+import static tidewell.planner.control.Forecast.STEP_SECONDS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A tier as steering sees it: one large battery, with a price on moving it. Power is in bands. */
+final class Lever {
+    /** The price of moving the whole pool. A lower one overdrives more: less energy error, and more wear. */
+    private static final double EFFORT = 0.09;
+
+    /** The price of a move grows with the tier's lag to this power: a slow tail is hard to predict, and to cancel. */
+    private static final double LAG_EXPONENT = 2.7;
+
+    private static final double PROBATION_EFFORT = 100;
+
+    /** In one round a tier goes this share of the way to its fair level, but no further than so many bands. */
+    private static final double DRIFT_SHARE = 0.2;
+
+    private static final double DRIFT_BANDS = 0.6;
+
+    /** It sheds load this much faster, since what is left when the target has gone works against the other tiers. */
+    private static final double SHEDDING_HASTE = 1.5;
+
+    /** A tier that lags the quick ones by this much drifts half as fast. */
+    private static final double DRIFT_LAG_SECONDS = 0.25;
+
+    /** The units of a tier start to move over about this long. */
+    private static final double SPREAD_SECONDS = 0.2;
+
+    final Tier tier;
+
+    private final double least;
+    private final double most;
+    private final double settling;
+    private final double rampPerStep;
+    private final double backlog;
+    private final double[][] arrived;
+    private final double[] unmoved = new double[STEPS + 1];
+    private final double effortWeight;
+    private final double drift;
+
+    private Lever(Tier tier, double[] moveSeconds, double bandWatts, double effortWeight, double drift) {
+        this.tier = tier;
+        this.effortWeight = effortWeight;
+        least = -tier.down.roomWatts / bandWatts;
+        most = Math.max(least, tier.up.roomWatts / bandWatts);
+        this.drift = within(drift);
+        settling = -Math.expm1(-STEP_SECONDS / tier.tauSeconds());
+        rampPerStep = tier.rampWattsPerSecond() * STEP_SECONDS / bandWatts;
+        backlog = (tier.levelWatts - tier.meteredWatts) / bandWatts;
+        arrived = new double[moveSeconds.length][STEPS + 1];
+        for (int move = 0; move < moveSeconds.length; move++) {
+            double startSeconds = moveSeconds[move] + Survey.COMMIT_SECONDS + tier.delaySeconds();
+            Arrays.setAll(
+                    arrived[move],
+                    step -> Math.clamp(0.5 + ((step - 0.5) * STEP_SECONDS - startSeconds) / SPREAD_SECONDS, 0, 1));
+        }
+        double[] still = new double[STEPS + 1];
+        addResponse(new double[moveSeconds.length], 0, still);
+        System.arraycopy(still, 0, unmoved, 0, still.length);
+    }
+
+    /** A lever for each of these tiers. In a round of renewals each also drifts toward where it should rest. */
+    static List<Lever> of(List<Tier> tiers, Course course, Targets.Target target, Duties duties, boolean round) {
+        double pull = tiers.stream().mapToDouble(Lever::pull).sum();
+        double quickLagSeconds = Duties.quickLagSeconds(tiers);
+        List<Lever> levers = new ArrayList<>();
+        for (Tier tier : tiers) {
+            double away = (duties.restingWatts(tier) - tier.levelWatts) / target.bandWatts;
+            // While a tier drifts, the sum of setpoints runs ahead of power by the drift over the tier's extra lag.
+            double most = DRIFT_BANDS / (1 + Math.max(0, tier.lagSeconds() - quickLagSeconds) / DRIFT_LAG_SECONDS);
+            most *= away * tier.levelWatts < 0 ? SHEDDING_HASTE : 1;
+            double drift = round ? Math.clamp(DRIFT_SHARE * away, -most, most) : 0;
+            levers.add(new Lever(tier, course.moveSeconds(), target.bandWatts, EFFORT * pull / pull(tier), drift));
+        }
+        return levers;
+    }
+
+    /** A tier's claim on a move, against the others'. */
+    private static double pull(Tier tier) {
+        return tier.swingWatts() / Math.pow(tier.lagSeconds(), LAG_EXPONENT) / (tier.trusted ? 1 : PROBATION_EFFORT);
+    }
+
+    /** Adds to the path what these offsets, one for each move from {@code first} on, change in the tier's power. */
+    void addResponse(double[] offsets, int first, double[] path) {
+        double power = -backlog;
+        for (int step = 1; step <= STEPS; step++) {
+            double change = settling * (goal(offsets, first, step) - power);
+            power += change > rampPerStep ? rampPerStep : change < -rampPerStep ? -rampPerStep : change;
+            path[step] += power - unmoved[step];
+        }
+    }
+
+    /** How the path changes with one move's offset. At the ramp limit, asking for more changes nothing. */
+    double[] effect(double[] offsets, int first, int move) {
+        double[] effect = new double[STEPS + 1];
+        double power = -backlog;
+        for (int step = 1; step <= STEPS; step++) {
+            double change = settling * (goal(offsets, first, step) - power);
+            double asked = arrived[move][step] - (move + 1 < arrived.length ? arrived[move + 1][step] : 0);
+            boolean limited = Math.abs(change) > rampPerStep;
+            power += limited ? Math.copySign(rampPerStep, change) : change;
+            effect[step] = effect[step - 1] + (limited ? 0 : settling * (asked - effect[step - 1]));
+        }
+        return effect;
+    }
+
+    private double goal(double[] offsets, int first, int step) {
+        double goal = offsets[first] * arrived[0][step];
+        for (int move = 1; move < arrived.length; move++) {
+            goal += (offsets[first + move] - offsets[first + move - 1]) * arrived[move][step];
+        }
+        return goal;
+    }
+
+    double within(double offset) {
+        return Math.clamp(offset, least, most);
+    }
+
+    double least() {
+        return least;
+    }
+
+    double most() {
+        return most;
+    }
+
+    double drift() {
+        return drift;
+    }
+
+    double effortWeight() {
+        return effortWeight;
+    }
+}

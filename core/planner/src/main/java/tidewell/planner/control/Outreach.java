@@ -1,0 +1,91 @@
+package tidewell.planner.control;
+
+import java.util.Arrays;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.UnitLink;
+
+/**
+ * Commands for units that are out of reach, some of which may hear all the same. Each is told to do what it is presumed
+ * to do anyway, so that it no longer matters whether it hears. Only when the rest of the pool is not enough are they
+ * asked for more, since there is then nothing to lose.
+ */
+final class Outreach {
+    private static final double PROBE_SECONDS = 1;
+    private static final double SLOW_PROBE_SECONDS = 3;
+
+    /** About how many steps of a forecast a unit that hears takes to deliver what it is asked. */
+    private static final int ANSWER_STEPS = 11;
+
+    /** Setpoints further apart than this share of nameplate differ by a move. */
+    private static final double MOVE_SHARE = 0.03;
+
+    private final Commands commands;
+    private final Presumption presumption = new Presumption();
+
+    Outreach(Commands commands) {
+        this.commands = commands;
+    }
+
+    void reachOut(Survey survey, Targets.Target target) {
+        int sign = target.watts > 0 ? 1 : -1;
+        double missingWatts = Math.abs(target.watts) - survey.availableWatts(sign);
+        if (missingWatts + sign * survey.absentees.heldWatts() > target.bandWatts / 2) {
+            // The rest will be asked for all that they have, and the slow ones take seconds to give it.
+            missingWatts = Math.max(missingWatts, Math.abs(target.watts) - attainableWatts(survey, sign));
+        }
+        double blindShare = missingWatts > target.bandWatts / 2
+                ? Math.min(1, missingWatts / Math.max(1, survey.absentees.idleWatts(sign)))
+                : 0;
+        Slots slots = blindShare > 0 ? survey.absentees.all : survey.absentees.astray;
+        for (int i = 0; i < slots.count(); i++) {
+            TrackedUnit unit = survey.table.unit(slots.get(i));
+            boolean inBudget = UnitLink.spareCommands(unit.link.paidUntilSeconds(), survey.nowSeconds()) >= 2;
+            if (survey.absentees.mayHear(unit.slot) && inBudget && !unit.isRetired()) {
+                presumption.of(unit, survey.nowSeconds());
+                if (blindShare > 0 && presumption.heldWatts() == 0) {
+                    askBlind(unit, sign * blindShare * unit.usableWatts(sign), survey.nowSeconds());
+                } else {
+                    confirm(unit, survey);
+                }
+            }
+        }
+    }
+
+    /** The most that the pool will deliver without them, by the time that they could answer. */
+    private static double attainableWatts(Survey survey, int sign) {
+        return sign * survey.watts()[ANSWER_STEPS]
+                + Arrays.stream(survey.tiers)
+                        .mapToDouble(tier -> tier.addedWatts(sign, ANSWER_STEPS * Forecast.STEP_SECONDS))
+                        .sum();
+    }
+
+    private void askBlind(TrackedUnit unit, double goalWatts, double nowSeconds) {
+        int watts = (int) Math.rint(goalWatts / unit.response.gain());
+        double sentWatts = unit.commands.newestWatts(nowSeconds);
+        boolean due =
+                Holds.renewBySeconds(unit.link, unit.commands.newestEndSeconds()) < nowSeconds + Holds.ROUND_SECONDS;
+        if (Math.abs(watts - sentWatts) > 0.01 * Math.abs(watts) || (due && watts != 0)) {
+            commands.add(unit.slot, watts, Holds.seconds(unit.slot, nowSeconds, unit.link.fenceSeconds()));
+        }
+    }
+
+    private void confirm(TrackedUnit unit, Survey survey) {
+        double arrivesSeconds = presumption.arrivesSeconds();
+        double watts = presumption.wattsOnArrival();
+        boolean agrees = presumption.isOrdered();
+        boolean send;
+        if (survey.absentees.isAnswering(unit.slot)) {
+            double probeSeconds =
+                    unit.link.trusted(survey.nowSeconds()) && watts != 0 ? PROBE_SECONDS : SLOW_PROBE_SECONDS;
+            send = !agrees || survey.nowSeconds() > unit.link.sentSeconds() + probeSeconds;
+        } else {
+            // A renewal that got through unnoticed can wait until the silence is dated. A move is felt at once.
+            boolean moved =
+                    Math.abs(unit.commands.newestWatts(arrivesSeconds) - watts) > MOVE_SHARE * unit.nameplateWatts;
+            send = !agrees && (moved || unit.presumedTripped || survey.absentees.isDated(unit));
+        }
+        if (send) {
+            commands.add(unit.slot, (int) watts, watts == 0 ? 0 : presumption.endSeconds() - arrivesSeconds);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package tidewell.planner.control;
+
+import tidewell.planner.estimate.Schedule;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.Trajectory;
+
+/**
+ * What one unit that is out of reach is taken to do: follow the last command that reached it until that hold ends,
+ * unless it has tripped. Scratch space.
+ */
+final class Presumption {
+    private static final double SAME_END_SECONDS = 0.25;
+
+    final Trajectory trajectory = new Trajectory();
+
+    private double endSeconds;
+    private double arrivesSeconds;
+    private double heldWatts;
+    private double wattsOnArrival;
+    private boolean ordered;
+
+    void of(TrackedUnit unit, double nowSeconds) {
+        Schedule schedule = trajectory.schedule;
+        endSeconds = unit.commands.write(schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
+        if (unit.presumedTripped) {
+            schedule.clear();
+        }
+        unit.limit(trajectory);
+        arrivesSeconds = nowSeconds + Survey.COMMIT_SECONDS + unit.link.latencySeconds();
+        heldWatts = schedule.wattsAt(nowSeconds + Survey.TAKES_EFFECT_SECONDS);
+        wattsOnArrival = schedule.wattsAt(arrivesSeconds);
+        ordered = unit.commands.newestWatts(arrivesSeconds) == wattsOnArrival
+                && (wattsOnArrival == 0 || Math.abs(unit.commands.newestEndSeconds() - endSeconds) < SAME_END_SECONDS);
+    }
+
+    /** The setpoint when a plan that is made now takes effect. */
+    double heldWatts() {
+        return heldWatts;
+    }
+
+    /** When a command that is planned now would reach the unit. */
+    double arrivesSeconds() {
+        return arrivesSeconds;
+    }
+
+    double wattsOnArrival() {
+        return wattsOnArrival;
+    }
+
+    double endSeconds() {
+        return endSeconds;
+    }
+
+    /** Whether the newest command asks for just this, so that it does not matter whether that one got through. */
+    boolean isOrdered() {
+        return ordered;
+    }
+}

@@ -1,0 +1,125 @@
+package tidewell.planner.control;
+
+import java.util.Arrays;
+import tidewell.planner.Substitution;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.Trajectory;
+import tidewell.planner.estimate.UnitLink;
+
+/** The whole pool at one instant: who can be steered, and where power goes if nothing new is asked of them. */
+public final class Survey {
+    /** From a plan to its commands leaving. */
+    static final double COMMIT_SECONDS = 0.02;
+
+    /** A held setpoint counts in a plan if it lasts until the plan's own commands take effect. */
+    static final double TAKES_EFFECT_SECONDS = 0.4;
+
+    final Tier[] tiers = new Tier[2 * Tier.CLASSES];
+    public final Absentees absentees;
+    public final UnitTable table;
+
+    private final Forecast certain = new Forecast();
+    private final Forecast doubtful = new Forecast();
+
+    private double nowSeconds = Double.NEGATIVE_INFINITY;
+    private double[] watts = {};
+    private double[] doubtfulWatts = {};
+    private double allocatedWatts;
+    private double upWatts;
+    private double downWatts;
+    private boolean urgent;
+
+    public Survey(Substitution substitution, UnitTable table) {
+        this.table = table;
+        absentees = new Absentees(substitution, table);
+        Arrays.setAll(tiers, tier -> new Tier(tier < Tier.CLASSES));
+    }
+
+    /** Silence is judged as of {@code listenedSeconds}, so that a stall of this process is not blamed on the units. */
+    public void take(double nowSeconds, double listenedSeconds, double heardSeconds) {
+        this.nowSeconds = nowSeconds;
+        Arrays.stream(tiers).forEach(Tier::clear);
+        absentees.clear(nowSeconds, listenedSeconds);
+        certain.clear(nowSeconds);
+        doubtful.clear(nowSeconds);
+        allocatedWatts = 0;
+        urgent = false;
+        for (int slot = 0; slot < table.rows(); slot++) {
+            if (table.isAnswering(slot, listenedSeconds) && !table.is(slot, UnitTable.DEAF)) {
+                addSteerable(slot);
+            } else {
+                absentees.add(slot);
+            }
+        }
+        upWatts = usableWatts(1);
+        downWatts = usableWatts(-1);
+        absentees.presume(upWatts + downWatts, heardSeconds, certain, doubtful);
+        for (int i = 0; i < absentees.steeredBlind.count(); i++) {
+            addSteerable(absentees.steeredBlind.get(i));
+        }
+        watts = certain.watts();
+        doubtfulWatts = doubtful.watts();
+        Arrays.setAll(watts, step -> watts[step] + doubtfulWatts[step]);
+    }
+
+    private double usableWatts(int sign) {
+        return Arrays.stream(tiers)
+                .mapToDouble(tier -> tier.side(sign).usableWatts)
+                .sum();
+    }
+
+    private void addSteerable(int slot) {
+        if (nowSeconds < table.seconds(slot, UnitTable.ENOUGH_UNTIL)) {
+            certain.add(table, slot);
+        } else {
+            TrackedUnit unit = table.unit(slot);
+            Trajectory trajectory = table.write(unit, nowSeconds);
+            certain.add(
+                    unit.response,
+                    trajectory,
+                    table.value(slot, UnitTable.START_WATTS),
+                    table.seconds(slot, UnitTable.START));
+        }
+        double setpointWatts = table.value(slot, UnitTable.SETPOINT_WATTS);
+        double slackSeconds = table.seconds(slot, UnitTable.RENEW_BY) - nowSeconds;
+        double spare = UnitLink.spareCommands(table.seconds(slot, UnitTable.COMMANDS_PAID_UNTIL), nowSeconds);
+        boolean overdue = slackSeconds < -Holds.OVERDUE_SECONDS && setpointWatts != 0 && spare >= 1;
+        // A move leaves the unit enough of its budget for a renewal.
+        int flags = (spare >= 2 ? Tier.MAY_MOVE : 0)
+                | (slackSeconds < Holds.ROUND_SECONDS && spare >= 1 ? Tier.DUE_IN_ROUND : 0)
+                | (overdue ? Tier.DUE_NOW : 0);
+        int standing = nowSeconds >= table.seconds(slot, UnitTable.TRUSTED_FROM) ? 0 : Tier.CLASSES;
+        tiers[standing + table.lagClass(slot)].add(table, slot, flags);
+        allocatedWatts += setpointWatts;
+        urgent |= overdue;
+    }
+
+    public double nowSeconds() {
+        return nowSeconds;
+    }
+
+    /** The pool's power at each step of the forecast, if the steerable units' setpoints are only renewed. */
+    public double[] watts() {
+        return watts;
+    }
+
+    /** The part of that which comes from units whose silence is unexplained, and so may be a trip. */
+    double[] doubtfulWatts() {
+        return doubtfulWatts;
+    }
+
+    /** The sum of the setpoints in force on answering units, and on those that are steered blind. */
+    public double allocatedWatts() {
+        return absentees.isBlind() ? allocatedWatts : allocatedWatts + absentees.deafWatts();
+    }
+
+    /** The most that the pool can deliver in the direction of the sign, while what is held lasts. */
+    public double availableWatts(int sign) {
+        return sign * (absentees.heldWatts() + absentees.deafWatts()) + (sign > 0 ? upWatts : downWatts);
+    }
+
+    /** Some unit cannot wait for the next round of renewals. */
+    public boolean isUrgent() {
+        return urgent;
+    }
+}

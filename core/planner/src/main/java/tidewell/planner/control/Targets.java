@@ -1,0 +1,133 @@
+package tidewell.planner.control;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The recent targets, and the corridor that they make. */
+public final class Targets {
+    private static final int MAX_REMEMBERED = 128;
+    private static final long AT_REST = -1;
+
+    /** The next step of the target is foretold from this many earlier ones. */
+    private static final int STEPS_RECALLED = 30;
+
+    public static final class Target {
+        final long epoch;
+        public final double watts;
+        public final double bandWatts;
+        public final double dueSeconds;
+        public final double deadlineSeconds;
+
+        // The pool's power since this was due, by the best guess. Steering goes by these, and notices do not.
+        private double highWatts = Double.NEGATIVE_INFINITY;
+        private double lowWatts = Double.POSITIVE_INFINITY;
+
+        public Target(long epoch, double watts, double bandWatts, double dueSeconds, double deadlineSeconds) {
+            this.epoch = epoch;
+            this.watts = watts;
+            this.bandWatts = bandWatts;
+            this.dueSeconds = dueSeconds;
+            this.deadlineSeconds = deadlineSeconds;
+        }
+
+        /** 1 if power must still rise to come this near, -1 if it must fall, and 0 if it has been there. */
+        public int stillToGo(double nearWatts) {
+            return highWatts < watts - nearWatts ? 1 : lowWatts > watts + nearWatts ? -1 : 0;
+        }
+    }
+
+    private final List<Target> targets = new ArrayList<>();
+
+    public void add(Target target) {
+        targets.removeIf(known -> known.epoch >= target.epoch);
+        if (targets.isEmpty()) {
+            // Before its first target a pool is at rest, so the way up from there is inside the corridor.
+            targets.add(new Target(AT_REST, 0, 0, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY));
+        } else if (targets.size() == MAX_REMEMBERED) {
+            targets.removeFirst();
+        }
+        targets.add(target);
+    }
+
+    public boolean isEmpty() {
+        return targets.isEmpty();
+    }
+
+    public Target newest() {
+        return targets.getLast();
+    }
+
+    public Optional<Target> find(long epoch) {
+        return targets.reversed().stream()
+                .filter(target -> target.epoch == epoch)
+                .findFirst();
+    }
+
+    /** The targets whose deadline is still to come, newest first. */
+    List<Target> open(double nowSeconds) {
+        return targets.reversed().stream()
+                .takeWhile(target -> target.deadlineSeconds > nowSeconds)
+                .toList();
+    }
+
+    /** How much of the newest target has been asked without a break since a time. */
+    double lastingWatts(double sinceSeconds) {
+        double sign = Math.signum(newest().watts);
+        double watts = Double.POSITIVE_INFINITY;
+        for (Target target : targets.reversed()) {
+            watts = target.epoch == AT_REST ? watts : Math.min(watts, sign * target.watts);
+            if (target.dueSeconds <= sinceSeconds) {
+                break;
+            }
+        }
+        return Math.max(0, watts);
+    }
+
+    /** When the next target is due, if they keep their beat. */
+    double nextDueSeconds() {
+        return 2 * newest().dueSeconds - targets.get(targets.size() - 2).dueSeconds;
+    }
+
+    /** How far the next target will most likely be from the newest, by how well recent steps foretold their next. */
+    double nextStepWatts() {
+        int last = targets.size() - 1;
+        double agreement = 0;
+        double weight = 0;
+        for (int i = Math.max(3, last - STEPS_RECALLED); i <= last; i++) {
+            double before = stepWatts(i - 1);
+            double after = stepWatts(i);
+            // Each pair counts by its size and not by its square, so that one jump does not decide.
+            double size = Math.max(Math.abs(before), Math.abs(after));
+            if (size > 0) {
+                agreement += before * after / size;
+                weight += before * before / size;
+            }
+        }
+        return weight == 0 ? 0 : Math.clamp(agreement / weight, 0, 1) * stepWatts(last);
+    }
+
+    private double stepWatts(int index) {
+        return targets.get(index).watts - targets.get(index - 1).watts;
+    }
+
+    public void observe(double watts, double nowSeconds) {
+        for (Target target : open(nowSeconds)) {
+            target.highWatts = Math.max(target.highWatts, watts);
+            target.lowWatts = Math.min(target.lowWatts, watts);
+        }
+    }
+
+    /** The corridor's edge in the direction of the sign, if no new target comes and each band counts by this share. */
+    double edgeWatts(int sign, double bandShare, double atSeconds) {
+        double edge = Double.NEGATIVE_INFINITY;
+        for (int i = targets.size() - 1; i >= 0; i--) {
+            Target target = targets.get(i);
+            edge = Math.max(edge, sign * target.watts + bandShare * target.bandWatts);
+            if (target.deadlineSeconds <= atSeconds) {
+                break;
+            }
+        }
+        return sign * edge;
+    }
+}

@@ -1,0 +1,186 @@
+package tidewell.planner.control;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import tidewell.planner.estimate.Makers;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.Trajectory;
+
+/**
+ * A short row for each unit, with what a survey needs of it. A row is written when the unit reports or is commanded,
+ * while its state is in the processor's cache anyway, so that a survey reads two flat arrays from end to end.
+ */
+public final class UnitTable {
+    static final int SETPOINT_WATTS = 0;
+
+    /** Where power will settle. */
+    static final int GOAL_WATTS = 1;
+
+    static final int UP_WATTS = 2;
+    static final int DOWN_WATTS = 3;
+    static final int UP_PREFERRED_WATTS = 4;
+    static final int DOWN_PREFERRED_WATTS = 5;
+    static final int NAMEPLATE_WATTS = 6;
+    static final int GAIN = 7;
+    static final int METERED_WATTS = 8;
+
+    /** Power at {@link #START}, and where it is heading until {@link #TURNS_TO_GOAL}. */
+    static final int START_WATTS = 9;
+
+    static final int FIRST_GOAL_WATTS = 10;
+    static final int DELAY_SECONDS = 11;
+    static final int TAU_SECONDS = 12;
+    static final int RAMP_WATTS_PER_SECOND = 13;
+
+    /** The bounds of power from the newest report until the next. */
+    public static final int LEAST_WATTS = 14;
+
+    public static final int MOST_WATTS = 15;
+
+    /** The setpoint until {@link #HELD_UNTIL}, if the link failed just after the newest report. */
+    static final int HELD_WATTS = 16;
+
+    static final int MAKER = 17;
+
+    /** The flags below, the class of lag above them, and the class of settling time above that. */
+    private static final int TRAITS = 18;
+
+    private static final int VALUES = 19;
+
+    public static final int DEAF = 1;
+    static final int CLOSED = 2;
+    public static final int TIMED = 4;
+    private static final int LAG_SHIFT = 3;
+    private static final int TAU_SHIFT = 6;
+
+    /** Until this time the row tells where power is going. After it, the survey goes back to the unit. */
+    static final int ENOUGH_UNTIL = 0;
+
+    public static final int REPORTED = 1;
+    static final int HEARD = 2;
+    static final int START = 3;
+    static final int TURNS_TO_GOAL = 4;
+    static final int RENEW_BY = 5;
+    static final int COMMANDS_PAID_UNTIL = 6;
+    static final int TRUSTED_FROM = 7;
+    static final int HELD_UNTIL = 8;
+    static final int ANSWERS_UNTIL = 9;
+    private static final int TIMES = 10;
+
+    /** Rows from this slot on are never put off, which bounds the work that a new coordinator finds waiting. */
+    private static final int MOST_PUT_OFF = 60_000;
+
+    private final List<TrackedUnit> units;
+    private final Makers makers;
+    private final RowWriter writer = new RowWriter(this);
+    private final BitSet outdated = new BitSet();
+    private float[] values = {};
+    private double[] times = {};
+    private boolean inUse;
+
+    public UnitTable(List<TrackedUnit> units, Makers makers) {
+        this.units = units;
+        this.makers = makers;
+    }
+
+    /** Makes room for all the units. */
+    public void enrolled(long soldWatts) {
+        writer.sold(soldWatts);
+        int room = times.length / TIMES;
+        if (room < units.size()) {
+            room = Math.max(units.size(), room + room / 4);
+            values = Arrays.copyOf(values, room * VALUES);
+            times = Arrays.copyOf(times, room * TIMES);
+        }
+    }
+
+    public int rows() {
+        return units.size();
+    }
+
+    public TrackedUnit unit(int slot) {
+        return units.get(slot);
+    }
+
+    public float value(int slot, int column) {
+        return values[slot * VALUES + column];
+    }
+
+    public double seconds(int slot, int column) {
+        return times[slot * TIMES + column];
+    }
+
+    public boolean is(int slot, int flag) {
+        return ((int) value(slot, TRAITS) & flag) != 0;
+    }
+
+    int lagClass(int slot) {
+        return ((int) value(slot, TRAITS) & ((1 << TAU_SHIFT) - 1)) >> LAG_SHIFT;
+    }
+
+    int tauClass(int slot) {
+        return (int) value(slot, TRAITS) >> TAU_SHIFT;
+    }
+
+    public boolean isAnswering(int slot, double listenedSeconds) {
+        return listenedSeconds <= seconds(slot, ANSWERS_UNTIL) && !makers.isQuiet((int) value(slot, MAKER));
+    }
+
+    /** A replica that does not plan seldom reads its rows, so it writes them only then. */
+    public void inUse(boolean inUse) {
+        this.inUse = inUse;
+    }
+
+    public boolean isInUse() {
+        return inUse;
+    }
+
+    private boolean isPutOff(int slot) {
+        return !inUse && slot < MOST_PUT_OFF;
+    }
+
+    /** Reads a little from each part of a row that is about to be written, for the {@code ReportBatch}. */
+    public double touch(int slot) {
+        return isPutOff(slot)
+                ? 0
+                : value(slot, 0) + value(slot, VALUES - 1) + seconds(slot, 0) + seconds(slot, TIMES - 1);
+    }
+
+    public void changed(TrackedUnit unit, double nowSeconds) {
+        if (isPutOff(unit.slot)) {
+            outdate(unit.slot);
+        } else {
+            write(unit, nowSeconds);
+        }
+    }
+
+    public void outdate(int slot) {
+        outdated.set(slot);
+    }
+
+    /** Comes before any reading of rows. */
+    public void bringUpToDate(double nowSeconds) {
+        for (int slot = outdated.nextSetBit(0); slot >= 0; slot = outdated.nextSetBit(slot + 1)) {
+            write(units.get(slot), nowSeconds);
+        }
+        outdated.clear();
+    }
+
+    /** Writes a unit's row. Returns its limits, and its schedule if its hold is renewed in time. */
+    Trajectory write(TrackedUnit unit, double nowSeconds) {
+        return writer.write(unit, nowSeconds);
+    }
+
+    void put(int slot, int column, double value) {
+        values[slot * VALUES + column] = (float) value;
+    }
+
+    void putSeconds(int slot, int column, double seconds) {
+        times[slot * TIMES + column] = seconds;
+    }
+
+    void putTraits(int slot, int flags, int lagClass, int tauClass) {
+        put(slot, TRAITS, flags | (lagClass << LAG_SHIFT) | (tauClass << TAU_SHIFT));
+    }
+}

@@ -1,0 +1,138 @@
+package tidewell.planner.estimate;
+
+import tidewell.protocol.unit.Report;
+
+/**
+ * One unit's charge and power limits. The charge is dead-reckoned from the meter, and a reading corrects it only while
+ * the readings keep up with the energy that has flowed.
+ */
+public final class Charge {
+    private static final double EFFICIENCY = 0.95;
+    private static final double TAPER_PCT = 5;
+    private static final double ROUNDING_PCT = 0.5;
+
+    /** A reading that has not changed while the reckoning moved this far from it is stuck. */
+    private static final double STUCK_PCT = 0.25;
+
+    /** A reading this far from the reckoning is believed only when the next one agrees with it. */
+    private static final double JUMP_PCT = 3;
+
+    private static final double MARGIN_PER_PCT_MOVED = 0.1;
+    private static final double MARGIN_PCT_PER_SECOND = 0.001;
+
+    /** A setpoint must be good for its whole hold, and for the reports and commands that would end it. */
+    private static final double SUSTAIN_SECONDS = 15;
+
+    private static final int NO_READING = -1;
+
+    private final float dischargeWatts;
+    private final float chargeWatts;
+    private final float joulesPerPct;
+
+    // Until a unit says more, it is neither empty nor full.
+    private double pct = 50;
+    private float marginPct = 40;
+    private float dischargeLimitWatts;
+    private float chargeLimitWatts;
+
+    private float baselineWatts;
+    private int backupPct;
+    private int believedReading = NO_READING;
+    private int lastReading = NO_READING;
+
+    Charge(double dischargeWatts, double chargeWatts, double capacityWattHours) {
+        this.dischargeWatts = (float) dischargeWatts;
+        this.chargeWatts = (float) chargeWatts;
+        joulesPerPct = (float) Math.max(1, capacityWattHours * 36);
+        dischargeLimitWatts = this.dischargeWatts / 2;
+        chargeLimitWatts = this.chargeWatts / 2;
+    }
+
+    void reported(Report report, double deliveredWatts, double sinceLastSeconds) {
+        if (report.hasBaselineW()) {
+            baselineWatts = Math.clamp((float) report.getBaselineW(), -chargeWatts, dischargeWatts);
+        }
+        backupPct = Math.clamp(report.getBackupPct(), 0, 100);
+        reckon(deliveredWatts + baselineWatts, sinceLastSeconds);
+        // A battery cannot be both too empty to give and too full to take: these zeros stand for "unknown".
+        boolean blank = report.getChargePct() == 0 && report.getDischargeLimitW() == 0 && report.getChargeLimitW() == 0;
+        if (blank) {
+            return;
+        }
+        if (report.hasDischargeLimitW()) {
+            dischargeLimitWatts = Math.min(dischargeWatts, (float) Integer.toUnsignedLong(report.getDischargeLimitW()));
+        }
+        if (report.hasChargeLimitW()) {
+            chargeLimitWatts = Math.min(chargeWatts, (float) Integer.toUnsignedLong(report.getChargeLimitW()));
+        }
+        if (report.hasChargePct() && report.getChargePct() >= 0 && report.getChargePct() <= 100) {
+            read(report.getChargePct());
+        }
+    }
+
+    private void reckon(double outWatts, double seconds) {
+        double movedPct = (outWatts > 0 ? outWatts / EFFICIENCY : outWatts * EFFICIENCY) * seconds / joulesPerPct;
+        pct = Math.clamp(pct - movedPct, 0, 100);
+        marginPct = (float)
+                Math.min(50, marginPct + MARGIN_PER_PCT_MOVED * Math.abs(movedPct) + MARGIN_PCT_PER_SECOND * seconds);
+    }
+
+    private void read(int reading) {
+        double offPct = Math.abs(reading - pct) - ROUNDING_PCT;
+        boolean believed;
+        if (reading == believedReading) {
+            believed = offPct <= 0;
+        } else {
+            believed = believedReading == NO_READING || offPct < JUMP_PCT || Math.abs(reading - lastReading) <= 1;
+        }
+        if (believed) {
+            pct = offPct > 1 ? reading : Math.clamp(pct, reading - ROUNDING_PCT, reading + ROUNDING_PCT);
+            marginPct = 0;
+            believedReading = reading;
+        }
+        lastReading = reading;
+    }
+
+    /** The readings have stopped following the meter, so the limits that come with them are old too. */
+    public boolean isStale() {
+        return marginPct > 0 && (marginPct > 1 || Math.abs(believedReading - pct) > ROUNDING_PCT + STUCK_PCT);
+    }
+
+    /** The most that the inverter is believed to allow, as an offset from the baseline in the direction of the sign. */
+    double limitWatts(int sign) {
+        return Math.max(0, sign > 0 ? dischargeLimitWatts - baselineWatts : chargeLimitWatts + baselineWatts);
+    }
+
+    /** Whether this power is within {@link #limitWatts} either way. */
+    boolean allows(double watts) {
+        return watts <= limitWatts(1) && -watts <= limitWatts(-1);
+    }
+
+    /** The most that may be asked: the limit, the taper where the limit is old, and what the energy can sustain. */
+    public double usableWatts(int sign) {
+        double watts = sign > 0 ? dischargeLimitWatts : chargeLimitWatts;
+        if (isStale()) {
+            double leftPct = (sign > 0 ? pct : 100 - pct) - marginPct;
+            watts = Math.min(watts, (sign > 0 ? dischargeWatts : chargeWatts) * Math.max(0, leftPct) / TAPER_PCT);
+        }
+        if (sign > 0 && backupPct > 0) {
+            watts = Math.min(watts, joules(sign) / SUSTAIN_SECONDS);
+        }
+        return Math.max(0, watts - sign * baselineWatts);
+    }
+
+    /** The energy that can surely be given or taken at the meter. The owner's backup is no part of it. */
+    public double joules(int sign) {
+        double doubtPct = marginPct + (backupPct > 0 ? 2 * ROUNDING_PCT : 0);
+        double leftPct = sign > 0 ? (pct - doubtPct - backupPct) * EFFICIENCY : (100 - pct - marginPct) / EFFICIENCY;
+        return Math.max(0, leftPct) * joulesPerPct;
+    }
+
+    public double touch() {
+        return pct + lastReading;
+    }
+
+    public double baselineWatts() {
+        return baselineWatts;
+    }
+}

@@ -1,0 +1,86 @@
+package tidewell.planner.estimate;
+
+import tidewell.protocol.log.PoolSettings;
+
+/**
+ * How late a pool's recent commands were. When most are late, the cause is common to all units: a substitute would be
+ * just as late, and would land on top of the command that it was meant to replace. When nearly all miss the fence
+ * window, only a wider window can get any through.
+ */
+public final class CommandDelays {
+    /** A command that is expected this near the end of its fence window may as well miss it. */
+    static final double FENCE_MARGIN_SECONDS = 0.3;
+
+    static final int WIDEST_FENCE_MILLIS = 3_000;
+
+    private static final double SMOOTHING = 0.03;
+    private static final double COMMON_SHARE = 0.6;
+
+    /** The window widens when the first share of commands needs it, and narrows again below the second. */
+    private static final double WIDEN_SHARE = 0.8;
+
+    private static final double NARROW_SHARE = 0.3;
+
+    /** A shorter fence window does not shorten a failover, which also takes an election. */
+    private static final double LEAST_FENCE_SECONDS = 1.5;
+
+    private double lateShare;
+    private double missedShare;
+    private double usualFenceSeconds = LEAST_FENCE_SECONDS;
+    private int wideFenceMillis = WIDEST_FENCE_MILLIS;
+    private boolean widening;
+
+    /** This follows from the rest, and is kept because every report and command reads it. */
+    private double fenceSeconds = LEAST_FENCE_SECONDS;
+
+    // The widest window that a command which may still be in force was sent with, and until when that can be.
+    private double sentFenceSeconds;
+    private double sentFenceUntilSeconds;
+
+    public void settings(PoolSettings settings) {
+        usualFenceSeconds = Math.max(LEAST_FENCE_SECONDS, settings.getFenceMs() / 1e3);
+        wideFenceMillis = Math.min(WIDEST_FENCE_MILLIS, settings.getDeadlineMs() * 3 / 4);
+        updateFence();
+    }
+
+    /** The window that the next revision should ask for, or 0 for the pool's own. */
+    public int wantedFenceMillis() {
+        return widening ? wideFenceMillis : 0;
+    }
+
+    /** A revision that asked for this window is committed, whichever replica planned it. */
+    public void sent(int fenceMillis, double nowSeconds) {
+        if (fenceMillis / 1e3 >= sentFenceSeconds || nowSeconds > sentFenceUntilSeconds) {
+            sentFenceSeconds = fenceMillis / 1e3;
+            sentFenceUntilSeconds = nowSeconds + sentFenceSeconds + SentCommands.LONGEST_HOLD_SECONDS;
+            updateFence();
+        }
+    }
+
+    /** How late a command may still be applied, and so how long a successor must wait before it sends any. */
+    public double fenceSeconds() {
+        return fenceSeconds;
+    }
+
+    /** Counts a command by whether it was later than is usual for its unit. */
+    public void count(boolean late) {
+        lateShare += SMOOTHING * ((late ? 1 : 0) - lateShare);
+    }
+
+    /** Counts a command by how long it took, which is for ever if it was lost. */
+    void took(double seconds) {
+        missedShare += SMOOTHING * ((seconds > usualFenceSeconds - FENCE_MARGIN_SECONDS ? 1 : 0) - missedShare);
+        if (widening ? missedShare < NARROW_SHARE : missedShare > WIDEN_SHARE) {
+            widening = !widening;
+            updateFence();
+        }
+    }
+
+    private void updateFence() {
+        fenceSeconds = Math.max(usualFenceSeconds, Math.max(wantedFenceMillis() / 1e3, sentFenceSeconds));
+    }
+
+    boolean isCommon() {
+        return lateShare > COMMON_SHARE;
+    }
+}

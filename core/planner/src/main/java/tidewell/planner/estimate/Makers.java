@@ -1,0 +1,48 @@
+package tidewell.planner.estimate;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The makers of a pool's units. */
+public final class Makers {
+    private final Map<String, Maker> byName = new HashMap<>();
+    private final List<Maker> byNumber = new ArrayList<>();
+    private boolean anyQuiet;
+
+    public Maker enrolled(String name) {
+        return byName.computeIfAbsent(name, _ -> {
+            byNumber.add(new Maker(name, byNumber.size()));
+            return byNumber.getLast();
+        });
+    }
+
+    public void cloudHeard(String name, double atSeconds) {
+        Maker maker = byName.get(name);
+        if (maker != null) {
+            maker.cloudHeard(atSeconds);
+        }
+    }
+
+    public void judge(double listenedSeconds) {
+        byNumber.forEach(maker -> maker.judge(listenedSeconds));
+        anyQuiet = byNumber.stream().anyMatch(Maker::isQuiet);
+    }
+
+    public boolean isQuiet(int number) {
+        return anyQuiet && byNumber.get(number).isQuiet();
+    }
+
+    public boolean isAnyFading(double nowSeconds) {
+        return byNumber.stream().anyMatch(maker -> maker.isFading(nowSeconds));
+    }
+
+    public Collection<Maker> byName() {
+        return byNumber.stream()
+                .sorted(Comparator.comparing(maker -> maker.name))
+                .toList();
+    }
+}

@@ -1,0 +1,292 @@
+package tidewell.planner.estimate;
+
+import java.util.Arrays;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Report;
+
+/**
+ * The recent commands of one unit, oldest first. Those that a report has confirmed carry the times that the unit gave,
+ * and the rest carry the times that are expected.
+ */
+public final class SentCommands {
+    static final int MAX_ORDERS = 12;
+
+    /** No hold is longer than this and a fence window. */
+    public static final double LONGEST_RENEWAL_SECONDS = 2.25;
+
+    /** The longest hold, with the longest fence window that a pool may have. */
+    public static final double LONGEST_HOLD_SECONDS = LONGEST_RENEWAL_SECONDS + CommandDelays.WIDEST_FENCE_MILLIS / 1e3;
+
+    private static final int STAMP = 0;
+    private static final int SENT = 1;
+    private static final int START = 2;
+    private static final int END = 3;
+    private static final int WATTS = 4;
+    private static final int FIELDS = 5;
+
+    /** A command that is this many fence windows old can surely no longer be applied. */
+    private static final double VOID_AFTER_FENCES = 2;
+
+    private static final int LONGEST_HOLD_MILLIS = 10_000;
+
+    /** A report cannot make a setpoint out to be more than this many times the nameplate. */
+    private static final int MOST_NAMEPLATES = 4;
+
+    private final float mostWatts;
+    private double[] rows = new double[3 * FIELDS];
+    private int count;
+    private int confirmed;
+    private long confirmedStamp = Stamp.NONE;
+
+    /** Unconfirmed commands up to this one are overdue, and are not counted on. */
+    private long lostStamp = Stamp.NONE;
+
+    private double forgottenUntilSeconds = Double.NEGATIVE_INFINITY;
+
+    SentCommands(double nameplateWatts) {
+        mostWatts = (float) (MOST_NAMEPLATES * nameplateWatts);
+    }
+
+    public void sent(long stamp, int watts, double holdSeconds, double atSeconds, double latencySeconds) {
+        // A replica can hear a report of a command before it learns that the command was committed.
+        if (stamp > confirmedStamp && (count == 0 || stamp > get(count - 1, STAMP))) {
+            double startSeconds = atSeconds + latencySeconds;
+            put(insert(count), stamp, atSeconds, startSeconds, startSeconds + holdSeconds, watts);
+        }
+    }
+
+    /** A reboot ends the setpoint, and voids every command on its way. */
+    void rebooted(double fenceSeconds) {
+        forgottenUntilSeconds = Math.max(forgottenUntilSeconds, allEndedSeconds(fenceSeconds));
+        count = 0;
+        confirmed = 0;
+        confirmedStamp = Stamp.NONE;
+    }
+
+    /** Takes in what a report says of its last command, and tells the link how commands are getting through. */
+    void reported(Report report, UnitLink link) {
+        long stamp = Stamp.of(report.getEpoch(), report.getRevision());
+        if (stamp > confirmedStamp) {
+            confirm(stamp, report, link);
+        }
+        double atSeconds = link.reportSeconds();
+        for (int i = confirmed; i < count; i++) {
+            if (atSeconds > get(i, SENT) + link.overdueSeconds() && get(i, STAMP) > lostStamp) {
+                if (link.presumeSlowBothWays(atSeconds - get(i, SENT))) {
+                    expectAnew(confirmed, link.latencySeconds());
+                } else {
+                    lostStamp = (long) get(i, STAMP);
+                    link.commandLost();
+                }
+            }
+            double lateSeconds = atSeconds + link.latencySeconds() / 4 - get(i, START);
+            if (lateSeconds > 0 && get(i, STAMP) > lostStamp) {
+                postpone(i, lateSeconds);
+            }
+        }
+        while (confirmed < count && atSeconds > get(confirmed, SENT) + VOID_AFTER_FENCES * link.fenceSeconds()) {
+            remove(confirmed);
+        }
+    }
+
+    private void confirm(long stamp, Report report, UnitLink link) {
+        double startSeconds = link.appliedSeconds(report);
+        while (confirmed < count && get(confirmed, STAMP) < stamp) {
+            if (get(confirmed, STAMP) <= lostStamp) {
+                remove(confirmed);
+            } else {
+                rows[confirmed * FIELDS + START] = Math.min(get(confirmed, START), startSeconds);
+                confirmed++;
+            }
+        }
+        double endSeconds = link.reportSeconds() + Math.clamp(report.getHoldLeftMs(), 0, LONGEST_HOLD_MILLIS) / 1e3;
+        if (confirmed < count && get(confirmed, STAMP) == stamp) {
+            if (link.commandApplied(startSeconds - get(confirmed, SENT))) {
+                expectAnew(confirmed + 1, link.latencySeconds());
+            }
+            if (report.getHoldLeftMs() == 0) {
+                endSeconds = Math.min(endSeconds, startSeconds + get(confirmed, END) - get(confirmed, START));
+            }
+            put(confirmed, stamp, get(confirmed, SENT), startSeconds, endSeconds, get(confirmed, WATTS));
+        } else {
+            link.unknownCommandApplied();
+            double watts = Math.clamp((double) report.getSetpointW(), -mostWatts, mostWatts);
+            put(insert(confirmed), stamp, startSeconds, startSeconds, endSeconds, watts);
+        }
+        confirmed++;
+        confirmedStamp = stamp;
+        joinRenewal();
+    }
+
+    /** A setpoint that was renewed in time is kept as one command, so that a steady unit's list stays short. */
+    private void joinRenewal() {
+        int renewal = confirmed - 1;
+        if (renewal > 0
+                && get(renewal, WATTS) == get(renewal - 1, WATTS)
+                && get(renewal - 1, END) >= get(renewal, START)) {
+            rows[renewal * FIELDS + START] = Math.min(get(renewal - 1, START), get(renewal, START));
+            remove(renewal - 1);
+        }
+    }
+
+    /** The commands from this one on are as late or early as the one just confirmed, and are not lost after all. */
+    private void expectAnew(int first, double latencySeconds) {
+        lostStamp = Stamp.NONE;
+        for (int i = first; i < count; i++) {
+            postpone(i, get(i, SENT) + latencySeconds - get(i, START));
+        }
+    }
+
+    private void postpone(int order, double seconds) {
+        rows[order * FIELDS + START] += seconds;
+        rows[order * FIELDS + END] += seconds;
+    }
+
+    /** Forgets the commands that were replaced before this time. */
+    void forgetBefore(double seconds) {
+        while (confirmed > 1 && get(1, START) < seconds) {
+            remove(0);
+        }
+    }
+
+    /**
+     * Writes the setpoint that follows from the confirmed commands and those expected to be applied before a time.
+     *
+     * @param renewedAfterSeconds a last hold that ends after this is taken to be renewed for ever
+     * @return when the last of those commands runs out
+     */
+    public double write(Schedule schedule, double appliedBeforeSeconds, double renewedAfterSeconds) {
+        schedule.clear();
+        double endSeconds = Double.NEGATIVE_INFINITY;
+        for (int i = 0; i < count; i++) {
+            if (isAppliedBefore(i, appliedBeforeSeconds)) {
+                if (endSeconds < get(i, START)) {
+                    schedule.step(endSeconds, 0);
+                }
+                schedule.step(get(i, START), get(i, WATTS));
+                endSeconds = get(i, END);
+            }
+        }
+        if (endSeconds <= renewedAfterSeconds) {
+            schedule.step(endSeconds, 0);
+        }
+        return endSeconds;
+    }
+
+    private boolean isAppliedBefore(int order, double seconds) {
+        return order < confirmed || (get(order, STAMP) > lostStamp && get(order, START) < seconds);
+    }
+
+    /** The place of the newest command that is confirmed or expected to be applied before a time, or -1. */
+    public int lastAppliedBefore(double seconds) {
+        int order = count - 1;
+        while (order >= 0 && !isAppliedBefore(order, seconds)) {
+            order--;
+        }
+        return order;
+    }
+
+    /** The setpoint that was in force all through a span of time, or NaN if it may have changed. */
+    double steadyWatts(double fromSeconds, double toSeconds) {
+        int order = lastAppliedBefore(toSeconds);
+        if (order < 0) {
+            return 0;
+        }
+        if (get(order, START) > fromSeconds) {
+            return Double.NaN;
+        }
+        if (get(order, END) > toSeconds || get(order, WATTS) == 0) {
+            return get(order, WATTS);
+        }
+        return get(order, END) < fromSeconds ? 0 : Double.NaN;
+    }
+
+    public double watts(int order) {
+        return order < 0 ? 0 : get(order, WATTS);
+    }
+
+    public double endSeconds(int order) {
+        return order < 0 ? Double.NEGATIVE_INFINITY : get(order, END);
+    }
+
+    /** The furthest setpoint, in the direction of the sign, that may have been in force since a time. */
+    public double furthestWatts(int sign, double sinceSeconds) {
+        double furthest = 0;
+        for (int i = 0; i < count; i++) {
+            boolean replaced = i + 1 < confirmed && get(i + 1, START) < sinceSeconds;
+            if (!replaced && get(i, END) > sinceSeconds) {
+                furthest = Math.max(furthest, sign * get(i, WATTS));
+            }
+        }
+        return furthest;
+    }
+
+    /** When every setpoint other than zero has run out, whichever commands were applied and however late. */
+    public double allEndedSeconds(double fenceSeconds) {
+        double latest = Double.NEGATIVE_INFINITY;
+        for (int i = 0; i < count; i++) {
+            if (get(i, WATTS) != 0) {
+                double endSeconds = i + 1 < confirmed ? Math.min(get(i, END), get(i + 1, START)) : get(i, END);
+                double lateSeconds = i < confirmed ? 0 : get(i, SENT) + fenceSeconds - get(i, START);
+                latest = Math.max(latest, endSeconds + Math.max(0, lateSeconds));
+            }
+        }
+        return latest;
+    }
+
+    /**
+     * When the commands that a reboot wiped from this list would have run out. Boot ids have no order, so what looked
+     * like a reboot may have been a stray report of an earlier boot, and those commands may still be in force.
+     */
+    public double forgottenUntilSeconds() {
+        return forgottenUntilSeconds;
+    }
+
+    /** The setpoint at a time, if the newest command was applied. */
+    public double newestWatts(double atSeconds) {
+        return newestEndSeconds() > atSeconds ? get(count - 1, WATTS) : 0;
+    }
+
+    public double newestEndSeconds() {
+        return endSeconds(count - 1);
+    }
+
+    public double touch() {
+        return (double) confirmedStamp;
+    }
+
+    public double touchRows() {
+        return rows[FIELDS + 1] + rows[Math.max(1, count) * FIELDS - 1];
+    }
+
+    private double get(int order, int field) {
+        return rows[order * FIELDS + field];
+    }
+
+    private void put(int order, long stamp, double sentSeconds, double startSeconds, double endSeconds, double watts) {
+        rows[order * FIELDS + STAMP] = (double) stamp;
+        rows[order * FIELDS + SENT] = sentSeconds;
+        rows[order * FIELDS + START] = startSeconds;
+        rows[order * FIELDS + END] = endSeconds;
+        rows[order * FIELDS + WATTS] = watts;
+    }
+
+    /** Makes room at a place, and returns where that place now is. A full list loses the oldest order it can spare. */
+    private int insert(int order) {
+        int at = order;
+        if (count == MAX_ORDERS) {
+            int spare = confirmed == 1 ? 1 : 0;
+            remove(spare);
+            at -= spare < order ? 1 : 0;
+        } else if (count * FIELDS == rows.length) {
+            rows = Arrays.copyOf(rows, 2 * rows.length);
+        }
+        System.arraycopy(rows, at * FIELDS, rows, (at + 1) * FIELDS, (count++ - at) * FIELDS);
+        return at;
+    }
+
+    private void remove(int order) {
+        System.arraycopy(rows, (order + 1) * FIELDS, rows, order * FIELDS, (--count - order) * FIELDS);
+        confirmed -= order < confirmed ? 1 : 0;
+    }
+}

@@ -1,0 +1,266 @@
+package tidewell.planner.estimate;
+
+import tidewell.protocol.unit.Report;
+
+/** What is known of the way to and from one unit: its delays, whether it works, and how far it can be trusted. */
+public final class UnitLink {
+    public static final double REPORT_PERIOD_SECONDS = 0.5;
+
+    /** Two reports further apart than this, on the unit's clock, have a silence between them. */
+    static final double GAP_SECONDS = 1.25;
+
+    /** A report reaches a replica that does not hold the unit's link up to this much later. */
+    private static final double RELAY_SECONDS = 0.2;
+
+    private static final double LONGEST_PATIENCE_SECONDS = 1.6;
+
+    /** A unit whose reports are this old is silent, however steadily they come. */
+    static final double STALE_SECONDS = 4;
+
+    private static final double LONGEST_LATENCY_SECONDS = CommandDelays.WIDEST_FENCE_MILLIS / 1e3;
+
+    private static final double SKEW_SHARE = 0.35;
+    private static final double TIMED_SECONDS = 1;
+    private static final double CLOCK_DRIFT = 0.001;
+    private static final double FIRST_PROBATION_SECONDS = 3;
+    private static final double LONGEST_PROBATION_SECONDS = 48;
+    private static final double FORGIVEN_SECONDS = 60;
+
+    /** Five commands at once and 1.4 a second stay under 20 in any 10 s, with room for jitter on the way. */
+    private static final int BURST_COMMANDS = 5;
+
+    private static final double SECONDS_PER_COMMAND = 1 / 1.4;
+
+    private final CommandDelays delays;
+    private long bootId;
+
+    /** Our clock less the unit's, by the quickest report so far. It dates a report however long that was held up. */
+    private double offsetSeconds;
+
+    private double heardSeconds = Double.NEGATIVE_INFINITY;
+    private double reportSeconds = Double.NEGATIVE_INFINITY;
+    private float jitterSeconds = 0.06f;
+    private float latencySeconds = 0.1f;
+    private int commandsTimed;
+
+    /** The quickest round trip of this boot. No report is older than it looks by more than this. */
+    private float quickestSeconds = Float.POSITIVE_INFINITY;
+
+    private boolean closed;
+    private boolean deaf;
+    private float probationSeconds;
+    private double trustedFromSeconds = Double.NEGATIVE_INFINITY;
+    private double sentSeconds = Double.NEGATIVE_INFINITY;
+    private double paidUntilSeconds = Double.NEGATIVE_INFINITY;
+
+    UnitLink(CommandDelays delays) {
+        this.delays = delays;
+    }
+
+    boolean isNewBoot(Report report) {
+        return report.getBootId() != bootId;
+    }
+
+    public void heard(Report report, double atSeconds) {
+        double clockSeconds = report.getClockMs() / 1e3;
+        double offset = atSeconds - clockSeconds;
+        if (!isNewBoot(report) && everHeard()) {
+            offset = Math.min(offset, offsetSeconds + CLOCK_DRIFT * (atSeconds - heardSeconds));
+            double swingSeconds = (atSeconds - clockSeconds - offsetSeconds) - (heardSeconds - reportSeconds);
+            jitterSeconds += (float) (0.1 * (Math.min(Math.abs(swingSeconds), 0.3) - jitterSeconds));
+        }
+        double madeSeconds = Math.max(reportSeconds, clockSeconds + offset);
+        boolean wasAway = everHeard() && (isNewBoot(report) || madeSeconds - reportSeconds > GAP_SECONDS);
+        quickestSeconds = isNewBoot(report) ? Float.POSITIVE_INFINITY : quickestSeconds;
+        bootId = report.getBootId();
+        offsetSeconds = offset;
+        reportSeconds = madeSeconds;
+        heardSeconds = atSeconds;
+        closed = false;
+        if (wasAway) {
+            startProbation();
+        } else if (Math.max(latencySeconds, slowBothWaysSeconds())
+                > fenceSeconds() - CommandDelays.FENCE_MARGIN_SECONDS) {
+            trustedFromSeconds = Math.max(trustedFromSeconds, atSeconds + FIRST_PROBATION_SECONDS);
+        }
+    }
+
+    /** Each failure soon after the last doubles the time that the link must stay up before it is given load again. */
+    private void startProbation() {
+        boolean forgiven = reportSeconds > trustedFromSeconds + FORGIVEN_SECONDS;
+        probationSeconds = (float)
+                (forgiven ? FIRST_PROBATION_SECONDS : Math.min(2 * probationSeconds, LONGEST_PROBATION_SECONDS));
+        trustedFromSeconds = reportSeconds + probationSeconds;
+    }
+
+    public void closed() {
+        closed = true;
+    }
+
+    public void commandSent(double atSeconds) {
+        sentSeconds = atSeconds;
+        paidUntilSeconds = Math.max(paidUntilSeconds, atSeconds) + SECONDS_PER_COMMAND;
+    }
+
+    /** Says whether the way down has changed, so that what was expected of later commands no longer holds. */
+    boolean commandApplied(double afterSeconds) {
+        double seconds = Math.clamp(afterSeconds, 0, LONGEST_LATENCY_SECONDS);
+        boolean late = seconds > usualLimitSeconds();
+        delays.count(late);
+        delays.took(seconds);
+        boolean changed = late || seconds < latencySeconds / 3 - 0.1;
+        commandsTimed = changed ? 1 : Math.min(commandsTimed + 1, 6);
+        latencySeconds += (float) ((seconds - latencySeconds) / commandsTimed);
+        quickestSeconds = Math.min(quickestSeconds, (float) seconds);
+        // A command that was only late has made the unit a slower one, and not an unreliable one.
+        if (deaf && !changed && trusted(reportSeconds)) {
+            startProbation();
+        }
+        deaf = false;
+        return changed;
+    }
+
+    /**
+     * A command is overdue. If reports have just become late too, the link is most likely slow both ways, and the
+     * command is still on its way. Says whether that can be so, and then expects as much of every command.
+     */
+    boolean presumeSlowBothWays(double waitedSeconds) {
+        double seconds = slowBothWaysSeconds();
+        if (deaf || seconds > fenceSeconds() || seconds < Math.max(waitedSeconds, 2 * latencySeconds)) {
+            return false;
+        }
+        latencySeconds = (float) seconds;
+        commandsTimed = 1;
+        return true;
+    }
+
+    /** How long a command takes, if the way down is held up as much as the way up. */
+    private double slowBothWaysSeconds() {
+        return Math.min(quickestSeconds, latencySeconds) + ageSeconds();
+    }
+
+    /** How much longer than the quickest the newest report took to come. */
+    double ageSeconds() {
+        return heardSeconds - reportSeconds;
+    }
+
+    /** The unit applied a command that this planner has not been told of. */
+    void unknownCommandApplied() {
+        deaf = false;
+    }
+
+    void commandLost() {
+        delays.took(Double.POSITIVE_INFINITY);
+        // A unit that is deaf already, and is being probed, says nothing new of the pool.
+        if (!deaf) {
+            delays.count(true);
+        }
+        deaf = true;
+    }
+
+    /** A unit may be sent as many commands now as this says, rounded down. */
+    public static double spareCommands(double paidUntilSeconds, double nowSeconds) {
+        return BURST_COMMANDS - (paidUntilSeconds - nowSeconds) * (1 / SECONDS_PER_COMMAND);
+    }
+
+    /** When the commands sent so far will have been earned, at the steady rate. */
+    public double paidUntilSeconds() {
+        return paidUntilSeconds;
+    }
+
+    public double trustedFromSeconds() {
+        return trustedFromSeconds;
+    }
+
+    /** The unit is silent after this time, unless another report comes. */
+    public double answersUntilSeconds() {
+        return closed || ageSeconds() > STALE_SECONDS ? Double.NEGATIVE_INFINITY : heardSeconds + patienceSeconds();
+    }
+
+    public boolean answering(double nowSeconds) {
+        return nowSeconds <= answersUntilSeconds();
+    }
+
+    public double patienceSeconds() {
+        return Math.min(REPORT_PERIOD_SECONDS + RELAY_SECONDS + 5 * jitterSeconds, LONGEST_PATIENCE_SECONDS);
+    }
+
+    /**
+     * The last moment at which a command reached the unit, if its silence began at this time. Its events are dated late
+     * by its quickest way up, which is a part of the round trip.
+     */
+    public double cutSeconds(double silentFromSeconds) {
+        return isDatable() ? silentFromSeconds + SKEW_SHARE * latencySeconds : Double.NEGATIVE_INFINITY;
+    }
+
+    /** A command has come back quickly enough to show that the reports are not all older than they look. */
+    public boolean isTimed() {
+        return quickestSeconds < TIMED_SECONDS;
+    }
+
+    /** How long after it was sent a command that has not been applied is taken for lost. */
+    double overdueSeconds() {
+        // Reports are dated late by the way up, and a command seems as much later.
+        double voidSeconds = fenceSeconds() + Math.min(quickestSeconds, LONGEST_LATENCY_SECONDS) / 2;
+        return delays.isCommon() ? voidSeconds : Math.min(voidSeconds, usualLimitSeconds());
+    }
+
+    public double fenceSeconds() {
+        return delays.fenceSeconds();
+    }
+
+    private double usualLimitSeconds() {
+        return commandsTimed == 0 ? 1 : 0.25 + 2.2 * latencySeconds;
+    }
+
+    boolean everHeard() {
+        return heardSeconds > Double.NEGATIVE_INFINITY;
+    }
+
+    /**
+     * Whether commands got through for as long as reports did. Not if the unit is deaf, or if its newest report was held
+     * up so long that a command would miss its fence window.
+     */
+    public boolean isDatable() {
+        return !deaf && ageSeconds() <= LONGEST_PATIENCE_SECONDS;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** The unit reports, but the last command that it should have applied never got through. */
+    public boolean isDeaf() {
+        return deaf;
+    }
+
+    public boolean trusted(double nowSeconds) {
+        return nowSeconds >= trustedFromSeconds;
+    }
+
+    public double heardSeconds() {
+        return heardSeconds;
+    }
+
+    /** When the newest report was made, on our clock. */
+    public double reportSeconds() {
+        return reportSeconds;
+    }
+
+    /** When the newest report says that its last command was applied, on our clock. */
+    double appliedSeconds(Report newest) {
+        return reportSeconds - (double) Integer.toUnsignedLong(newest.getAppliedAgeMs()) / 1e3;
+    }
+
+    public double latencySeconds() {
+        return latencySeconds;
+    }
+
+    public double touch() {
+        return (double) bootId + paidUntilSeconds + (deaf ? 1 : 0);
+    }
+
+    public double sentSeconds() {
+        return sentSeconds;
+    }
+}

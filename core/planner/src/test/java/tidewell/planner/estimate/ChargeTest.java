@@ -1,0 +1,92 @@
+package tidewell.planner.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.unit.Report;
+
+class ChargeTest {
+    private final Charge charge = new Charge(5_000, 5_000, 10_000);
+
+    private static Report.Builder reading(int pct) {
+        return Report.newBuilder().setChargePct(pct).setDischargeLimitW(5_000).setChargeLimitW(5_000);
+    }
+
+    private void report(Report.Builder report, double deliveredWatts) {
+        charge.reported(report.build(), deliveredWatts, 0.5);
+    }
+
+    @Test
+    void aStuckReadingLosesToDeadReckoning() {
+        for (int i = 0; i < 2 * 3600; i++) {
+            report(reading(41), 5_000);
+        }
+
+        assertThat(charge.isStale()).isTrue();
+        assertThat(charge.usableWatts(1)).isZero();
+        assertThat(charge.usableWatts(-1)).isEqualTo(5_000);
+    }
+
+    @Test
+    void theMarginGrowsWhileReadingsAreMissing() {
+        report(reading(50), 0);
+        double freshJoules = charge.joules(1);
+        for (int i = 0; i < 2 * 3600; i++) {
+            report(Report.newBuilder(), 0);
+        }
+
+        assertThat(charge.joules(1)).isBetween(0.85 * freshJoules, 0.95 * freshJoules);
+    }
+
+    @Test
+    void oneWildReadingMovesNothing() {
+        report(reading(60), 0);
+        double joules = charge.joules(1);
+        report(reading(0), 0);
+
+        assertThat(charge.joules(1)).isCloseTo(joules, within(joules / 1000));
+        assertThat(charge.usableWatts(1)).isEqualTo(5_000);
+    }
+
+    @Test
+    void aJumpThatLastsIsBelieved() {
+        report(reading(60), 0);
+        report(reading(10), 0);
+        report(reading(10), 0);
+
+        assertThat(charge.joules(1) / 3600).isCloseTo(950, within(1.0));
+    }
+
+    @Test
+    void zerosAfterAReconnectAreUnknownAndNotEmpty() {
+        report(reading(60), 0);
+        for (int i = 0; i < 10; i++) {
+            report(reading(0).setDischargeLimitW(0).setChargeLimitW(0), 0);
+        }
+
+        assertThat(charge.usableWatts(1)).isEqualTo(5_000);
+    }
+
+    @Test
+    void aUnitThatHasSaidNothingIsNeitherEmptyNorFull() {
+        assertThat(charge.usableWatts(1)).isStrictlyBetween(0.0, 5_000.0);
+        assertThat(charge.usableWatts(-1)).isStrictlyBetween(0.0, 5_000.0);
+    }
+
+    @Test
+    void theOwnersBackupIsNeverOffered() {
+        report(reading(31).setBackupPct(30), 0);
+
+        assertThat(charge.usableWatts(1)).isZero();
+        assertThat(charge.usableWatts(-1)).isEqualTo(5_000);
+    }
+
+    @Test
+    void theBaselineUsesUpPowerOneWayAndFreesItTheOther() {
+        report(reading(50).setBaselineW(1_200), 0);
+
+        assertThat(charge.usableWatts(1)).isEqualTo(3_800);
+        assertThat(charge.usableWatts(-1)).isEqualTo(6_200);
+    }
+}

@@ -1,0 +1,66 @@
+package tidewell.planner.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.protocol.unit.Report;
+
+class MakerTest {
+    private static final int LAST_REPORT_MILLIS = 30_000;
+    private static final int BEAT_MILLIS = 200;
+
+    private final Maker maker = new Maker("m1", 0);
+
+    private void reportSteadily(int units) {
+        UnitLink[] links = IntStream.range(0, units)
+                .mapToObj(_ -> new UnitLink(new CommandDelays()))
+                .toArray(UnitLink[]::new);
+        for (int i = 0; i <= LAST_REPORT_MILLIS / 500 * units; i++) {
+            double atSeconds = i * UnitLink.REPORT_PERIOD_SECONDS / units;
+            UnitLink link = links[i % units];
+            link.heard(
+                    Report.newBuilder()
+                            .setBootId(7)
+                            .setClockMs(Math.round(atSeconds * 1000))
+                            .build(),
+                    atSeconds);
+            maker.cloudHeard(atSeconds);
+            maker.unitHeard(link);
+        }
+    }
+
+    /** Whether a trip is seen within this time of the last report, if the cloud's empty messages span these times. */
+    private boolean seesTrip(int withinMillis, int firstBeatMillis, int lastBeatMillis) {
+        boolean seen = false;
+        for (int millis = 0; millis <= withinMillis; millis += 10) {
+            double nowSeconds = (LAST_REPORT_MILLIS + millis) / 1e3;
+            if (millis >= firstBeatMillis
+                    && millis <= lastBeatMillis
+                    && (millis - firstBeatMillis) % BEAT_MILLIS == 0) {
+                maker.cloudHeard(nowSeconds);
+            }
+            maker.judge(nowSeconds);
+            seen |= maker.hasLostItsUnits();
+        }
+        return seen;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 150", "150, 50", "2000, 100"})
+    void anEmptyMessageJustBeforeAnOutageDoesNotMakeItATrip(int units, int beatMillis) {
+        reportSteadily(units);
+
+        assertThat(seesTrip(3_000, beatMillis, beatMillis)).isFalse();
+        assertThat(maker.isCloudDown()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 600", "150, 400", "2000, 400"})
+    void aCloudThatGoesOnSpeakingWithoutItsUnitsShowsATrip(int units, int withinMillis) {
+        reportSteadily(units);
+
+        assertThat(seesTrip(withinMillis, BEAT_MILLIS, Integer.MAX_VALUE)).isTrue();
+    }
+}
