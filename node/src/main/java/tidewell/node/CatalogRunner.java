@@ -2,17 +2,15 @@ package tidewell.node;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tidewell.catalog.Catalog;
 import tidewell.node.peer.Part;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.Premises;
 import tidewell.node.runtime.SerialLoop;
+import tidewell.protocol.Background;
 
 /** The node's part in the catalog, on its own thread. If that fails, the pools go on with what they were last told. */
 final class CatalogRunner implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(CatalogRunner.class);
 
     private final SerialLoop loop = new SerialLoop("catalog", this::failed);
     private final Catalog catalog;
@@ -43,7 +41,7 @@ final class CatalogRunner implements AutoCloseable {
 
     private void failed(Throwable cause) {
         failure = cause.toString();
-        LOG.error("this node no longer follows the catalog; its pools dispatch on, but it needs a restart", cause);
+        Background.failed("following the catalog", cause);
     }
 
     @Override

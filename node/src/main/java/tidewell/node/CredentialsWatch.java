@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.node.runtime.Sockets;
+import tidewell.protocol.Background;
 import tidewell.web.identity.Credentials;
 
 /** Takes up replaced TLS files, and ends the connections of certificates that no longer hold. */
@@ -34,14 +35,7 @@ final class CredentialsWatch implements AutoCloseable {
     }
 
     private void every(long seconds, Runnable task) {
-        Runnable guarded = () -> {
-            try {
-                task.run();
-            } catch (RuntimeException problem) {
-                // An exception would end the schedule, and with it all later revocations.
-                LOG.error("checking the TLS files failed", problem);
-            }
-        };
+        Runnable guarded = Background.task("checking the TLS files", task);
         var _ = timer.scheduleWithFixedDelay(guarded, seconds, seconds, TimeUnit.SECONDS);
     }
 

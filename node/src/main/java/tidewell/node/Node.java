@@ -36,6 +36,7 @@ import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.SerialLoop;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.TaskFailures;
 import tidewell.protocol.Clock;
 import tidewell.settlement.Archive;
 import tidewell.settlement.http.SettlementRoutes;
@@ -85,6 +86,7 @@ public final class Node implements AutoCloseable {
 
     private void open() {
         int self = config.self().id();
+        TaskFailures failures = own(TaskFailures.watchProcess());
         var revoked = new RevokedSerials(config.data());
         Optional<Credentials> credentials = config.tls().map(tls -> credentials(tls, revoked));
         DataFolder folder = own(DataFolder.hold(config));
@@ -112,7 +114,7 @@ public final class Node implements AutoCloseable {
         mqtt.serve(new Switchboard(pools, pool -> catalog.directory().pool(pool), tally));
         mount(
                 new SelfCheck.Subject(
-                        premises, config.data(), pools, catalog, runner::failure, credentials, mqtt::links),
+                        premises, config.data(), pools, catalog, runner::failure, failures, credentials, mqtt::links),
                 station);
         TargetRoute.rehearse();
         // Only now, so that until then an operator is refused at once and turns to another node, rather than waiting.
@@ -147,7 +149,7 @@ public final class Node implements AutoCloseable {
 
     private StallWatch watchForStalls() {
         var stalls = new StallWatch(clock);
-        var loop = new SerialLoop("stalls", failure -> LOG.error("the watch for stalls failed", failure));
+        var loop = new SerialLoop("watching for stalls");
         opened.push(() -> loop.stop(() -> {}));
         stalls.keepWatch(loop);
         return stalls;

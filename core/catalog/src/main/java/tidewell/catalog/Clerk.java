@@ -11,11 +11,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tidewell.catalog.wire.Delta;
 import tidewell.catalog.wire.Outcome;
 import tidewell.input.InputException;
+import tidewell.protocol.Background;
 import tidewell.protocol.Loop;
 import tidewell.protocol.ReplicatedLog;
 
@@ -25,8 +24,6 @@ import tidewell.protocol.ReplicatedLog;
  */
 final class Clerk {
     private static final int MAX_WAITING = 64;
-
-    private static final Logger LOG = LoggerFactory.getLogger(Clerk.class);
 
     /** {@code work} runs on the worker, and {@code done} on the loop. */
     record Job(Function<Draft, Outcome.Builder> work, Consumer<Outcome> done) {}
@@ -118,8 +115,8 @@ final class Clerk {
                     .setStatus(Outcome.Status.INVALID)
                     .setProblem(String.valueOf(refusal.getMessage()));
             return new Verdict(outcome.build(), new ArrayDeque<>());
-        } catch (RuntimeException | OutOfMemoryError failure) {
-            LOG.error("The catalog could not work out a change", failure);
+        } catch (RuntimeException | Error failure) {
+            Background.failed("working out a change of the catalog", failure);
             return new Verdict(
                     unavailable("the catalog's leader failed on this request: " + failure), new ArrayDeque<>());
         }

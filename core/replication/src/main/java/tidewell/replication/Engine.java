@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import tidewell.protocol.Background;
 import tidewell.protocol.Loop;
 import tidewell.replication.Membership.Step;
 import tidewell.replication.format.Ballot;
@@ -165,7 +166,8 @@ final class Engine implements RaftNodeExecutor, Transport {
     /** Gives the commit index once a majority has confirmed that this replica still leads; else nothing. */
     void confirmCommitIndex(LongConsumer then) {
         node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
-                .thenAccept(result -> then.accept(result.getCommitIndex()));
+                .thenAccept(result -> Background.task("confirming a read", () -> then.accept(result.getCommitIndex()))
+                        .run());
     }
 
     void handOver(int member) {

@@ -39,6 +39,11 @@ final class Lane {
                 loop.execute(() -> succeeded(done));
             } catch (IOException | UncheckedIOException e) {
                 loop.execute(() -> failed(e, job, done));
+            } catch (RuntimeException | Error bug) {
+                // Nothing would ever become durable again, so the replica must end.
+                loop.execute(() -> {
+                    throw new IllegalStateException("a write to " + disk + " failed: " + bug, bug);
+                });
             }
         });
     }

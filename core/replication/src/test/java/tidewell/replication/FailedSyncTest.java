@@ -47,6 +47,16 @@ class FailedSyncTest {
     }
 
     @Test
+    void aBugInAWriteEndsTheReplicaAndDoesNotLeaveItWaiting() {
+        var disk = new FileDisk(folder, (_, _) -> {
+            throw new IllegalArgumentException("a bug");
+        });
+        try (var replica = new SoleReplica(disk)) {
+            assertThatThrownBy(() -> replica.commit(entry(100))).hasRootCauseMessage("a bug");
+        }
+    }
+
+    @Test
     void aFolderWhoseSyncFailedIsNotTrustedUntilARestart() throws Exception {
         nextSyncFails.set(true);
         var disk = new FileDisk(folder, (_, isFolder) -> {

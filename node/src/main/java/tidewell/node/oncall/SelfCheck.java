@@ -16,6 +16,7 @@ import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.Premises;
 import tidewell.node.pool.Sighting;
+import tidewell.node.runtime.TaskFailures;
 import tidewell.replication.ReplicaStatus;
 import tidewell.web.identity.Credentials;
 
@@ -34,6 +35,7 @@ public final class SelfCheck {
             HostedPools pools,
             Catalog catalog,
             Supplier<Optional<String>> catalogFailure,
+            TaskFailures failures,
             Optional<Credentials> credentials,
             IntSupplier links) {}
 
@@ -101,11 +103,11 @@ public final class SelfCheck {
         checkDisk(found);
         subject.pools().all().forEach(pool -> checkPool(pool, nowMillis, found));
         subject.catalog().seatStatus().ifPresent(seat -> checkWait("the catalog", seat, found));
-        subject.catalogFailure()
-                .get()
-                .ifPresent(cause -> found.add(Finding.warning(
-                        self + " no longer follows the catalog: " + cause,
-                        "Its pools dispatch on. Keep its log for a bug report, and restart it.")));
+        subject.failures()
+                .causes()
+                .forEach((task, cause) -> found.add(Finding.critical(
+                        "a background task of " + self + " failed (" + task + "): " + cause,
+                        "Keep the node's log for a bug report, and restart it.")));
         premises.archive()
                 .warnings()
                 .forEach(warning -> found.add(Finding.warning(

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally.Count;
+import tidewell.protocol.Background;
 
 /**
  * One lane to one node. It dials when there is something to send, and hangs up when idle or when the other end gives
@@ -65,7 +66,8 @@ final class Outbound {
         return (long) message.payload().size() + MESSAGE_OVERHEAD_BYTES;
     }
 
-    private void later(Runnable task, long delayMillis) {
+    private void later(Runnable work, long delayMillis) {
+        Runnable task = Background.task("sending to other nodes", work);
         try {
             if (delayMillis == 0) {
                 thread.execute(task);
@@ -85,7 +87,7 @@ final class Outbound {
         } else if (!dialling && !waiting.isEmpty()) {
             dialling = true;
             // A name server may take seconds, and this thread carries other nodes' heartbeats.
-            Thread.startVirtualThread(() -> {
+            Thread.ofVirtual().name("resolver").start(() -> {
                 InetSocketAddress address = peers.resolve(node);
                 later(() -> dial(address), 0);
             });

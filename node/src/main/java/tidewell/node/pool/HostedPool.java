@@ -14,6 +14,7 @@ import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.node.runtime.Tally;
+import tidewell.protocol.Background;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 
@@ -133,7 +134,8 @@ public final class HostedPool {
         failure = new Failure(cause.toString(), premises.clock().nowMillis(), pauseMillis);
         premises.tally().add(Tally.Count.REPLICA_FAILURES);
         LOG.error("the replica of {} failed, and starts afresh in {} ms", placement.pool(), pauseMillis, cause);
-        CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS).execute(this::start);
+        CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS)
+                .execute(Background.task("starting a replica afresh", this::start));
     }
 
     private Optional<Failure> recent() {

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
+import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 
 /**
@@ -44,7 +45,8 @@ public final class Doorman extends ChannelInboundHandlerAdapter {
     }
 
     private void resumeLater(ChannelHandlerContext context) {
-        var _ = context.executor().schedule(() -> resume(context), 1_000 / SLICES_PER_SECOND, TimeUnit.MILLISECONDS);
+        Runnable resume = Background.task("accepting connections", () -> resume(context));
+        var _ = context.executor().schedule(resume, 1_000 / SLICES_PER_SECOND, TimeUnit.MILLISECONDS);
     }
 
     private void resume(ChannelHandlerContext context) {

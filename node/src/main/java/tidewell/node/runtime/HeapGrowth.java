@@ -5,8 +5,6 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 
@@ -17,7 +15,6 @@ import tidewell.protocol.Loop;
 public final class HeapGrowth {
     static final long RARE_MILLIS = 60_000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(HeapGrowth.class);
     private static final long LOOK_MILLIS = 1_000;
     private static final String FREE_PERCENT = "MinHeapFreeRatio";
 
@@ -36,7 +33,7 @@ public final class HeapGrowth {
 
     /** Once for each process. With another collector than G1 it does nothing. */
     public static void govern() {
-        var loop = new SerialLoop("heap", failure -> LOG.error("the heap may now grow at each marking", failure));
+        var loop = new SerialLoop("sizing the heap");
         var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         String growing = jvm.getVMOption(FREE_PERCENT).getValue();
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {

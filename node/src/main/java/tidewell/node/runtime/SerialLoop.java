@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidewell.protocol.Background;
 import tidewell.protocol.Loop;
 
 /**
@@ -35,6 +36,11 @@ public final class SerialLoop implements Loop {
     private final AtomicLong waitingBytes = new AtomicLong();
     private final CountDownLatch finished = new CountDownLatch(1);
     private volatile boolean ended;
+
+    /** For a loop whose owner has nothing to clear away. A failure shows under {@code name}. */
+    public SerialLoop(String name) {
+        this(name, failure -> Background.failed(name, failure));
+    }
 
     public SerialLoop(String name, Consumer<Throwable> onFailure) {
         this.name = name;
@@ -117,7 +123,7 @@ public final class SerialLoop implements Loop {
         try {
             onFailure.accept(failure);
         } catch (RuntimeException | Error another) {
-            LOG.error("{} failed, and could not be cleared away", name, another);
+            Background.failed("clearing away " + name, another);
         }
     }
 
