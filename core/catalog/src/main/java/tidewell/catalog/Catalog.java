@@ -31,7 +31,7 @@ import tidewell.replication.ReplicaStatus;
 
 /**
  * One node's part in the catalog. Every node follows the directory and is told which pools to host. Up to five also
- * hold a seat in the catalog's Raft group. Nothing here is on the path of a target. Any thread may call it.
+ * hold a replica of the catalog's Raft group. Nothing here is on the path of a target. Any thread may call it.
  */
 public final class Catalog implements AutoCloseable {
     /** Ticks fall on round readings of the clock, as those of the log do, so that the loop wakes once for both. */
@@ -52,9 +52,9 @@ public final class Catalog implements AutoCloseable {
     private final DirectoryFile file;
     private final Follower follower;
     private final Hosting hosting;
-    private final Outbox outbox;
+    private final RequestSender sender;
     private final long processId;
-    private @Nullable Seat seat;
+    private @Nullable CatalogReplica replica;
     private volatile Optional<ReplicaStatus> seatStatus = Optional.empty();
     private volatile boolean closed;
 
@@ -69,7 +69,7 @@ public final class Catalog implements AutoCloseable {
         follower = new Follower(
                 config.self(), known, means.clock(), this::send, means.random(), this::condition, this::changed);
         hosting = new Hosting(config.self(), means.clock(), this::send, host);
-        outbox = new Outbox(means.clock(), this::send, follower, means.random());
+        sender = new RequestSender(means.clock(), this::send, follower, means.random());
     }
 
     public static Catalog start(Config config, Clock clock, Loop loop, Wire wire, PoolHost host) {
@@ -105,14 +105,14 @@ public final class Catalog implements AutoCloseable {
 
     /** See {@link RaftLog#vouch}. */
     public void vouch() {
-        onLoop(() -> withSeat(own -> own.log().vouch()));
+        onLoop(() -> withReplica(own -> own.log().vouch()));
     }
 
     /** The outcome comes once this node's directory shows the change, or once no leader has answered for 8 s. */
     public CompletableFuture<Outcome> submit(CatalogRequest request) {
         var outcome = new CompletableFuture<Outcome>();
         var bytes = request.toByteString();
-        onLoop(() -> outbox.submit(bytes, outcome::complete));
+        onLoop(() -> sender.submit(bytes, outcome::complete));
         return outcome;
     }
 
@@ -132,18 +132,18 @@ public final class Catalog implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        means.loop().execute(() -> withSeat(Seat::close));
+        means.loop().execute(() -> withReplica(CatalogReplica::close));
     }
 
     private void handle(int from, Envelope envelope) {
         switch (envelope.getKindCase()) {
-            case RAFT -> withSeat(own -> own.log().receive(from, envelope.getRaft()));
+            case RAFT -> withReplica(own -> own.log().receive(from, envelope.getRaft()));
             case POLL -> answer(from, envelope.getPoll());
             case NEWS -> follower.receive(from, envelope.getNews());
-            case PAGE_QUERY -> withSeat(own -> own.receive(from, envelope.getPageQuery()));
+            case PAGE_QUERY -> withReplica(own -> own.receive(from, envelope.getPageQuery()));
             case PAGES -> hosting.receive(envelope.getPages());
-            case REQUEST_PART -> withSeat(own -> own.receive(from, envelope.getRequestPart()));
-            case PROGRESS -> outbox.receive(from, envelope.getProgress());
+            case REQUEST_PART -> withReplica(own -> own.receive(from, envelope.getRequestPart()));
+            case PROGRESS -> sender.receive(from, envelope.getProgress());
             case HAND_OVER ->
                 host.handOver(
                         envelope.getHandOver().getPool(), envelope.getHandOver().getNode());
@@ -153,7 +153,7 @@ public final class Catalog implements AutoCloseable {
 
     private void answer(int from, Poll poll) {
         var news = News.newBuilder().setDelta(directory().since(poll.getVersion()));
-        withSeat(own -> {
+        withReplica(own -> {
             own.heard(from, poll);
             if (own.leader() != ReplicatedLog.NOBODY) {
                 news.setLeader(own.leader());
@@ -165,18 +165,18 @@ public final class Catalog implements AutoCloseable {
     private void tick() {
         long gapMillis = TICK_MILLIS - Math.floorMod(means.clock().nowMillis(), TICK_MILLIS);
         means.loop().schedule(unlessClosed(this::tick), gapMillis);
-        withSeat(Seat::tick);
-        seatStatus = Optional.ofNullable(seat).map(own -> own.log().status());
+        withReplica(CatalogReplica::tick);
+        seatStatus = Optional.ofNullable(replica).map(own -> own.log().status());
         file.saveIfBehind(directory());
         follower.tick();
         hosting.tick();
-        outbox.tick();
+        sender.tick();
     }
 
     private Poll.Builder condition() {
         var poll = Poll.newBuilder()
                 .setProcessId(processId)
-                .setSeated(seat != null && seat.log().caughtUp());
+                .setSeated(replica != null && replica.log().caughtUp());
         host.replicas().forEach(view -> poll.addReplicas(view.report()));
         return poll;
     }
@@ -185,25 +185,25 @@ public final class Catalog implements AutoCloseable {
     private void changed(Directory directory) {
         file.save(directory);
         obey(directory);
-        outbox.tick();
+        sender.tick();
     }
 
     private void obey(Directory directory) {
         hosting.follow(directory);
         var row = directory.nodeRow(config.self()).orElse(NodeRow.getDefaultInstance());
-        if (row.getSeat() != NodeRow.Seat.NONE && seat == null) {
-            seat = new Seat(
+        if (row.getSeat() != NodeRow.Seat.NONE && replica == null) {
+            replica = new CatalogReplica(
                     config,
                     row.getJoinedGroup(),
                     means,
                     this::send,
                     committed -> follower.learn(committed.since(directory().version())));
-        } else if (row.getSeat() == NodeRow.Seat.NONE && seat != null) {
+        } else if (row.getSeat() == NodeRow.Seat.NONE && replica != null) {
             // The log stays on disk. Should the node be seated again, the restart rule treats it as any old disk.
-            seat.close();
-            seat = null;
+            replica.close();
+            replica = null;
         }
-        withSeat(own -> own.log().reconcileMembers(directory.seats()));
+        withReplica(own -> own.log().reconcileMembers(directory.seats()));
     }
 
     private void send(int node, Envelope.Builder message) {
@@ -215,9 +215,9 @@ public final class Catalog implements AutoCloseable {
         }
     }
 
-    private void withSeat(Consumer<Seat> action) {
-        if (seat != null) {
-            action.accept(seat);
+    private void withReplica(Consumer<CatalogReplica> action) {
+        if (replica != null) {
+            action.accept(replica);
         }
     }
 

@@ -24,7 +24,7 @@ final class Coordinators {
 
     record Order(String pool, int from, int to) {}
 
-    private record Seat(PoolRow pool, int node) {}
+    private record Lead(PoolRow pool, int node) {}
 
     private final Map<String, Long> orderedAtMillis = new HashMap<>();
     private long nextSpreadMillis;
@@ -34,60 +34,60 @@ final class Coordinators {
     }
 
     List<Order> step(Directory directory, Census census) {
-        var seats = directory.poolRows().stream()
+        var leads = directory.poolRows().stream()
                 .flatMap(pool ->
-                        census.coordinator(pool).map(report -> new Seat(pool, report.getCoordinator())).stream())
+                        census.coordinator(pool).map(report -> new Lead(pool, report.getCoordinator())).stream())
                 .toList();
         var loads = new HashMap<Integer, Long>();
-        seats.forEach(seat -> loads.merge(seat.node(), Loads.weight(seat.pool()), Long::sum));
+        leads.forEach(lead -> loads.merge(lead.node(), Loads.weight(lead.pool()), Long::sum));
         orderedAtMillis.values().removeIf(at -> census.nowMillis() - at >= RETRY_MILLIS);
 
         var orders = new ArrayList<Order>();
-        for (var seat : seats) {
-            if (!fit(directory, seat.pool(), seat.node())
-                    && !orderedAtMillis.containsKey(seat.pool().getSettings().getName())) {
-                successor(seat, directory, census, loads).ifPresent(to -> orders.add(order(seat, to, census, loads)));
+        for (var lead : leads) {
+            if (!fit(directory, lead.pool(), lead.node())
+                    && !orderedAtMillis.containsKey(lead.pool().getSettings().getName())) {
+                successor(lead, directory, census, loads).ifPresent(to -> orders.add(order(lead, to, census, loads)));
             }
         }
         if (!orders.isEmpty() || !directory.poolRows().stream().allMatch(pool -> calm(pool, census))) {
             nextSpreadMillis = census.nowMillis() + CALM_MILLIS;
         } else if (census.nowMillis() >= nextSpreadMillis) {
             nextSpreadMillis = census.nowMillis() + SPREAD_GAP_MILLIS;
-            spread(seats, directory, census, loads).ifPresent(orders::add);
+            spread(leads, directory, census, loads).ifPresent(orders::add);
         }
         return orders;
     }
 
-    private Optional<Order> spread(List<Seat> seats, Directory directory, Census census, Map<Integer, Long> loads) {
-        record Choice(Seat seat, int to, long gain) {}
-        return seats.stream()
-                .flatMap(seat -> successor(seat, directory, census, loads).stream()
+    private Optional<Order> spread(List<Lead> leads, Directory directory, Census census, Map<Integer, Long> loads) {
+        record Choice(Lead lead, int to, long gain) {}
+        return leads.stream()
+                .flatMap(lead -> successor(lead, directory, census, loads).stream()
                         .map(to -> new Choice(
-                                seat,
+                                lead,
                                 to,
                                 Loads.gain(
-                                        Loads.weight(seat.pool()),
-                                        loads.getOrDefault(seat.node(), 0L),
+                                        Loads.weight(lead.pool()),
+                                        loads.getOrDefault(lead.node(), 0L),
                                         loads.getOrDefault(to, 0L)))))
                 .filter(choice -> choice.gain()
-                        > MIN_GAIN * loads.getOrDefault(choice.seat().node(), 0L))
+                        > MIN_GAIN * loads.getOrDefault(choice.lead().node(), 0L))
                 .max(Comparator.comparingLong(Choice::gain))
-                .map(choice -> order(choice.seat(), choice.to(), census, loads));
+                .map(choice -> order(choice.lead(), choice.to(), census, loads));
     }
 
-    private Order order(Seat seat, int to, Census census, Map<Integer, Long> loads) {
-        String pool = seat.pool().getSettings().getName();
-        loads.merge(seat.node(), -Loads.weight(seat.pool()), Long::sum);
-        loads.merge(to, Loads.weight(seat.pool()), Long::sum);
+    private Order order(Lead lead, int to, Census census, Map<Integer, Long> loads) {
+        String pool = lead.pool().getSettings().getName();
+        loads.merge(lead.node(), -Loads.weight(lead.pool()), Long::sum);
+        loads.merge(to, Loads.weight(lead.pool()), Long::sum);
         orderedAtMillis.put(pool, census.nowMillis());
-        return new Order(pool, seat.node(), to);
+        return new Order(pool, lead.node(), to);
     }
 
     private static Optional<Integer> successor(
-            Seat seat, Directory directory, Census census, Map<Integer, Long> loads) {
-        return seat.pool().getReplicasList().stream()
+            Lead lead, Directory directory, Census census, Map<Integer, Long> loads) {
+        return lead.pool().getReplicasList().stream()
                 .filter(node ->
-                        node != seat.node() && fit(directory, seat.pool(), node) && census.ready(seat.pool(), node))
+                        node != lead.node() && fit(directory, lead.pool(), node) && census.ready(lead.pool(), node))
                 .min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
     }
 

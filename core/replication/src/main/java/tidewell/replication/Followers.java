@@ -25,7 +25,7 @@ final class Followers {
     private final RaftState state;
     private final RaftTime time;
     private final Post post;
-    private final Map<RaftEndpoint, Link> links = new HashMap<>();
+    private final Map<RaftEndpoint, FollowerProgress> progressByPeer = new HashMap<>();
 
     Followers(RaftNodeImpl node, RaftTime time, Post post) {
         this.node = node;
@@ -36,13 +36,13 @@ final class Followers {
 
     /**
      * Takes MicroRaft's requests. They promise nothing, so they travel while the leader's own disk syncs. One with no
-     * flow number is empty, and is left to {@link #keepInTouch}.
+     * flow number is empty, and is left to {@progress #keepInTouch}.
      */
     void send(RaftEndpoint peer, Envelope request) {
-        Link link = link(peer);
-        if (link != null && request.getFlow() != 0) {
-            link.opened(request);
-            send(peer, link, request);
+        FollowerProgress progress = progressOf(peer);
+        if (progress != null && request.getFlow() != 0) {
+            progress.opened(request);
+            send(peer, progress, request);
         }
     }
 
@@ -53,24 +53,24 @@ final class Followers {
         }
         long tickNumber = time.tickNumber();
         for (RaftEndpoint peer : state.remoteMembers()) {
-            Link link = link(peer);
-            if (link == null) {
+            FollowerProgress progress = progressOf(peer);
+            if (progress == null) {
                 continue;
             }
-            if (link.heartbeatDue(tickNumber) && !link.open()) {
+            if (progress.heartbeatDue(tickNumber) && !progress.open()) {
                 node.sendAppendEntriesRequest(peer);
             }
-            long committedIndex = Math.min(state.commitIndex(), link.reachIndex());
-            if (link.heartbeatDue(tickNumber)) {
+            long committedIndex = Math.min(state.commitIndex(), progress.reachIndex());
+            if (progress.heartbeatDue(tickNumber)) {
                 // With no request open, it names the leader's last entry, so that a follower which has lost it says so.
-                var heartbeat = link.open()
-                        ? emptyAppend(committedIndex).setFlow(link.heartbeatFlow())
-                        : emptyAppend(link.follower.nextIndex() - 1);
-                send(peer, link, heartbeat.build());
-            } else if (committedIndex > link.toldCommitIndex()) {
+                var heartbeat = progress.open()
+                        ? emptyAppend(committedIndex).setFlow(progress.heartbeatFlow())
+                        : emptyAppend(progress.follower.nextIndex() - 1);
+                send(peer, progress, heartbeat.build());
+            } else if (committedIndex > progress.toldCommitIndex()) {
                 send(
                         peer,
-                        link,
+                        progress,
                         emptyAppend(committedIndex).setWantsNoReply(true).build());
             }
         }
@@ -78,37 +78,37 @@ final class Followers {
 
     /** Notes a reply, and gives what to hand to MicroRaft for it. */
     Envelope answered(int from, Envelope reply) {
-        Link link = link(new Peer(from));
-        if (link == null || reply.getTerm() != state.term()) {
+        FollowerProgress progress = progressOf(new Peer(from));
+        if (progress == null || reply.getTerm() != state.term()) {
             return reply;
         }
-        link.answered(reply);
-        return reply.hasMismatchAtNextIndex() ? rewind(link.follower, reply) : reply;
+        progress.answered(reply);
+        return reply.hasMismatchAtNextIndex() ? rewind(progress.follower, reply) : reply;
     }
 
     /** How long a majority of the voters has owed an answer. MicroRaft would count learners, and the leader's own stalls. */
     long unansweredMillis(long untilMillis) {
         List<Integer> voters = Peer.nodesOf(state.effectiveGroupMembers().getVotingMembers());
         return voters.stream()
-                .map(voter -> link(new Peer(voter)))
-                .mapToLong(link -> link == null ? 0 : link.unansweredMillis(untilMillis))
+                .map(voter -> progressOf(new Peer(voter)))
+                .mapToLong(progress -> progress == null ? 0 : progress.unansweredMillis(untilMillis))
                 .sorted()
                 .toArray()[voters.size() / 2];
     }
 
     /** How much of the leader's log the node has on disk, or 0 if that is not known. */
     long matchIndex(int member) {
-        Link link = link(new Peer(member));
-        return link == null ? 0 : link.follower.matchIndex();
+        FollowerProgress progress = progressOf(new Peer(member));
+        return progress == null ? 0 : progress.follower.matchIndex();
     }
 
     /** For each follower that answers, the entry that its next append must follow. */
     LongStream neededIndexes() {
         return state.remoteMembers().stream()
-                .map(this::link)
+                .map(this::progressOf)
                 .filter(Objects::nonNull)
-                .filter(link -> link.unansweredMillis(time.runMillis()) < GONE_MILLIS)
-                .mapToLong(link -> link.follower.nextIndex() - 1);
+                .filter(progress -> progress.unansweredMillis(time.runMillis()) < GONE_MILLIS)
+                .mapToLong(progress -> progress.follower.nextIndex() - 1);
     }
 
     /**
@@ -135,20 +135,20 @@ final class Followers {
                 .setAppendWithCommitIndex(state.commitIndex());
     }
 
-    private void send(RaftEndpoint peer, Link link, Envelope request) {
-        link.sent(request);
+    private void send(RaftEndpoint peer, FollowerProgress progress, Envelope request) {
+        progress.sent(request);
         post.send(Peer.nodeOf(peer), request);
     }
 
     /** There is none unless this replica leads the peer. */
     @SuppressWarnings("ReferenceEquality") // There is one FollowerState for each member in each term led.
-    private @Nullable Link link(RaftEndpoint peer) {
+    private @Nullable FollowerProgress progressOf(RaftEndpoint peer) {
         LeaderState leading = state.leaderState();
         FollowerState follower = leading == null ? null : leading.getFollowerStateOrNull(peer);
         if (follower == null || peer.equals(Peer.NOBODY)) {
             return null;
         }
-        return links.compute(
-                peer, (_, old) -> old != null && old.follower == follower ? old : new Link(follower, time));
+        return progressByPeer.compute(
+                peer, (_, old) -> old != null && old.follower == follower ? old : new FollowerProgress(follower, time));
     }
 }

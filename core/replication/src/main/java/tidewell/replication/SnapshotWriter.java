@@ -12,18 +12,18 @@ import tidewell.replication.format.SnapshotHead;
 
 /** Writes snapshots beside the log's writes, and only then deletes the files that they replace. */
 final class SnapshotWriter {
-    private final Lane lane;
+    private final DiskWorker worker;
     private final ByteString header;
     private @Nullable Runnable waiting;
 
-    SnapshotWriter(Lane lane, ByteString header) {
-        this.lane = lane;
+    SnapshotWriter(DiskWorker worker, ByteString header) {
+        this.worker = worker;
         this.header = header;
     }
 
     /** A snapshot that is still waiting for its turn is dropped in favour of this one. */
     void write(long generation, Snapshot snapshot, Runnable done) {
-        waiting = () -> lane.run(disk -> replace(disk, generation, snapshot), () -> {
+        waiting = () -> worker.run(disk -> replace(disk, generation, snapshot), () -> {
             done.run();
             next();
         });
@@ -31,12 +31,12 @@ final class SnapshotWriter {
     }
 
     Optional<String> problem() {
-        return lane.problem();
+        return worker.problem();
     }
 
     private void next() {
         Runnable start = waiting;
-        if (start != null && !lane.busy()) {
+        if (start != null && !worker.busy()) {
             waiting = null;
             start.run();
         }

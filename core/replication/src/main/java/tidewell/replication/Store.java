@@ -24,7 +24,7 @@ final class Store {
 
     private final Clock clock;
     private final ByteString header;
-    private final Lane lane;
+    private final DiskWorker worker;
     private final SnapshotWriter snapshots;
     private final Deque<Step> steps = new ArrayDeque<>();
     private Ballot ballot;
@@ -60,7 +60,7 @@ final class Store {
                 disk.write(file, offset, Frames.frame(records));
                 disk.sync(file);
             };
-            lane.run(job, () -> {
+            worker.run(job, () -> {
                 fileBytes = offset + contentBytes + (long) records.size() * Frames.HEAD_BYTES;
                 backlogBytes -= contentBytes;
                 done.run();
@@ -71,8 +71,8 @@ final class Store {
     Store(Disk disk, FileHeader header, Recovery.Found found, Clock clock, Loop loop) {
         this.clock = clock;
         this.header = DiskRecord.newBuilder().setHeader(header).build().toByteString();
-        lane = new Lane(disk, loop);
-        snapshots = new SnapshotWriter(new Lane(disk, loop), this.header);
+        worker = new DiskWorker(disk, loop);
+        snapshots = new SnapshotWriter(new DiskWorker(disk, loop), this.header);
         generation = found.generation();
         ballot = Ballot.newBuilder()
                 .setTerm(found.stored().term())
@@ -82,7 +82,7 @@ final class Store {
         steps.add(new Step() {
             @Override
             void start(Runnable done) {
-                lane.run(folder -> runAll(repairs, folder), done);
+                worker.run(folder -> runAll(repairs, folder), done);
             }
         });
         startGeneration();
@@ -164,7 +164,7 @@ final class Store {
     }
 
     Optional<String> problem() {
-        return lane.problem().or(snapshots::problem);
+        return worker.problem().or(snapshots::problem);
     }
 
     private void finished() {

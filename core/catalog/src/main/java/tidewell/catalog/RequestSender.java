@@ -15,7 +15,7 @@ import tidewell.protocol.Clock;
 import tidewell.protocol.ReplicatedLog;
 
 /** Takes this node's requests to the catalog's leader, whichever node that is, one part in flight for each. */
-final class Outbox {
+final class RequestSender {
     static final long GIVE_UP_MILLIS = 8_000;
 
     private static final long RESEND_MILLIS = 500;
@@ -44,7 +44,7 @@ final class Outbox {
     private final RandomGenerator random;
     private final Map<Long, Errand> errands = new LinkedHashMap<>();
 
-    Outbox(Clock clock, Post post, Follower follower, RandomGenerator random) {
+    RequestSender(Clock clock, Post post, Follower follower, RandomGenerator random) {
         this.clock = clock;
         this.post = post;
         this.follower = follower;
@@ -93,8 +93,8 @@ final class Outbox {
             return over;
         }
         if (overdue) {
-            errand.done.accept(
-                    Clerk.unavailable("the catalog has no leader that this node can reach. It needs most of nodes "
+            errand.done.accept(ChangeQueue.unavailable(
+                    "the catalog has no leader that this node can reach. It needs most of nodes "
                             + follower.directory().seats() + ". Dispatch goes on without it."));
         } else if (follower.leader() != errand.leader) {
             errand.leader = follower.leader();

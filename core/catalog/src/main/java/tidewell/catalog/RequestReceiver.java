@@ -14,12 +14,12 @@ import tidewell.catalog.wire.RequestPart;
 import tidewell.protocol.Clock;
 
 /** Puts together the requests that reach the leader, and keeps each outcome for a sender that asks again. */
-final class Inbox {
+final class RequestReceiver {
     private static final int MAX_REQUESTS = 4_096;
     private static final long MAX_BYTES = 512L << 20;
 
     /** Longer than a sender waits, so that a request is not run again while it still asks. */
-    private static final long KEEP_MILLIS = Outbox.GIVE_UP_MILLIS + 2_000;
+    private static final long KEEP_MILLIS = RequestSender.GIVE_UP_MILLIS + 2_000;
 
     private static final class Arrival {
         final List<ByteString> parts = new ArrayList<>();
@@ -33,7 +33,7 @@ final class Inbox {
     private final Map<Long, Arrival> arrivals = new HashMap<>();
     private long bytesHeld;
 
-    Inbox(Clock clock, Post post, BiConsumer<ByteString, Consumer<Outcome>> handler) {
+    RequestReceiver(Clock clock, Post post, BiConsumer<ByteString, Consumer<Outcome>> handler) {
         this.clock = clock;
         this.post = post;
         this.handler = handler;
@@ -88,6 +88,6 @@ final class Inbox {
     }
 
     private static Outcome busy() {
-        return Clerk.unavailable("the catalog holds too many requests at once. Try again.");
+        return ChangeQueue.unavailable("the catalog holds too many requests at once. Try again.");
     }
 }

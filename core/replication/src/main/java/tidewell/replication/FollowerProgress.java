@@ -4,7 +4,7 @@ import io.microraft.impl.state.FollowerState;
 import tidewell.replication.format.Envelope;
 
 /** What has passed between a leader and one follower in one term. MicroRaft keeps one request open at a time. */
-final class Link {
+final class FollowerProgress {
     /** A smaller request costs little to repeat, and is not overtaken by a later heartbeat. */
     private static final int LARGE_BYTES = 64 << 10;
 
@@ -27,7 +27,7 @@ final class Link {
     private long askedTick;
     private long unansweredSinceMillis = NEVER;
 
-    Link(FollowerState follower, RaftTime time) {
+    FollowerProgress(FollowerState follower, RaftTime time) {
         this.follower = follower;
         this.time = time;
         askedTick = time.tickNumber() - HEARTBEAT_TICKS;

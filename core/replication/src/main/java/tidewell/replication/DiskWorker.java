@@ -8,8 +8,8 @@ import org.slf4j.LoggerFactory;
 import tidewell.protocol.Loop;
 
 /** Runs one disk job at a time, and tries it again for as long as it fails: a full disk costs only time. */
-final class Lane {
-    private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+final class DiskWorker {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskWorker.class);
     private static final long RETRY_MILLIS = 250;
 
     private final Disk disk;
@@ -17,7 +17,7 @@ final class Lane {
     private boolean busy;
     private Optional<String> problem = Optional.empty();
 
-    Lane(Disk disk, Loop loop) {
+    DiskWorker(Disk disk, Loop loop) {
         this.disk = disk;
         this.loop = loop;
     }

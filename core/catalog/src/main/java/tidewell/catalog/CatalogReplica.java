@@ -22,7 +22,7 @@ import tidewell.protocol.Wire;
 import tidewell.replication.RaftLog;
 
 /** This node's replica of the catalog's Raft group, and the work that falls to it while it leads. */
-final class Seat implements AutoCloseable {
+final class CatalogReplica implements AutoCloseable {
     private static final long STEWARD_GAP_MILLIS = 250;
     private static final long CALL_GAP_MILLIS = 1_000;
     private static final int MAX_CALLED_AT_ONCE = 8;
@@ -34,8 +34,8 @@ final class Seat implements AutoCloseable {
     private final Consumer<Directory> onCommitted;
     private final CatalogState state;
     private final RaftLog log;
-    private final Clerk clerk;
-    private final Inbox inbox;
+    private final ChangeQueue changes;
+    private final RequestReceiver receiver;
     private final Attendance attendance;
     private final RandomGenerator random;
     private Steward steward;
@@ -44,7 +44,8 @@ final class Seat implements AutoCloseable {
     private long nextStewardMillis;
     private long nextCallMillis;
 
-    Seat(Catalog.Config config, boolean joined, Catalog.Means means, Post post, Consumer<Directory> onCommitted) {
+    CatalogReplica(
+            Catalog.Config config, boolean joined, Catalog.Means means, Post post, Consumer<Directory> onCommitted) {
         this.config = config;
         this.clock = means.clock();
         this.loop = means.loop();
@@ -59,8 +60,8 @@ final class Seat implements AutoCloseable {
         log = RaftLog.open(
                 group, means.disks().apply(config.dir().resolve("log")), clock, loop, wire, state, means.random());
         log.listenBeforeFounding();
-        clerk = new Clerk(log, state::contents, loop, means.worker());
-        inbox = new Inbox(clock, post, this::serve);
+        changes = new ChangeQueue(log, state::contents, loop, means.worker());
+        receiver = new RequestReceiver(clock, post, this::serve);
         attendance = new Attendance(clock);
         steward = new Steward(clock.nowMillis());
         nextStewardMillis = clock.nowMillis();
@@ -78,8 +79,8 @@ final class Seat implements AutoCloseable {
 
     void tick() {
         long now = clock.nowMillis();
-        clerk.tick();
-        inbox.tick();
+        changes.tick();
+        receiver.tick();
         attendance.tick();
         if (!log.leads()) {
             return;
@@ -91,7 +92,7 @@ final class Seat implements AutoCloseable {
             // Until every running node has had time to poll, silence means nothing.
             nextStewardMillis = now + Census.FRESH_MILLIS;
         }
-        if (now >= nextStewardMillis && clerk.idle() && !rolledBack()) {
+        if (now >= nextStewardMillis && changes.idle() && !rolledBack()) {
             nextStewardMillis = now + STEWARD_GAP_MILLIS;
             tend(steward, census());
         }
@@ -126,7 +127,7 @@ final class Seat implements AutoCloseable {
 
     void receive(int from, RequestPart part) {
         if (log.leads()) {
-            inbox.receive(from, part);
+            receiver.receive(from, part);
         }
     }
 
@@ -142,17 +143,17 @@ final class Seat implements AutoCloseable {
         // A deposed leader would call a request unchanged, or refuse it, by an outdated catalog.
         log.whenCurrent(current -> {
             if (!current) {
-                done.accept(Clerk.unavailable("the catalog's leader has lost its majority. Try again."));
+                done.accept(ChangeQueue.unavailable("the catalog's leader has lost its majority. Try again."));
                 return;
             }
             if (rolledBack()) {
                 done.accept(
-                        Clerk.unavailable(
+                        ChangeQueue.unavailable(
                                 "the catalog's log is older than some node's copy of it: most of its members have lost their disks. Dispatch goes on, but nothing can change until the cluster is restored."));
                 return;
             }
             var census = census();
-            clerk.submit(new Clerk.Job(
+            changes.submit(new ChangeQueue.Job(
                     draft -> Requests.judge(
                             Codec.decode(CatalogRequest.parser(), request), draft, census, config.defaultReplicas()),
                     done));
@@ -160,7 +161,7 @@ final class Seat implements AutoCloseable {
     }
 
     private void tend(Steward ofThisTerm, Census census) {
-        clerk.submit(new Clerk.Job(
+        changes.submit(new ChangeQueue.Job(
                 draft -> {
                     var orders = ofThisTerm.step(draft, census);
                     loop.execute(() -> orders.forEach(this::order));
@@ -191,7 +192,7 @@ final class Seat implements AutoCloseable {
         if (changed) {
             onCommitted.accept(state.contents().directory());
         }
-        clerk.applied(entry, changed);
+        changes.applied(entry, changed);
     }
 
     @Override

@@ -22,7 +22,7 @@ import tidewell.protocol.ReplicatedLog;
  * Makes changes on the catalog's leader, one at a time. Each is worked out away from the loop, since a large one
  * takes longer than an election timeout, and is then logged a part at a time.
  */
-final class Clerk {
+final class ChangeQueue {
     private static final int MAX_WAITING = 64;
 
     /** {@code work} runs on the worker, and {@code done} on the loop. */
@@ -40,7 +40,7 @@ final class Clerk {
     private @Nullable Verdict logging;
     private long term;
 
-    Clerk(ReplicatedLog log, Supplier<Contents> contents, Loop loop, Executor worker) {
+    ChangeQueue(ReplicatedLog log, Supplier<Contents> contents, Loop loop, Executor worker) {
         this.log = log;
         this.contents = contents;
         this.loop = loop;
