@@ -5,6 +5,20 @@ public interface Clock {
     /** Never goes back. Its origin is arbitrary, and differs for every process. */
     long nowMillis();
 
-    /** UTC, for the record only: it may step, so no decision rests on it. */
+    /** UTC, for the record only: it may step, so no decision of dispatch rests on it. */
     long wallMicros();
+
+    default Trust wallTrust() {
+        return Trust.ALONE;
+    }
+
+    /** What stands behind {@link #wallMicros}. */
+    enum Trust {
+        /** The clocks of most machines that could be asked, and at least two. */
+        CONFIRMED,
+        /** One machine's clock, which has kept pace with the time that has passed. */
+        ALONE,
+        /** Clocks disagree, and nothing shows which is right. */
+        DISPUTED
+    }
 }

@@ -13,6 +13,11 @@ public interface Ledger {
     /** Asked of the coordinator about once a second. What it gives may come back as an entry's {@code ledger}. */
     Optional<ByteString> proposal();
 
+    /** Why the pool must take no new target, while its record has no room for one. */
+    default Optional<String> refusal() {
+        return Optional.empty();
+    }
+
     /** Added to each term to make a token. A pool restored from a backup has a new log, and its units do not. */
     default long tokenBase() {
         return 0;

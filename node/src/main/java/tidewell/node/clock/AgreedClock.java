@@ -1,0 +1,142 @@
+package tidewell.node.clock;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidewell.protocol.Clock;
+
+/**
+ * The wall time that most machines agree on. Where there is no majority, the monotonic clock carries the last agreed
+ * time on. Any thread may read it.
+ */
+public final class AgreedClock implements Clock {
+    /** Clocks this near agree. It is far more than NTP leaves, and far less than would matter to a statement. */
+    private static final long TOLERANCE_MICROS = 500_000;
+
+    private static final long FRESH_MILLIS = 5_000;
+
+    /**
+     * What a node says of the time.
+     *
+     * @param onceConfirmed {@code agreedUs} is carried on from a time that had a majority
+     */
+    public record Reading(long machineUs, long agreedUs, boolean onceConfirmed, long uptimeMs) {}
+
+    /** A reading as offsets from this process's monotonic clock, right to within {@code slackMicros}. */
+    private record Witness(
+            long machineOffset,
+            long agreedOffset,
+            boolean onceConfirmed,
+            long startedMillis,
+            long slackMicros,
+            long heardMillis) {
+        boolean shows(long offset) {
+            return Math.abs(machineOffset - offset) <= TOLERANCE_MICROS + slackMicros;
+        }
+    }
+
+    private record Agreement(long offset, Trust trust, boolean onceConfirmed) {}
+
+    private final Clock machine;
+    private final long startedMillis;
+    private final Map<Integer, Witness> others = new HashMap<>();
+    private volatile Agreement agreement;
+
+    public AgreedClock(Clock machine) {
+        this.machine = machine;
+        startedMillis = machine.nowMillis();
+        agreement = new Agreement(machine.wallMicros() - startedMillis * 1_000, Trust.ALONE, false);
+    }
+
+    @Override
+    public long nowMillis() {
+        return machine.nowMillis();
+    }
+
+    /** The machine's own clock while that agrees, since it is the finer one. */
+    @Override
+    public long wallMicros() {
+        long carriedMicros = machine.nowMillis() * 1_000 + agreement.offset();
+        long ownMicros = machine.wallMicros();
+        return Math.abs(ownMicros - carriedMicros) <= TOLERANCE_MICROS ? ownMicros : carriedMicros;
+    }
+
+    @Override
+    public Trust wallTrust() {
+        return agreement.trust();
+    }
+
+    /** How far this machine's clock is ahead of the agreed time. Zero while they agree. */
+    public Duration machineError() {
+        long errorMicros = machine.wallMicros() - machine.nowMillis() * 1_000 - agreement.offset();
+        return Math.abs(errorMicros) <= TOLERANCE_MICROS ? Duration.ZERO : Duration.ofMillis(errorMicros / 1_000);
+    }
+
+    Reading reading() {
+        return new Reading(machine.wallMicros(), wallMicros(), agreement.onceConfirmed(), nowMillis() - startedMillis);
+    }
+
+    /** The reading was taken between {@code askedMillis} and now. */
+    synchronized void heard(int node, Reading reading, long askedMillis) {
+        others.put(node, witness(reading, askedMillis));
+        reconsider();
+    }
+
+    synchronized void reconsider() {
+        long nowMillis = nowMillis();
+        others.values().removeIf(witness -> nowMillis - witness.heardMillis() > FRESH_MILLIS);
+        // This machine comes first, so that it goes by its own clock whenever that will do.
+        var all = new ArrayList<Witness>();
+        all.add(new Witness(
+                machine.wallMicros() - nowMillis * 1_000,
+                agreement.offset(),
+                agreement.onceConfirmed(),
+                startedMillis,
+                0,
+                nowMillis));
+        all.addAll(others.values());
+        agreement = majority(all).orElseGet(() -> carriedOn(all));
+    }
+
+    private Witness witness(Reading reading, long askedMillis) {
+        long nowMillis = nowMillis();
+        long middleMicros = (askedMillis + nowMillis) * 500;
+        return new Witness(
+                reading.machineUs() - middleMicros,
+                reading.agreedUs() - middleMicros,
+                reading.onceConfirmed(),
+                nowMillis - reading.uptimeMs(),
+                (nowMillis - askedMillis) * 500,
+                nowMillis);
+    }
+
+    private static Optional<Agreement> majority(List<Witness> all) {
+        return all.stream()
+                .map(Witness::machineOffset)
+                .filter(offset ->
+                        all.stream().filter(witness -> witness.shows(offset)).count() > Math.max(1, all.size() / 2))
+                .findFirst()
+                .map(offset -> new Agreement(offset, Trust.CONFIRMED, true));
+    }
+
+    /** The time that once had a majority, or else the one that has been kept for longest. */
+    private static Agreement carriedOn(List<Witness> all) {
+        Witness keeper = Collections.min(
+                all,
+                Comparator.comparing((Witness witness) -> !witness.onceConfirmed())
+                        .thenComparingLong(Witness::startedMillis));
+        Optional<Witness> backer = all.stream()
+                .filter(witness -> witness.shows(keeper.agreedOffset()))
+                .findFirst();
+        boolean settled = backer.isPresent() && (keeper.onceConfirmed() || all.size() == 1);
+        return new Agreement(
+                backer.map(Witness::machineOffset).orElse(keeper.agreedOffset()),
+                settled ? Trust.ALONE : Trust.DISPUTED,
+                keeper.onceConfirmed());
+    }
+}

@@ -1,0 +1,41 @@
+package tidewell.protocol;
+
+import java.time.Duration;
+import java.util.List;
+import tidewell.protocol.log.FormerOwner;
+import tidewell.protocol.log.Unit;
+
+/** Who is paid for a unit at which time. Times are microseconds of UTC. */
+public final class Owners {
+    /** Rows are sealed within minutes, and keep their owner from then on. This outlasts any trouble with sealing. */
+    private static final long REMEMBER_MICROS = Duration.ofDays(35).toNanos() / 1_000;
+
+    private Owners() {}
+
+    /**
+     * Gives the unit to a new owner from a time on, which is now if it has passed. That replaces any change which was
+     * set for the same time or later.
+     */
+    public static Unit handOver(Unit unit, String owner, long fromMicros, long nowMicros) {
+        long effectiveMicros = Math.max(fromMicros, nowMicros);
+        var next = unit.toBuilder().setOwner(owner).clearFormerOwners();
+        unit.getFormerOwnersList().stream()
+                .filter(former -> former.getUntilUs() < effectiveMicros)
+                .filter(former -> former.getUntilUs() > nowMicros - REMEMBER_MICROS)
+                .forEach(next::addFormerOwners);
+        String last = at(unit.getOwner(), unit.getFormerOwnersList(), effectiveMicros - 1);
+        if (!last.equals(owner)) {
+            next.addFormerOwners(FormerOwner.newBuilder().setOwner(last).setUntilUs(effectiveMicros));
+        }
+        return next.build();
+    }
+
+    public static String at(String newest, List<FormerOwner> formerOwners, long micros) {
+        for (FormerOwner former : formerOwners) {
+            if (micros < former.getUntilUs()) {
+                return former.getOwner();
+            }
+        }
+        return newest;
+    }
+}
