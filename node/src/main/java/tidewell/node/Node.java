@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.catalog.Catalog;
+import tidewell.catalog.NodeAddress;
 import tidewell.catalog.desk.CatalogApi;
 import tidewell.dispatch.StallWatch;
 import tidewell.input.InputException;
@@ -20,6 +21,8 @@ import tidewell.node.api.NoticeRoute;
 import tidewell.node.api.TargetRoute;
 import tidewell.node.api.Targets;
 import tidewell.node.api.Whereabouts;
+import tidewell.node.clock.AgreedClock;
+import tidewell.node.clock.ClockPoll;
 import tidewell.node.iec104.ClusterPlant;
 import tidewell.node.iec104.StationPort;
 import tidewell.node.mqtt.MqttServer;
@@ -37,7 +40,6 @@ import tidewell.node.runtime.SerialLoop;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.node.runtime.TaskFailures;
-import tidewell.protocol.Clock;
 import tidewell.settlement.Archive;
 import tidewell.settlement.http.SettlementRoutes;
 import tidewell.web.Router;
@@ -59,7 +61,7 @@ public final class Node implements AutoCloseable {
     }
 
     private final NodeConfig config;
-    private final Clock clock = new ProcessClock();
+    private final AgreedClock clock = new AgreedClock(new ProcessClock());
     private final Tally tally = new Tally();
     private final Metrics metrics = new Metrics(tally);
     private final Router router = new Router();
@@ -114,7 +116,15 @@ public final class Node implements AutoCloseable {
         mqtt.serve(new Switchboard(pools, pool -> catalog.directory().pool(pool), tally));
         mount(
                 new SelfCheck.Subject(
-                        premises, config.data(), pools, catalog, runner::failure, failures, credentials, mqtt::links),
+                        premises,
+                        config.data(),
+                        pools,
+                        catalog,
+                        runner::failure,
+                        failures,
+                        clock,
+                        credentials,
+                        mqtt::links),
                 station);
         TargetRoute.rehearse();
         // Only now, so that until then an operator is refused at once and turns to another node, rather than waiting.
@@ -128,6 +138,13 @@ public final class Node implements AutoCloseable {
         Catalog catalog = parts.catalog();
         Premises premises = parts.premises();
         var calls = new Calls(premises.peers());
+        new ClockPoll(
+                        clock,
+                        calls,
+                        () -> catalog.directory().nodes().stream()
+                                .map(NodeAddress::id)
+                                .toList())
+                .keepAsking(loop("asking for the time"));
         var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
         var selfCheck = new SelfCheck(parts);
         var targets = new Targets(parts.pools(), calls, clock, watchForStalls(), metrics::answered);
@@ -149,10 +166,14 @@ public final class Node implements AutoCloseable {
 
     private StallWatch watchForStalls() {
         var stalls = new StallWatch(clock);
-        var loop = new SerialLoop("watching for stalls");
-        opened.push(() -> loop.stop(() -> {}));
-        stalls.keepWatch(loop);
+        stalls.keepWatch(loop("watching for stalls"));
         return stalls;
+    }
+
+    private SerialLoop loop(String task) {
+        var loop = new SerialLoop(task);
+        opened.push(() -> loop.stop(() -> {}));
+        return loop;
     }
 
     private Credentials credentials(Path folder, RevokedSerials revoked) {

@@ -3,6 +3,7 @@ package tidewell.node.oncall;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -24,6 +25,14 @@ final class Gauges {
                     .count();
             add("findings", "What this node finds wrong with itself", Labels.of("severity", severity), count);
         }
+    }
+
+    void ofClock(Duration error) {
+        add(
+                "clock_error_seconds",
+                "How far this machine's clock is ahead of the agreed time",
+                Labels.EMPTY,
+                (double) error.toMillis() / 1_000);
     }
 
     void ofPool(int node, PoolView view) {

@@ -72,12 +72,14 @@ public final class Metrics {
         router.get(
                 "/metrics",
                 Access.READ,
-                _ -> Response.stream(PrometheusTextFormatWriter.CONTENT_TYPE, out -> write(self.status(), out)));
+                _ -> Response.stream(PrometheusTextFormatWriter.CONTENT_TYPE, out -> write(self, out)));
     }
 
-    private void write(NodeStatus status, OutputStream out) throws IOException {
+    private void write(SelfCheck self, OutputStream out) throws IOException {
+        NodeStatus status = self.status();
         var gauges = new Gauges();
         gauges.ofNode(status);
+        gauges.ofClock(self.clockError());
         for (PoolView pool : status.pools()) {
             gauges.ofPool(status.node(), pool);
             // A counter that first appears at 1 shows no increase, and an alert would miss the first notice.

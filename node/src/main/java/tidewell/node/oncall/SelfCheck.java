@@ -12,11 +12,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import tidewell.catalog.Catalog;
+import tidewell.node.clock.AgreedClock;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.Premises;
 import tidewell.node.pool.Sighting;
 import tidewell.node.runtime.TaskFailures;
+import tidewell.protocol.Clock;
 import tidewell.replication.ReplicaStatus;
 import tidewell.web.identity.Credentials;
 
@@ -36,6 +38,7 @@ public final class SelfCheck {
             Catalog catalog,
             Supplier<Optional<String>> catalogFailure,
             TaskFailures failures,
+            AgreedClock clock,
             Optional<Credentials> credentials,
             IntSupplier links) {}
 
@@ -101,6 +104,7 @@ public final class SelfCheck {
     private List<Finding> findings(long nowMillis) {
         var found = new ArrayList<Finding>();
         checkDisk(found);
+        checkClock(found);
         subject.pools().all().forEach(pool -> checkPool(pool, nowMillis, found));
         subject.catalog().seatStatus().ifPresent(seat -> checkWait("the catalog", seat, found));
         subject.failures()
@@ -131,6 +135,30 @@ public final class SelfCheck {
                         self + " has trouble with its disk: " + problem,
                         "Free space, or replace the disk. Restart no other node until then.",
                         problems.keySet().toArray(String[]::new))));
+    }
+
+    Duration clockError() {
+        return subject.clock().machineError();
+    }
+
+    private void checkClock(List<Finding> found) {
+        Duration error = clockError();
+        String off = "the clock of %s is %d s %s"
+                .formatted(
+                        self,
+                        Math.max(1, error.abs().plusMillis(500).toSeconds()),
+                        error.isNegative() ? "behind" : "ahead");
+        if (subject.clock().wallTrust() == Clock.Trust.DISPUTED) {
+            found.add(
+                    Finding.critical(
+                            (error.isZero() ? "the clock of " + self + " disagrees with another's" : off)
+                                    + ", and no majority of clocks says which is right",
+                            "Statements mark this time. Mend NTP, and start any node that is down. If this is the only node and its clock is right, restart it."));
+        } else if (!error.isZero()) {
+            found.add(Finding.critical(
+                    off,
+                    "The record goes by the other nodes' time. Mend NTP on this machine before a second clock fails."));
+        }
     }
 
     private void checkPool(HostedPool pool, long nowMillis, List<Finding> found) {
