@@ -47,10 +47,10 @@ groups:
           summary: "More than a quarter of the units of {{ $labels.maker }} are silent. Call the maker."
       - alert: ReserveDoesNotCover
         expr: max by (pool, direction) (tidewell_pool_covered) == 0
-        for: 5m
+        for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.pool }} could not make up for its largest maker. Enrol more units, or sell less."
+          summary: "{{ $labels.pool }} could not hold what it sold for 45 minutes without its largest maker. Trade energy, or sell less."
       - alert: OperatorSilent
         expr: min by (pool) (tidewell_pool_target_age_seconds) > 60
         labels: {severity: warning}

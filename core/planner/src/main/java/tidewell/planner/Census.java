@@ -12,6 +12,7 @@ final class Census {
     private static final double DROPOUT_CHANCE = 0.01;
     private static final double PROBATION_DROPOUT_CHANCE = 0.25;
     private static final double QUARTER_HOUR_SECONDS = 900;
+    private static final double COVER_SECONDS = Figures.COVER_MINUTES * 60;
     private static final double HOUR_SECONDS = 3600;
 
     private final Collection<Maker> makers;
@@ -31,6 +32,7 @@ final class Census {
         private final int sign;
         private final Reserve now;
         private final Reserve quarterHour;
+        private final Reserve coverTime;
         private final Reserve fourHours;
         private double usableWatts;
         private double joules;
@@ -39,6 +41,7 @@ final class Census {
             this.sign = sign;
             now = new Reserve(makers);
             quarterHour = new Reserve(makers);
+            coverTime = new Reserve(makers);
             fourHours = new Reserve(makers);
         }
 
@@ -49,16 +52,17 @@ final class Census {
             joules += unitJoules;
             now.add(unit.maker.number, watts, dropoutChance);
             quarterHour.add(unit.maker.number, Math.min(watts, unitJoules * (1 / QUARTER_HOUR_SECONDS)), dropoutChance);
+            coverTime.add(unit.maker.number, Math.min(watts, unitJoules * (1 / COVER_SECONDS)), dropoutChance);
             fourHours.add(unit.maker.number, Math.min(watts, unitJoules * (0.25 / HOUR_SECONDS)), dropoutChance);
         }
 
-        Figures.Direction figures(double targetWatts) {
+        Figures.Direction figures(double targetWatts, long soldWatts) {
             double usedWatts = Math.max(0, sign * targetWatts);
             return new Figures.Direction(
                     Math.round(usableWatts),
                     now.firmWatts(),
                     Math.round(Math.max(0, usableWatts - usedWatts)),
-                    now.firmWatts() >= Math.round(usedWatts),
+                    now.firmWatts() >= Math.round(usedWatts) && coverTime.firmWatts() >= soldWatts,
                     Math.round(joules / HOUR_SECONDS),
                     quarterHour.firmWatts(),
                     fourHours.firmWatts());
@@ -86,7 +90,7 @@ final class Census {
         return deliveredWatts;
     }
 
-    Figures figures(double heldWatts, double targetWatts) {
+    Figures figures(double heldWatts, double targetWatts, long soldWatts) {
         List<Figures.Maker> byMaker = makers.stream()
                 .map(maker -> new Figures.Maker(
                         maker.name, answering[maker.number], silent[maker.number], setAside[maker.number]))
@@ -99,8 +103,8 @@ final class Census {
                 Math.round(deliveredWatts),
                 Math.round(baselineWatts),
                 Math.round(heldWatts),
-                up.figures(targetWatts),
-                down.figures(targetWatts),
+                up.figures(targetWatts, soldWatts),
+                down.figures(targetWatts, soldWatts),
                 byMaker,
                 List.copyOf(suspects));
     }

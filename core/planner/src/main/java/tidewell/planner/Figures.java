@@ -14,6 +14,9 @@ public record Figures(
         List<Maker> makers,
         List<Suspect> suspects) {
 
+    /** Cover must last this long: half an hour's notice to trade energy, and the quarter-hour in which it comes. */
+    public static final int COVER_MINUTES = 45;
+
     /** No more suspects than this are named. */
     public static final int MAX_SUSPECTS = 20;
 
@@ -53,7 +56,7 @@ public record Figures(
      *
      * @param firmWatts what is left after losing the worst failure domain and random dropouts
      * @param reserveWatts headroom beyond the target in force
-     * @param covered whether the reserve is enough to lose the worst failure domain
+     * @param covered whether firm power reaches the target now, and what was sold for {@link #COVER_MINUTES}
      */
     public record Direction(
             long usableWatts,

@@ -322,7 +322,8 @@ final class PredictivePlanner implements Planner {
             // A successor must know which of the open targets have been reached.
             targets.observe(census.deliveredWatts(), nowSeconds);
         }
-        return census.figures(survey.absentees.heldWatts(), targets.isEmpty() ? 0 : targets.newest().watts);
+        return census.figures(
+                survey.absentees.heldWatts(), targets.isEmpty() ? 0 : targets.newest().watts, settings.getSoldW());
     }
 
     private void survey(double nowSeconds, double oldestSeconds) {

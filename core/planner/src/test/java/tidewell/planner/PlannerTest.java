@@ -106,6 +106,25 @@ class PlannerTest {
     }
 
     @Test
+    void aPoolWhoseUnitsDoNotAnswerCoversNothing() {
+        Figures figures = planner.figures(START_MILLIS);
+
+        assertThat(List.of(figures.up().covered(), figures.down().covered())).containsOnly(false);
+    }
+
+    @Test
+    void anIdlePoolThatIsNearlyEmptyCoversOnlyDownward() {
+        IntStream.range(0, UNITS)
+                .forEach(slot -> planner.heard(idle(slot).setChargePct(15).build(), START_MILLIS));
+
+        Figures figures = planner.figures(START_MILLIS + 10);
+
+        assertThat(figures.up().firmWatts()).isGreaterThan(SOLD_WATTS);
+        assertThat(figures.up().covered()).isFalse();
+        assertThat(figures.down().covered()).isTrue();
+    }
+
+    @Test
     void figuresTellWhatCanSafelyBeSold() {
         planFor(160_000);
 

@@ -793,7 +793,7 @@ components:
         usable_kw: {type: number}
         firm_kw: {type: number, description: "What is left after losing the worst failure domain."}
         reserve_kw: {type: number}
-        covered: {type: boolean, description: "The reserve is enough to lose the worst failure domain."}
+        covered: {type: boolean, description: "Firm power reaches the target now, and what was sold for 45 minutes."}
         energy_kwh: {type: number}
         sellable_quarter_hour_kw: {type: number}
         sellable_four_hours_kw: {type: number}
@@ -858,6 +858,7 @@ components:
       properties:
         node: {type: integer}
         process_id: {type: string, description: "Differs after every start."}
+        version: {type: string, description: "Its release. A node of 0.3.0 or older gives none."}
         ready: {type: boolean}
         wall_us: {type: integer, format: int64}
         uptime_s: {type: integer, format: int64}
