@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
@@ -49,7 +50,10 @@ public final class Dashboard implements AutoCloseable {
                 .get("/dashboard/overview", Access.READ_FILTERED, this::overview)
                 .get("/dashboard/{file}", Access.ANYONE, request -> file(request.path("file")));
         var _ = sampler.scheduleAtFixedRate(
-                () -> recorder.record(site.replicas(), clock.nowMillis()), 0, SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+                Background.task("the dashboard's history", () -> recorder.record(site.replicas(), clock.nowMillis())),
+                0,
+                SAMPLE_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     /** What this node knows, with this much history. */

@@ -11,6 +11,8 @@ const MIN_STEP_MILLIS = 500;
 /** The node does not hold what was asked for, and a browser may not follow it to another. */
 export class Elsewhere extends Error {}
 
+export class NotFound extends Error {}
+
 /**
  * @param {string} path
  * @returns {Promise<Response>} a success; anything else throws with the node's own words
@@ -20,7 +22,7 @@ export async function get(path, patienceMillis = PATIENCE_MILLIS) {
     throw new Error("this node does not answer");
   });
   if (response.type === "opaqueredirect") throw new Elsewhere();
-  if (!response.ok) throw new Error((await response.json()).error);
+  if (!response.ok) throw new (response.status === 404 ? NotFound : Error)((await response.json()).error);
   return response;
 }
 

@@ -12,8 +12,15 @@ const freshness = /** @type {HTMLElement} */ (document.getElementById("freshness
 const search = /** @type {HTMLFormElement} */ (document.getElementById("search"));
 const feed = new Feed();
 
-/** The address of the record that is shown or on its way. Live views leave it empty. */
-let recordShown = "";
+const REREAD_MILLIS = 2_000;
+/** A page that is left open on a slow query keeps the node busy for only a small part of the time. */
+const REST_FOR_EACH_READ = 20;
+
+/**
+ * The view of the record that is shown or on its way. The overview and a pool's page have none.
+ * @type {{address: string, readAt: number | undefined, nextAt: number} | undefined}
+ */
+let record;
 
 function render() {
   const overview = feed.overview;
@@ -24,7 +31,7 @@ function render() {
   } else if (view === "epoch") {
     showRecord(() => epochPage(overview, name, Number(epoch), unit));
   } else {
-    recordShown = "";
+    record = undefined;
     patch(page, view === "pool" ? poolPage(overview, feed, name) : overviewPage(overview, feed));
   }
 }
@@ -37,28 +44,38 @@ function route() {
   }
 }
 
-/** @param {() => Promise<Element[]>} load */
+/**
+ * Reads a view of the record, and again now and then, since commands and deliveries go on arriving.
+ * @param {() => Promise<Element[]>} load
+ */
 async function showRecord(load) {
-  const address = location.hash;
-  if (recordShown === address) return;
-  recordShown = address;
-  patch(page, [el("p.quiet", "Reading the record…")]);
+  if (record?.address !== location.hash) {
+    record = { address: location.hash, readAt: undefined, nextAt: 0 };
+    patch(page, [el("p.quiet", "Reading the record…")]);
+  }
+  const shown = record;
+  const askedAt = performance.now();
+  if (askedAt < shown.nextAt) return;
+  shown.nextAt = Infinity;
   const content = await load().catch((error) => [el("h1", "Nothing to show"), el("p", error.message), link("All pools")]);
-  if (recordShown === address) patch(page, content);
+  shown.readAt = askedAt;
+  shown.nextAt = askedAt + Math.max(REREAD_MILLIS, REST_FOR_EACH_READ * (performance.now() - askedAt));
+  if (record === shown) patch(page, content);
 }
 
 /** Runs on a timer of its own, because a request that hangs brings no news. */
 function showFreshness() {
   const stale = feed.ageMillis > STALE_MILLIS;
   document.body.classList.toggle("stale", stale && (feed.overview !== undefined || feed.problem !== ""));
-  page.classList.toggle("outdated", stale && recordShown === "");
+  page.classList.toggle("outdated", stale && !record);
   const why = feed.problem || "this node does not answer";
-  if (feed.overview) {
-    freshness.textContent = stale
-      ? `Stale for ${age(feed.ageMillis)}: ${why}. Open another node.`
-      : `Live from node ${feed.overview.served_by}`;
-  } else if (feed.problem) {
-    freshness.textContent = `No data: ${why}`;
+  if (!feed.overview) {
+    if (feed.problem) freshness.textContent = `No data: ${why}`;
+  } else if (stale) {
+    freshness.textContent = `Stale for ${age(feed.ageMillis)}: ${why}. Open another node.`;
+  } else {
+    const read = record?.readAt === undefined ? "Reading" : `Read ${age(performance.now() - record.readAt)} ago`;
+    freshness.textContent = `${record ? read : "Live"} from node ${feed.overview.served_by}`;
   }
 }
 
@@ -74,7 +91,7 @@ function destination(query) {
 
 search.addEventListener("submit", (event) => {
   event.preventDefault();
-  recordShown = "";
+  record = undefined;
   location.hash = destination(String(new FormData(search).get("query")).trim());
   render();
 });

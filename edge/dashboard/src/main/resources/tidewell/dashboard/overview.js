@@ -20,7 +20,7 @@ const MAX_COORDINATED_NAMED = 4;
 export function overviewPage(overview, feed) {
   const known = overview.pools.flatMap(({ view, condition }) => (view && condition !== "no_data" ? [view] : []));
   const since = performance.now() - SPAN_MILLIS;
-  const cards = overview.pools.map((pool) => card(pool, feed.history(pool.name).filter((point) => point.at >= since)));
+  const cards = troubledFirst(overview.pools).map((pool) => card(pool, feed.history(pool.name).filter((point) => point.at >= since)));
   return [
     el("div.summary", [headline(overview), totals(known, overview.pools.length)]),
     el("div.columns", [
@@ -33,10 +33,14 @@ export function overviewPage(overview, feed) {
   ];
 }
 
+/** @param {Pool[]} pools */
+function troubledFirst(pools) {
+  return ["alarm", "warning", "calm"].flatMap((wanted) => pools.filter((pool) => level(pool.condition) === wanted));
+}
+
 /** @param {Overview} overview */
 function headline({ pools, nodes }) {
-  const [alarms, warnings] = ["alarm", "warning"].map((wanted) => pools.filter((pool) => level(pool.condition) === wanted));
-  const troubled = [...alarms, ...warnings];
+  const troubled = troubledFirst(pools).filter((pool) => level(pool.condition) !== "calm");
   const down = nodes.filter((node) => !node.answering).length;
   return el("div.headline", [
     el("h1", troubled.length ? `Attention: ${troubled.length} of ${pools.length} pools` : "No pool needs attention"),
@@ -49,7 +53,8 @@ function headline({ pools, nodes }) {
 }
 
 /**
- * Unknown is not zero, so totals say when they leave pools out.
+ * Unknown is not zero, so totals say when they leave pools out. Each pool owes its own target, so the two directions are
+ * summed apart: netted, a pool that is short upward would hide behind one that is short downward.
  * @param {PoolView[]} views
  * @param {number} pools
  */
@@ -57,11 +62,15 @@ function totals(views, pools) {
   const sold = sum(views, (view) => view.sold_watts);
   /** @type {(watts: (view: PoolView) => number) => string} */
   const total = (watts) => (views.length ? power(sum(views, watts), sold) : "–");
+  /** @type {(sign: number, watts: (view: PoolView) => number) => string} */
+  const oneWay = (sign, watts) => total((view) => ((view.target_watts < 0 ? -1 : 1) === sign ? sign * watts(view) : 0));
   const [answering, units] = [sum(views, (view) => view.figures.answering), sum(views, (view) => view.figures.units)];
   return el("div", [
     facts([
-      ["Target", total((view) => view.target_watts)],
-      ["Delivery", total((view) => view.figures.delivered_watts)],
+      ["Target up", oneWay(1, (view) => view.target_watts)],
+      ["Delivery up", oneWay(1, (view) => view.figures.delivered_watts)],
+      ["Target down", oneWay(-1, (view) => view.target_watts)],
+      ["Delivery down", oneWay(-1, (view) => view.figures.delivered_watts)],
       ["Sold", total((view) => view.sold_watts)],
       ["Firm up", total((view) => view.figures.up.firm_watts)],
       ["Firm down", total((view) => view.figures.down.firm_watts)],

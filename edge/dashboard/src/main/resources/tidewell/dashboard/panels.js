@@ -19,7 +19,7 @@ const CONDITIONS = {
 };
 const MAX_MAKERS = 30;
 
-/** @param {string} condition of a pool, or the kind of a notice */
+/** @param {string} condition */
 export function level(condition) {
   return CONDITIONS[condition].level;
 }
@@ -27,6 +27,14 @@ export function level(condition) {
 /** @param {string} condition */
 export function badge(condition) {
   return el(`span.badge.${level(condition)}`, CONDITIONS[condition].words);
+}
+
+/**
+ * A notice is history, and has no colour: only a pool's condition says what needs a person now.
+ * @param {string} kind
+ */
+export function noticeKind(kind) {
+  return el("b", CONDITIONS[kind]?.words ?? kind);
 }
 
 export function legend() {
@@ -44,12 +52,12 @@ export function legend() {
 export function noticesPanel(notices, most) {
   const lines = notices.slice(0, most).map((notice) =>
     el("li", [
-      badge(notice.kind),
+      noticeKind(notice.kind),
       link(`${notice.pool} epoch ${notice.epoch}`, "epoch", notice.pool, notice.epoch),
       el("span.quiet", `${age(notice.age_ms)} ago`),
       el("small", `${power(Math.abs(notice.watts))}: ${notice.cause}`),
     ]));
-  return panel("Notices", lines.length ? el("ul.notices", lines) : el("p.quiet", "None recently."));
+  return panel("Recent notices", lines.length ? el("ul.notices", lines) : el("p.quiet", "None recently."));
 }
 
 /** @param {PoolView[]} views */

@@ -77,7 +77,7 @@ function reserve({ figures: { up, down }, sold_watts }) {
       row("Usable now", (side) => side.usable_watts),
       row("Firm: after losing the largest maker", (side) => side.firm_watts),
       row("Reserve beyond the target", (side) => side.reserve_watts),
-      ["The reserve covers that loss", ...cover],
+      ["Firm power covers what is sold for 45 minutes", ...cover],
       row("Energy", (side) => side.energy_watt_hours, "h"),
       row("Safe to sell for 15 minutes", (side) => side.sellable_quarter_hour_watts),
       row("Safe to sell for 4 hours", (side) => side.sellable_four_hours_watts),

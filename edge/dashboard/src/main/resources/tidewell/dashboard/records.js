@@ -1,9 +1,9 @@
-// From a unit or an epoch down to the settlement record. These views are read once, and do not refresh.
+// From a unit or an epoch down to the settlement record.
 
 import { el, facts, link, panel, table } from "./dom.js";
-import { Elsewhere, get } from "./feed.js";
+import { Elsewhere, get, NotFound } from "./feed.js";
 import { count, power, utc } from "./format.js";
-import { badge } from "./panels.js";
+import { noticeKind } from "./panels.js";
 
 /** @import {Overview} from "./types.js" */
 
@@ -11,11 +11,12 @@ import { badge } from "./panels.js";
 /** @typedef {{unit: string, revision: number, setpoint_w: number, hold_ms: number, outcome: string, delivered_w?: number, in_force_ms?: number}} Command */
 /** @typedef {{kind: string, kw: number, cause: string, raised: string}} RecordedNotice */
 /** @typedef {{seq: number, target_kw: number, due: string, revisions: Revision[], notices: RecordedNotice[], commands: Command[], outcomes: Record<string, number>}} Epoch */
-/** @typedef {{pool: string, maker: string, link: string, discharge_kw: number, charge_kw: number, capacity_kwh: number, owner: string, standing: string}} Unit */
+/** @typedef {{pool: string, maker: string, link: string, discharge_kw: number, charge_kw: number, capacity_kwh: number, owner: string, standing: string, superseded: boolean}} Unit */
 
 const MAX_COMMANDS = 100;
 const RECENT_MILLIS = 300_000;
 const PATIENCE_MILLIS = 30_000;
+const NO_SUCH_NAME = "No pool or unit has this name. Names must match exactly. For an epoch, type the pool and its number: p01 1234.";
 const COMMAND_HEADINGS = [">Revision", ">Setpoint, W", ">Delivered, W", ">In force, ms", ">Hold, ms", "Outcome"];
 
 /**
@@ -31,17 +32,27 @@ export async function epochPage(overview, pool, epoch, unit) {
     el("h1", `Epoch ${epoch} of ${pool}`),
     el("p", [link(`Pool ${pool}`, "pool", pool), ...steps.map((other) => link(`Epoch ${other}`, "epoch", pool, other))]),
   ]);
-  return [title, ...(await fromReplica(overview, pool, `epochs/${epoch}?${query}`, async (answer) => epochRecord(await answer.json())))];
+  /** @param {Response} answer */
+  const show = async (answer) => {
+    /** @type {Epoch} */
+    const record = await answer.json();
+    const ifEmpty = unit && record.commands.length === 0 ? await whyNoCommand(pool, unit) : "This epoch changed no setpoint.";
+    return epochRecord(record, ifEmpty);
+  };
+  return [title, ...(await fromReplica(overview, pool, `epochs/${epoch}?${query}`, show))];
 }
 
-/** @param {Epoch} record */
-function epochRecord(record) {
+/**
+ * @param {Epoch} record
+ * @param {string} ifNoCommands
+ */
+function epochRecord(record, ifNoCommands) {
   const revisions = record.revisions.map((revision) => [
     ...[revision.revision, revision.token, revision.node].map(String),
     ...[revision.allocated_kw, revision.held_kw, revision.short_kw].map((kw) => power(kw * 1000, 0)),
     utc(revision.proposed),
   ]);
-  const notices = record.notices.map((notice) => [badge(notice.kind), power(notice.kw * 1000), notice.cause, utc(notice.raised)]);
+  const notices = record.notices.map((notice) => [noticeKind(notice.kind), power(notice.kw * 1000), notice.cause, utc(notice.raised)]);
   const commands = record.commands.map((command) => [link(command.unit, "unit", command.unit), ...commandCells(command)]);
   return [
     facts([["Target", power(record.target_kw * 1000, 0)], ["Due", utc(record.due)], ["Operator's seq", String(record.seq)]]),
@@ -50,7 +61,7 @@ function epochRecord(record) {
     panel(
       "Commands",
       facts(Object.entries(record.outcomes).map(([outcome, number]) => [outcome, count(number)])),
-      table(["Unit", ...COMMAND_HEADINGS], commands),
+      table(["Unit", ...COMMAND_HEADINGS], commands, ifNoCommands),
       el("p.quiet", `At most ${MAX_COMMANDS} are shown. To see one unit's, search for the pool, the epoch and the unit.`),
     ),
   ];
@@ -61,16 +72,19 @@ function epochRecord(record) {
  * @param {string} name
  */
 export async function unitPage(overview, name) {
-  const answer = await get(`/v1/units/${encodeURIComponent(name)}`);
-  /** @type {Unit} */
-  const unit = (await answer.json()).units[0];
-  // The node's clock stamped the record, and this browser's may be far from it.
-  const from = new Date(Date.parse(answer.headers.get("Date") ?? "") - RECENT_MILLIS).toISOString();
+  const title = el("div.headline", el("h1", `Unit ${name}`));
+  const { slots, nodeMillis } = await lookUp(name);
+  const unit = slots.find((slot) => !slot.superseded);
+  if (!unit) return [el("h1", `Nothing is called ${name}`), el("p", NO_SUCH_NAME), link("All pools")];
+  const from = new Date(nodeMillis - RECENT_MILLIS).toISOString();
   const path = `settlement.csv?${new URLSearchParams({ unit: name, from })}`;
+  const pools = [...new Set([unit, ...slots].map((slot) => slot.pool))];
+  const records = pools.map((pool) => fromReplica(overview, pool, path, async (csv) => [unitRecord(pool, name, await csv.text())]));
   return [
-    el("div.headline", el("h1", `Unit ${name}`)),
+    title,
     facts([
       ["Pool", link(unit.pool, "pool", unit.pool)],
+      ["Earlier in", pools.slice(1).join(", ") || "–"],
       ["Maker", unit.maker],
       ["Owner", unit.owner || name],
       ["Link", unit.link],
@@ -79,8 +93,36 @@ export async function unitPage(overview, name) {
       ["Charge", power(unit.charge_kw * 1000)],
       ["Capacity", `${power(unit.capacity_kwh * 1000)}h`],
     ]),
-    ...(await fromReplica(overview, unit.pool, path, async (csv) => [unitRecord(unit.pool, name, await csv.text())])),
+    ...(await Promise.all(records)).flat(),
   ];
+}
+
+/**
+ * Every slot that a unit has had, and the node's time: its clock stamped the record, and this browser's may be far off.
+ * @param {string} name
+ * @returns {Promise<{slots: Unit[], nodeMillis: number}>}
+ */
+async function lookUp(name) {
+  try {
+    const answer = await get(`/v1/units/${encodeURIComponent(name)}`);
+    return { slots: (await answer.json()).units, nodeMillis: Date.parse(answer.headers.get("Date") ?? "") };
+  } catch (error) {
+    if (error instanceof NotFound) return { slots: [], nodeMillis: NaN };
+    throw error;
+  }
+}
+
+/**
+ * @param {string} pool
+ * @param {string} unit
+ */
+async function whyNoCommand(pool, unit) {
+  const pools = await lookUp(unit).then(({ slots }) => slots.map((slot) => slot.pool), () => undefined);
+  if (!pools) return `This epoch has no command for ${unit}. Whether ${pool} has such a unit could not be looked up.`;
+  if (pools.length === 0) return `There is no unit ${unit}. Check the spelling and the letter case.`;
+  if (!pools.includes(pool)) return `${unit} has never been in ${pool}. Look in ${pools.join(" or ")}.`;
+  const others = pools.filter((other) => other !== pool);
+  return `This epoch did not command ${unit}.` + (others.length ? ` It has also been in ${others.join(" and ")}.` : "");
 }
 
 /**
@@ -94,9 +136,9 @@ function unitRecord(pool, unit, csv) {
     .map((row) => [utc(Number(row.proposed_us) / 1000), link(row.epoch, "epoch", pool, row.epoch, unit), ...commandCells(row)]);
   const whole = `/v1/pools/${encodeURIComponent(pool)}/settlement.csv?${new URLSearchParams({ unit })}`;
   return panel(
-    "Commands and deliveries, last 5 minutes",
+    `Commands and deliveries in ${pool}, last 5 minutes`,
     el("p", el("a", "Download its whole record", { href: whole, download: "settlement.csv" })),
-    table(["Proposed", ">Epoch", ...COMMAND_HEADINGS], rows),
+    table(["Proposed", ">Epoch", ...COMMAND_HEADINGS], rows, `${pool} has not commanded it in that time.`),
   );
 }
 

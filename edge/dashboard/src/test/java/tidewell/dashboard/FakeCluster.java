@@ -27,8 +27,25 @@ final class FakeCluster implements Site {
 
     /** In epoch 7, with a target of 1.5 MW. */
     static Seen seen(String pool, int coordinator, long token, boolean covered, long ageMillis) {
+        return seen(pool, coordinator, token, covered, ageMillis, 1_500_000, 1_480_000);
+    }
+
+    /** It takes 0.2 MW of the 0.9 MW that it should. */
+    static Seen downward(String pool) {
+        return seen(pool, 0, 1, true, 0, -900_000, -200_000);
+    }
+
+    private static Seen seen(
+            String pool,
+            int coordinator,
+            long token,
+            boolean covered,
+            long ageMillis,
+            long targetWatts,
+            long deliveredWatts) {
         var side = new Figures.Direction(4_000_000, 3_000_000, 2_500_000, covered, 5_000_000, 2_900_000, 1_100_000);
-        var figures = new Figures(100, 90, 1_480_000, 0, 0, side, side, List.of(new Figures.Maker(MAKER, 90, 10, 2)));
+        var figures =
+                new Figures(100, 90, deliveredWatts, 0, 0, side, side, List.of(new Figures.Maker(MAKER, 90, 10, 2)));
         var status = new PoolStatus(
                 Pools.defaults(pool, 2_000_000),
                 1,
@@ -39,7 +56,7 @@ final class FakeCluster implements Site {
                 7,
                 0,
                 7,
-                1_500_000,
+                targetWatts,
                 0,
                 0,
                 figures);

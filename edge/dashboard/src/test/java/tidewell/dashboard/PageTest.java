@@ -1,5 +1,6 @@
 package tidewell.dashboard;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tidewell.dashboard.FakeCluster.notice;
@@ -17,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,6 +48,7 @@ class PageTest {
     };
 
     private final AtomicInteger pollsLeft = new AtomicInteger(Integer.MAX_VALUE);
+    private final AtomicInteger epochReadings = new AtomicInteger();
     private final FakeCluster cluster = new FakeCluster(() -> {
         if (pollsLeft.decrementAndGet() < 0) {
             throw HttpException.unavailable("the node is stopping");
@@ -62,23 +63,10 @@ class PageTest {
     PageTest() throws IOException {
         cluster.replicas.add(seen("a", 0, 1, true, 0));
         cluster.notices.add(notice("a", Kind.SHORT, 7, 0));
-        var unit = Map.of(
-                "pool",
-                "a",
-                "maker",
-                FakeCluster.MAKER,
-                "link",
-                "cloud",
-                "standing",
-                "active",
-                "discharge_kw",
-                5,
-                "charge_kw",
-                5,
-                "capacity_kwh",
-                9);
         Router router = new Router()
-                .get("/v1/units/{unit}", Access.READ, _ -> Response.json(Map.of("units", List.of(unit))))
+                .get("/v1/units/{unit}", Access.READ, request -> slotsOf(request.path("unit")))
+                .get("/v1/pools/a/epochs/7", Access.READ, _ -> epochInProgress())
+                .get("/v1/pools/b/settlement.csv", Access.READ, _ -> Response.text(Response.CSV, "epoch\n"))
                 .get("/v1/pools/a/settlement.csv", Access.READ, _ -> Response.text(Response.CSV, """
                         epoch,revision,unit,setpoint_w,delivered_w,in_force_ms,outcome,hold_ms,proposed_us
                         7,0,"u,""1",4321,,,unheard,4000,1800000000000000
@@ -87,6 +75,30 @@ class PageTest {
         dashboard.start(router);
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .serve(router);
+    }
+
+    private static Response slotsOf(String unit) {
+        List<String> pools = switch (unit) {
+            case "mistyped" -> throw HttpException.notFound("there is no such unit");
+            case "moved" -> List.of("b", "a");
+            case "stranger" -> List.of("b");
+            default -> List.of("a");
+        };
+        String slots = pools.stream()
+                .map(pool -> """
+                        {"pool": "%s", "superseded": %b, "maker": "%s", "link": "cloud", "standing": "active",
+                         "discharge_kw": 5, "charge_kw": 5, "capacity_kwh": 9}
+                        """.formatted(pool, !pool.equals(pools.getLast()), FakeCluster.MAKER))
+                .collect(joining(","));
+        return Response.text("application/json", "{\"units\": [" + slots + "]}");
+    }
+
+    /** One more command has been applied at each reading. */
+    private Response epochInProgress() {
+        return Response.text("application/json", """
+                {"seq": 7, "target_kw": 1500, "due": "2027-01-15T08:00:00Z", "revisions": [], "notices": [],
+                 "commands": [], "outcomes": {"applied": %d}}
+                """.formatted(epochReadings.incrementAndGet()));
     }
 
     @AfterEach
@@ -140,6 +152,36 @@ class PageTest {
         assertThat(page("/#/epoch/b/7", 3)).contains("This node does not hold the record");
     }
 
+    @Test
+    void totalsDoNotNetOneDirectionAgainstTheOther() throws Exception {
+        cluster.replicas.add(FakeCluster.downward("b"));
+        assertThat(page("/", 3))
+                .contains("<dt>Target up</dt><dd>1.50 MW", "<dt>Delivery up</dt><dd>1.48 MW")
+                .contains("<dt>Target down</dt><dd>0.90 MW", "<dt>Delivery down</dt><dd>0.20 MW");
+    }
+
+    @Test
+    void aSearchThatFindsNothingSaysWhy() throws Exception {
+        assertThat(page("/#/unit/mistyped", 3)).contains("No pool or unit has this name");
+        assertThat(page("/#/epoch/a/7/mistyped", 3)).contains("There is no unit mistyped");
+        assertThat(page("/#/epoch/a/7/stranger", 3)).contains("stranger has never been in a. Look in b");
+        assertThat(page("/#/epoch/a/7/moved", 3)).contains("did not command moved. It has also been in b");
+    }
+
+    @Test
+    void aMovedUnitShowsItsPresentPoolAndTheRecordsOfBoth() throws Exception {
+        assertThat(page("/#/unit/moved", 3))
+                .contains("<dt>Pool</dt><dd><a href=\"#/pool/a\">", "<dt>Earlier in</dt><dd>b", "4,321")
+                .contains("b has not commanded it");
+    }
+
+    @Test
+    void anEpochInProgressIsReadAgainAndIsNotCalledLive() throws Exception {
+        assertThat(page("/#/epoch/a/7", 10))
+                .containsPattern("<dt>applied</dt><dd>[2-9]<")
+                .containsPattern("Read \\d s ago from node 0");
+    }
+
     private HttpResponse<String> get(String path) throws Exception {
         try (HttpClient client = HttpClient.newHttpClient()) {
             return client.send(
@@ -187,6 +229,6 @@ class PageTest {
         } finally {
             browser.destroyForcibly();
         }
-        return Files.readString(document);
+        return Files.readString(document).replace(" class=\"\"", "");
     }
 }
