@@ -10,13 +10,14 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import tidewell.input.InputException;
 import tidewell.input.Subcommand;
+import tidewell.node.oncall.Release;
 
 /** The {@code tidewell} command. It exits with 2 on bad input, and with 1 when a check fails. */
 @Command(
         name = "tidewell",
         description = "The dispatch core of a battery aggregator.",
         footer = "%nRun `tidewell prepare` once after installing, and nodes will start faster.",
-        version = "tidewell 0.3.0",
+        version = "tidewell " + Release.VERSION,
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Main {

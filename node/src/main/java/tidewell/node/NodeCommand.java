@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tidewell.input.Subcommand;
+import tidewell.node.oncall.Release;
 import tidewell.node.runtime.HeapGrowth;
 
 /** {@code tidewell node}. */
@@ -27,10 +28,11 @@ public final class NodeCommand implements Subcommand, Callable<Integer> {
         }));
         LoggerFactory.getLogger(Node.class)
                 .info(
-                        "node {} is up: operators at {}, units at {}",
+                        "node {} is up: operators at {}, units at {}, version {}",
                         config.self().id(),
                         config.httpAddress(config.self()),
-                        config.self().mqtt());
+                        config.self().mqtt(),
+                        Release.VERSION);
         HeapGrowth.govern();
         stopped.await();
         return 0;

@@ -14,6 +14,7 @@ final class Gauges {
 
     void ofNode(NodeStatus status) {
         add("ready", "1 if every pool on this node is ready and whole", Labels.EMPTY, one(status.ready()));
+        add("build_info", "Always 1, with the release as its label", Labels.of("version", Release.VERSION), 1);
         add("links", "Connected MQTT clients", Labels.EMPTY, status.links());
         add("disk_used_bytes", "Size of the data folder", Labels.EMPTY, (double) status.diskBytes());
         add("disk_free_bytes", "Free space beside the data folder", Labels.EMPTY, (double) status.diskFreeBytes());
@@ -60,7 +61,7 @@ final class Gauges {
             add("pool_usable_watts", "What answering units can deliver", labels, way.usableKw() * 1_000);
             add("pool_firm_watts", "What is left after losing the worst failure domain", labels, way.firmKw() * 1_000);
             add("pool_reserve_watts", "Headroom beyond the target", labels, way.reserveKw() * 1_000);
-            add("pool_covered", "1 if the reserve covers the worst failure domain", labels, one(way.covered()));
+            add("pool_covered", "1 if firm power lasts for what was sold", labels, one(way.covered()));
         });
         view.makers()
                 .forEach(maker -> Map.of(

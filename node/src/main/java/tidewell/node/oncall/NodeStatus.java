@@ -1,18 +1,21 @@
 package tidewell.node.oncall;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidewell.web.identity.Identity;
 
 /**
  * One node, in its own words.
  *
  * @param processId differs after every start
+ * @param version its release, which a node of 0.3.0 or older does not give
  * @param ready every pool that it hosts is ready and whole
  * @param links the MQTT clients that are connected
  */
 public record NodeStatus(
         int node,
         String processId,
+        @Nullable String version,
         boolean ready,
         long wallUs,
         long uptimeS,
@@ -39,6 +42,7 @@ public record NodeStatus(
         return new NodeStatus(
                 node,
                 processId,
+                version,
                 ready,
                 wallUs,
                 uptimeS,

@@ -71,6 +71,7 @@ public final class SelfCheck {
         return new NodeStatus(
                 premises.node(),
                 processId,
+                Release.VERSION,
                 knowsItsPools && views.stream().allMatch(view -> view.ready() && view.whole()),
                 premises.clock().wallMicros(),
                 (nowMillis - startedMillis) / 1_000,

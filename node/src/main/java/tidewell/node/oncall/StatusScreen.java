@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -13,7 +14,7 @@ final class StatusScreen {
     private static final int MAX_FINDINGS = 6;
     private static final int MAX_NODES = 6;
     private static final int MAX_POOLS = 12;
-    private static final String NODE_ROW = "%4s  %-22s %-9s %8s %11s %7s %9s";
+    private static final String NODE_ROW = "%4s  %-22s %-9s %8s %11s %7s %9s  %s";
     private static final String POOL_ROW = "%-12s %11s %8s %10s %12s %17s  %s";
 
     private final Overview overview;
@@ -29,7 +30,8 @@ final class StatusScreen {
         lines.add(headline());
         add(overview.findings(), MAX_FINDINGS, "findings", StatusScreen::finding);
         lines.add("");
-        lines.add(format(NODE_ROW, "node", "address", "state", "replicas", "coordinates", "links", "disk free"));
+        lines.add(format(
+                NODE_ROW, "node", "address", "state", "replicas", "coordinates", "links", "disk free", "version"));
         var unreadyFirst = Comparator.comparing(
                 (Overview.Member node) -> node.status() != null && node.status().ready());
         add(ordered(overview.nodes(), MAX_NODES, unreadyFirst), MAX_NODES, "nodes", StatusScreen::node);
@@ -94,12 +96,28 @@ final class StatusScreen {
         NodeStatus status = node.status();
         if (status == null) {
             return format(
-                    NODE_ROW, node.node(), node.http(), "no answer", node.replicates(), node.coordinates(), "-", "-");
+                    NODE_ROW,
+                    node.node(),
+                    node.http(),
+                    "no answer",
+                    node.replicates(),
+                    node.coordinates(),
+                    "-",
+                    "-",
+                    "-");
         }
         String free = format("%,.1f GB", status.diskFreeBytes() / 1e9);
         String state = status.ready() ? "ready" : "not ready";
         return format(
-                NODE_ROW, node.node(), node.http(), state, node.replicates(), node.coordinates(), status.links(), free);
+                NODE_ROW,
+                node.node(),
+                node.http(),
+                state,
+                node.replicates(),
+                node.coordinates(),
+                status.links(),
+                free,
+                Objects.requireNonNullElse(status.version(), "older"));
     }
 
     private static String pool(PoolView pool) {

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidewell.web.Json;
+import tools.jackson.databind.DeserializationFeature;
 
 /** Questions from one node to another. A payload is the call's 8-byte id, then JSON. */
 public final class Calls {
@@ -87,6 +88,10 @@ public final class Calls {
     }
 
     private static <T> T unpack(ByteString payload, Class<T> type) {
-        return Json.MAPPER.readValue(payload.substring(Long.BYTES).newInput(), type);
+        // During an upgrade, a peer of the release before leaves out the newest fields.
+        return Json.MAPPER
+                .readerFor(type)
+                .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .readValue(payload.substring(Long.BYTES).newInput());
     }
 }

@@ -1,0 +1,8 @@
+package tidewell.node.oncall;
+
+/** Which Tidewell this is. */
+public final class Release {
+    public static final String VERSION = "0.3.0";
+
+    private Release() {}
+}
