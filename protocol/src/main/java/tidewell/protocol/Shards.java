@@ -1,0 +1,75 @@
+package tidewell.protocol;
+
+import java.math.BigInteger;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
+
+/** How many shards a pool has, what they are called, and which slots each owns. */
+public final class Shards {
+    /** The number that stands for a pool's own log, where a shard's is expected. */
+    public static final int NONE = -1;
+
+    /** One log saves a commit and a hop for every target, and is kept for as long as a small machine can carry it. */
+    public static final int MAX_UNITS_IN_ONE_LOG = 150_000;
+
+    /** Enough for the largest pool, and their addresses fit the 2 KiB that a unit allows for a Welcome. */
+    public static final int MAX_AT_ONCE = 47;
+
+    private static final int UNITS_PER_NEW_SHARD = 43_000;
+
+    /** No pool's name has it, and it is safe in a folder's name and in a URL. */
+    private static final char SEPARATOR = '~';
+
+    private static final Shard ALL_SLOTS = Shard.newBuilder().setModulus(1).build();
+
+    private Shards() {}
+
+    /** The shards that a pool of this size should have. It is 1 for a pool that needs none beside its own log. */
+    public static int countFor(int units) {
+        return units <= MAX_UNITS_IN_ONE_LOG
+                ? 1
+                : Math.min(MAX_AT_ONCE, primeFrom(Math.ceilDiv(units, UNITS_PER_NEW_SHARD)));
+    }
+
+    /** Fleets are often listed maker by maker in turn, and only a prime count gives every shard all of them. */
+    private static int primeFrom(int least) {
+        return BigInteger.valueOf(least - 1L).nextProbablePrime().intValueExact();
+    }
+
+    /** The name of a shard's Raft group, folders and chain. For {@link #NONE} it is the pool's. */
+    public static String group(String pool, int number) {
+        return number == NONE ? pool : pool + SEPARATOR + number;
+    }
+
+    public static String poolOf(String group) {
+        int at = group.indexOf(SEPARATOR);
+        return at < 0 ? group : group.substring(0, at);
+    }
+
+    public static int numberOf(String group) {
+        int at = group.indexOf(SEPARATOR);
+        return at < 0 ? NONE : Integer.parseInt(group, at + 1, group.length(), 10);
+    }
+
+    /** The slots that the log with these settings numbers from 0. */
+    public static Shard slotsOf(PoolSettings settings) {
+        return settings.hasShard() ? settings.getShard() : ALL_SLOTS;
+    }
+
+    public static boolean owns(Shard shard, int poolSlot) {
+        return poolSlot % shard.getModulus() == shard.getResidue();
+    }
+
+    public static int localSlot(Shard shard, int poolSlot) {
+        return poolSlot / shard.getModulus();
+    }
+
+    public static int poolSlot(Shard shard, int localSlot) {
+        return localSlot * shard.getModulus() + shard.getResidue();
+    }
+
+    /** How many of a pool's first slots are the shard's. */
+    public static int slotsAmong(Shard shard, int poolSlots) {
+        return Math.ceilDiv(poolSlots - shard.getResidue(), shard.getModulus());
+    }
+}
