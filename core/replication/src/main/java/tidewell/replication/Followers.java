@@ -36,7 +36,7 @@ final class Followers {
 
     /**
      * Takes MicroRaft's requests. They promise nothing, so they travel while the leader's own disk syncs. One with no
-     * flow number is empty, and is left to {@progress #keepInTouch}.
+     * flow number is empty, and is left to {@link #keepInTouch}.
      */
     void send(RaftEndpoint peer, Envelope request) {
         FollowerProgress progress = progressOf(peer);
