@@ -44,7 +44,6 @@
       <groupId>tidewell</groupId>
       <artifactId>tidewell-testkit</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

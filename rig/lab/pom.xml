@@ -18,6 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>tidewell</groupId>
+      <artifactId>tidewell-testkit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
       <artifactId>tidewell-planner</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -14,16 +14,14 @@ enum Contender {
     /** The product's planner, taking every silence for a failed link. */
     AT_HOLD_END,
     /** The product's planner. */
-    TIDEWELL,
-    /** The product's planner, told the truth of every unit by an {@link Oracle}. */
-    ORACLE;
+    TIDEWELL;
 
     Planner create() {
         return switch (this) {
             case FIRST -> new PlainPlanner(false);
             case PROPORTIONAL -> new PlainPlanner(true);
             case AT_ONCE -> Planner.create(Substitution.AT_ONCE);
-            case AT_HOLD_END, ORACLE -> Planner.create(Substitution.AT_HOLD_END);
+            case AT_HOLD_END -> Planner.create(Substitution.AT_HOLD_END);
             case TIDEWELL -> Planner.create();
         };
     }

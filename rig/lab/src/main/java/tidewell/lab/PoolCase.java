@@ -6,11 +6,13 @@ import tidewell.checker.PoolScore;
 import tidewell.input.PoolRow;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
 import tidewell.scenario.Event;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.Seeds;
 import tidewell.scenario.SimUnit;
 import tidewell.scenario.Target;
+import tidewell.simulator.Fleet;
 
 /** One pool of a scenario. Pools share nothing, so each is tried alone. Its events come {@code shiftSeconds} late. */
 record PoolCase(
@@ -46,12 +48,31 @@ record PoolCase(
         return events.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
-    PoolSettings defaultSettings() {
+    List<Unit> roster() {
+        return Fleet.roster(units);
+    }
+
+    long longestReportMillis() {
+        return 500;
+    }
+
+    PoolSettings settings() {
         return Pools.defaults(pool.name(), pool.soldWatts());
     }
 
     PoolScore judge(Recording recording) {
         return PoolScore.judge((double) pool.soldWatts() / 1e3, targets, recording.power());
+    }
+
+    /** How far the target moves in all, from rest and back to it. */
+    double travelWatts() {
+        double lastKw = 0;
+        double travelKw = 0;
+        for (Target target : targets) {
+            travelKw += Math.abs(target.kw() - lastKw);
+            lastKw = target.kw();
+        }
+        return 1000 * (travelKw + Math.abs(lastKw));
     }
 
     long dueMillis(int target) {

@@ -1,39 +1,112 @@
 package tidewell.lab;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import tidewell.checker.PowerTrace;
-import tidewell.planner.Plan;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
 
-/** What happened in one trial. Targets are known by their place in the pool's list. */
+/** What happened in one trial, in the scenario's time. Targets are known by their place in the pool's list. */
 final class Recording {
-    /** The first notice of each kind that a target got. */
+    /** Longer trials keep only the count of each revision's commands. */
+    private static final int MOST_COMMANDS_KEPT = 1_000_000;
+
+    /** The notices that a target got by its deadline. One is owed if its revision 0 is outside the band. */
     static final class Notices {
         boolean owed;
         boolean unconfirmed;
         boolean shortfall;
 
         boolean any() {
-            return owed || unconfirmed || shortfall;
+            return unconfirmed || shortfall;
         }
     }
 
     record Sample(long micros, double deliveredKw, double upKw, double downKw) {}
 
-    record Revision(long atMillis, long stamp, Plan plan) {}
+    record Revision(long atMillis, Allocation allocation, int commands) {}
 
     final List<Sample> samples = new ArrayList<>();
     final List<Revision> revisions = new ArrayList<>();
+    final Wear wear;
+    long commands;
 
     /** Only accepted targets have an entry. */
     final Map<Integer, Notices> accepted = new TreeMap<>();
 
-    /** The energy that went through the batteries, and the part of it that the pool delivered. */
-    double grossJoules;
+    private final PoolCase pool;
+    private final PoolSettings settings;
+    private final LongSupplier clock;
+    private final Map<Long, Integer> targetsByEpoch = new HashMap<>();
 
-    double netJoules;
+    Recording(PoolCase pool, PoolSettings settings, LongSupplier clock) {
+        this.pool = pool;
+        this.settings = settings;
+        this.clock = clock;
+        wear = new Wear(pool.units().size());
+    }
+
+    void committed(ByteString bytes) {
+        Entry entry = parse(bytes);
+        if (!entry.hasAllocation()) {
+            return;
+        }
+        Allocation allocation = entry.getAllocation();
+        int count = allocation.getSetpoints().getSlotsCount();
+        commands += count;
+        revisions.add(new Revision(
+                clock.getAsLong(),
+                commands < MOST_COMMANDS_KEPT
+                        ? allocation
+                        : allocation.toBuilder().clearSetpoints().build(),
+                count));
+        if (allocation.getRevision() == 0) {
+            int target = (int) allocation.getSeq() - 1;
+            long watts = allocation.getTargetW();
+            targetsByEpoch.put(allocation.getEpoch(), target);
+            accepted.computeIfAbsent(target, _ -> new Notices()).owed =
+                    Math.abs(allocation.getAllocatedW() - watts) > Pools.bandWatts(settings, watts);
+        }
+    }
+
+    private static Entry parse(ByteString bytes) {
+        try {
+            return Entry.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a replica proposed an entry that cannot be read", e);
+        }
+    }
+
+    void noticed(Notice notice) {
+        Integer target = targetsByEpoch.get(notice.getEpoch());
+        if (target != null && clock.getAsLong() <= pool.dueMillis(target) + settings.getDeadlineMs()) {
+            Notices notices = accepted.computeIfAbsent(target, _ -> new Notices());
+            notices.shortfall |= notice.getKind() == Notice.Kind.SHORT;
+            notices.unconfirmed |= notice.getKind() == Notice.Kind.UNCONFIRMED;
+        }
+    }
+
+    /** How far power went outside the span from the last target to zero while the pool wound down, over sold power. */
+    double strayShare() {
+        int last = pool.targets().size() - 1;
+        double lastKw = pool.targets().get(last).kw();
+        double strayKw = samples.stream()
+                .filter(sample -> sample.micros() / 1000 > pool.dueMillis(last) + settings.getDeadlineMs())
+                .mapToDouble(Sample::deliveredKw)
+                .map(kw -> Math.abs(kw - Math.clamp(kw, Math.min(0, lastKw), Math.max(0, lastKw))))
+                .max()
+                .orElse(0);
+        return strayKw * 1000 / (double) settings.getSoldW();
+    }
 
     PowerTrace power() {
         return new PowerTrace(

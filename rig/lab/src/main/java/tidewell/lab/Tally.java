@@ -10,8 +10,8 @@ import tidewell.input.Words;
 /** The scores of any number of trials, added up. */
 final class Tally {
     static final String HEADER =
-            "| delivered % | worst pool % | energy error % | throughput | overshoot % | longest outside s "
-                    + "| silent | short unsaid | needless % | owed % | commands/unit/s | revisions/s | misses |";
+            "| delivered % | worst pool % | energy error % | overshoot % | longest outside s | stray % "
+                    + "| silent | short unsaid | notice % | needless % | throughput | travel | turns/h | commands/unit/s | misses |";
 
     private final Map<Miss, Integer> misses = new EnumMap<>(Miss.class);
     private int targets;
@@ -19,7 +19,11 @@ final class Tally {
     private int silentMisses;
     private int impossibleWithoutShort;
     private int needlessNotices;
-    private int owedNotices;
+    private int noticed;
+    private double strayShare;
+    private double travelWatts;
+    private double targetTravelWatts;
+    private double turns;
     private double worstRate = 1;
     private double errorKwSeconds;
     private double wantedKwSeconds;
@@ -28,7 +32,7 @@ final class Tally {
     private double overshoot;
     private double outsideSeconds;
     private long commands;
-    private long revisions;
+
     private double poolSeconds;
     private double unitSeconds;
 
@@ -47,11 +51,13 @@ final class Tally {
         wantedKwSeconds += score.wantedKwSeconds();
         overshoot = Math.max(overshoot, score.overshoot());
         outsideSeconds = Math.max(outsideSeconds, score.outsideSeconds());
-        grossJoules += recording.grossJoules;
-        netJoules += recording.netJoules;
-        recording.revisions.forEach(
-                revision -> commands += revision.plan().setpoints().getSlotsCount());
-        revisions += recording.revisions.size();
+        strayShare = Math.max(strayShare, recording.strayShare());
+        grossJoules += recording.wear.grossJoules;
+        netJoules += recording.wear.netJoules;
+        travelWatts += recording.wear.travelWatts;
+        targetTravelWatts += pool.travelWatts();
+        turns += recording.wear.turnsOfTheWorst();
+        commands += recording.commands;
         double seconds = recording.samples.getLast().micros() / 1e6
                 - pool.targets().getFirst().atSeconds();
         poolSeconds += seconds;
@@ -65,7 +71,7 @@ final class Tally {
         if (verdict.delivered(accepted)) {
             delivered++;
             needlessNotices += notices.any() && !notices.owed ? 1 : 0;
-            owedNotices += notices.owed ? 1 : 0;
+            noticed += notices.any() ? 1 : 0;
         } else {
             misses.merge(Miss.of(pool, target, verdict, accepted), 1, Integer::sum);
         }
@@ -89,19 +95,21 @@ final class Tally {
     String row() {
         return String.format(
                 Locale.ROOT,
-                "| %6.2f | %5.1f | %5.2f | %.3f | %5.1f | %4.1f | %d | %d | %4.1f | %4.1f | %.2f | %.1f | %s |",
+                "| %6.2f | %5.1f | %5.2f | %5.1f | %4.1f | %4.1f | %d | %d | %4.1f | %4.1f | %.3f | %.2f | %3.0f | %.2f | %s |",
                 percent(delivered, targets),
                 100 * worstRate,
                 percent(errorKwSeconds, wantedKwSeconds),
-                grossJoules / Math.max(netJoules, 1e-9),
                 100 * overshoot,
                 outsideSeconds,
+                100 * strayShare,
                 silentMisses,
                 impossibleWithoutShort,
+                percent(noticed, delivered),
                 percent(needlessNotices, delivered),
-                percent(owedNotices, delivered),
+                grossJoules / Math.max(netJoules, 1e-9),
+                travelWatts / Math.max(targetTravelWatts, 1),
+                3600 * turns / Math.max(poolSeconds, 1),
                 commands / Math.max(unitSeconds, 1),
-                revisions / Math.max(poolSeconds, 1),
                 misses.entrySet().stream()
                         .map(miss -> miss.getValue() + " " + Words.of(miss.getKey()))
                         .collect(Collectors.joining(", ")));

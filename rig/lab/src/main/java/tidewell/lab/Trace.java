@@ -5,7 +5,7 @@ import java.util.List;
 import tidewell.checker.PoolScore;
 import tidewell.input.TableWriter;
 import tidewell.input.Words;
-import tidewell.planner.Plan;
+import tidewell.protocol.log.Allocation;
 
 /** Writes one trial as a table, with a row for every 100 ms. */
 final class Trace {
@@ -27,7 +27,7 @@ final class Trace {
         try (TableWriter table = TableWriter.create(file, COLUMNS)) {
             int target = 0;
             int revision = 0;
-            Plan plan = recording.revisions.getFirst().plan();
+            Allocation plan = Allocation.getDefaultInstance();
             for (Recording.Sample sample : recording.samples) {
                 long millis = sample.micros() / 1000;
                 while (target + 1 < pool.targets().size() && pool.dueMillis(target + 1) <= millis) {
@@ -36,8 +36,8 @@ final class Trace {
                 int commands = 0;
                 while (revision < recording.revisions.size()
                         && recording.revisions.get(revision).atMillis() <= millis) {
-                    plan = recording.revisions.get(revision++).plan();
-                    commands += plan.setpoints().getSlotsCount();
+                    plan = recording.revisions.get(revision).allocation();
+                    commands += recording.revisions.get(revision++).commands();
                 }
                 if (revision > 0) {
                     table.number(millis / 1e3).number(pool.targets().get(target).kw());
@@ -45,8 +45,8 @@ final class Trace {
                         sample.deliveredKw(),
                         sample.upKw(),
                         sample.downKw(),
-                        plan.allocatedWatts() / 1e3,
-                        plan.heldWatts() / 1e3
+                        plan.getAllocatedW() / 1e3,
+                        plan.getHeldW() / 1e3
                     }) {
                         table.number(Math.rint(kw * 10) / 10);
                     }

@@ -22,10 +22,10 @@ class LabCommandTest {
 
     @Test
     void printsARowAndWritesATraceForEachPlanner(@TempDir Path folder) {
-        String table = lab("calm", "--units=200", "--pools=1", "--planners=proportional,oracle", "--trace=" + folder);
+        String table = lab("calm", "--units=200", "--pools=1", "--planners=proportional,tidewell", "--trace=" + folder);
 
-        assertThat(table).containsPattern("calm +\\| proportional").containsPattern("calm +\\| oracle +\\| 100.00");
-        assertThat(folder.resolve("calm-oracle-1-p01.csv")).content().startsWith("t_s,target_kw,delivered_kw");
+        assertThat(table).containsPattern("calm +\\| proportional").containsPattern("calm +\\| tidewell +\\| 100.00");
+        assertThat(folder.resolve("calm-tidewell-1-p01.csv")).content().startsWith("t_s,target_kw,delivered_kw");
     }
 
     @Test
@@ -47,6 +47,6 @@ class LabCommandTest {
         assertThatThrownBy(() -> lab("clam")).isInstanceOf(InputException.class).hasMessageContaining("calm, sharp");
         assertThatThrownBy(() -> lab("--planners=best"))
                 .isInstanceOf(InputException.class)
-                .hasMessageContaining("oracle");
+                .hasMessageContaining("tidewell");
     }
 }

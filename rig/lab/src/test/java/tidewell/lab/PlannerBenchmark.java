@@ -13,7 +13,6 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
-import tidewell.protocol.Stamp;
 import tidewell.scenario.Recipe;
 
 /** Times a whole plan, survey included, for one pool of 60,000 units that has been following its targets. */
@@ -24,7 +23,7 @@ import tidewell.scenario.Recipe;
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 5, time = 1)
 public class PlannerBenchmark {
-    private final Planner planner = Planner.create();
+    private Planner planner = Planner.create();
     private long epoch;
     private long nowMillis;
     private long targetWatts;
@@ -34,9 +33,10 @@ public class PlannerBenchmark {
     public void followTargets() {
         var recipe = Recipe.parse("{pools: 1, duration_s: 6, activations: [{from_s: 0, to_s: 6, level: 0.6}]}");
         PoolCase pool = PoolCase.of(recipe.generate(), 0).getFirst();
-        Recording recording = Trial.run(pool, planner);
-        epoch = Stamp.epoch(recording.revisions.getLast().stamp()) + 1;
-        nowMillis = recording.samples.getLast().micros() / 1000;
+        Run run = Run.of(pool, pool.settings(), Contender.TIDEWELL);
+        planner = run.coordinator().planner;
+        epoch = run.recording().revisions.getLast().allocation().getEpoch() + 1;
+        nowMillis = run.coordinator().nowMillis();
         targetWatts = Math.round(pool.targets().getLast().kw() * 1000);
         System.gc();
     }

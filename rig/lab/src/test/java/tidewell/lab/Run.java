@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tidewell.checker.PoolScore;
 import tidewell.planner.Figures;
-import tidewell.planner.Planner;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.scenario.Event;
 import tidewell.scenario.Recipe;
 
 /** A trial of one small pool, for 40 s near full activation. */
-record Run(PoolCase pool, Planner planner, Recording recording, PoolScore score) {
+record Run(PoolCase pool, Node coordinator, Recording recording, PoolScore score) {
     static Recipe recipe(String events) {
         return Recipe.parse("{units: 1000, pools: 1, duration_s: 40, activations: [{from_s: 0, to_s: 40, level: 0.9}], "
                 + "events: [" + events + "]}");
@@ -21,9 +21,13 @@ record Run(PoolCase pool, Planner planner, Recording recording, PoolScore score)
 
     static Run of(Recipe recipe, Contender contender) {
         PoolCase pool = PoolCase.of(recipe.generate(), 0).getFirst();
-        Planner planner = contender.create();
-        Recording recording = Trial.run(pool, planner);
-        return new Run(pool, planner, recording, pool.judge(recording));
+        return of(pool, pool.settings(), contender);
+    }
+
+    static Run of(PoolCase pool, PoolSettings settings, Contender contender) {
+        var trial = new Trial(pool, settings, contender::create);
+        Recording recording = trial.runPastTheLastTarget(settings.getDeadlineMs() + 200);
+        return new Run(pool, trial.coordinator(), recording, pool.judge(recording));
     }
 
     Tally tally() {
@@ -33,7 +37,7 @@ record Run(PoolCase pool, Planner planner, Recording recording, PoolScore score)
     }
 
     Figures figuresAtTheEnd() {
-        return planner.figures(recording.samples.getLast().micros() / 1000);
+        return coordinator.planner.figures(coordinator.nowMillis());
     }
 
     /** The setpoints that the units of the first event were sent from a time on. */
@@ -41,7 +45,7 @@ record Run(PoolCase pool, Planner planner, Recording recording, PoolScore score)
         var hit = pool.events(Event.OnUnits.class).getFirst().units();
         return recording.revisions.stream()
                 .filter(revision -> revision.atMillis() >= fromSeconds * 1000)
-                .map(revision -> revision.plan().setpoints())
+                .map(revision -> revision.allocation().getSetpoints())
                 .flatMap(sent -> IntStream.range(0, sent.getSlotsCount())
                         .filter(row ->
                                 hit.matches(pool.units().get(sent.getSlots(row)).nameplate()))

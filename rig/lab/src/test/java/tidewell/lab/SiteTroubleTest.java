@@ -139,7 +139,10 @@ class SiteTroubleTest {
             Map<Integer, Integer> sent = new HashMap<>();
             for (Recording.Revision revision : run.recording().revisions) {
                 if (revision.atMillis() >= fromMillis && revision.atMillis() <= fromMillis + 10_000) {
-                    revision.plan().setpoints().getSlotsList().forEach(slot -> sent.merge(slot, 1, Integer::sum));
+                    revision.allocation()
+                            .getSetpoints()
+                            .getSlotsList()
+                            .forEach(slot -> sent.merge(slot, 1, Integer::sum));
                 }
             }
             assertThat(sent.values()).isNotEmpty().allMatch(commands -> commands <= 20);

@@ -38,12 +38,11 @@ class SubstitutionTest {
     void setpointsOutlastAFailoverWithAnyFenceWindow(int fenceMillis, int periodSeconds) {
         var recipe = Run.recipe("{at_s: 17.9, do: pause, node: 0, for_s: 10}").with("period_s", periodSeconds);
         PoolCase pool = PoolCase.of(recipe.generate(), 0).getFirst();
-        var settings =
-                pool.defaultSettings().toBuilder().setFenceMs(fenceMillis).setPeriodMs(periodSeconds * 1000);
+        var settings = pool.settings().toBuilder().setFenceMs(fenceMillis).setPeriodMs(periodSeconds * 1000);
 
-        Recording recording = Trial.run(pool, settings.build(), Contender.TIDEWELL.create());
+        Run run = Run.of(pool, settings.build(), Contender.TIDEWELL);
 
-        assertThat(pool.judge(recording).outsideSeconds()).isZero();
+        assertThat(run.score().outsideSeconds()).isZero();
     }
 
     /** Identical quick units fall all the more steeply, and nothing blurs an error of timing. */
@@ -68,7 +67,7 @@ class SubstitutionTest {
                 drawn.events());
         PoolCase pool = PoolCase.of(scenario, 0).getFirst();
 
-        assertThat(pool.judge(Trial.run(pool, Contender.TIDEWELL.create())).outsideSeconds())
+        assertThat(pool.judge(Trial.run(pool, Contender.TIDEWELL)).outsideSeconds())
                 .isZero();
     }
 

@@ -1,0 +1,80 @@
+package tidewell.lab;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import tidewell.dispatch.PoolReplica;
+import tidewell.dispatch.Surroundings;
+import tidewell.planner.Planner;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+import tidewell.testkit.NoLedger;
+
+/** One process of the lab's cluster: the production replica of a pool, on a clock and a loop that faults can stop. */
+final class Node implements Clock, Loop {
+    enum State {
+        RUNNING,
+        PAUSED,
+        DEAD
+    }
+
+    private static final long CLOCK_ORIGINS_APART_MILLIS = 1_000_003;
+
+    final int id;
+    final Planner planner;
+    final PoolReplica replica;
+
+    private final Cluster cluster;
+    private final long originMillis;
+    private final Queue<Runnable> waiting = new ArrayDeque<>();
+    private State state = State.RUNNING;
+
+    Node(int id, long processId, Planner planner, Cluster cluster) {
+        this.id = id;
+        this.planner = planner;
+        this.cluster = cluster;
+        originMillis = processId * CLOCK_ORIGINS_APART_MILLIS;
+        var world = new Surroundings(
+                id, processId, this, this, (to, message) -> cluster.send(this, to, message), cluster::noticed);
+        replica = new PoolReplica(world, planner, new NoLedger());
+    }
+
+    boolean isRunning() {
+        return state == State.RUNNING;
+    }
+
+    void become(State next) {
+        state = state == State.DEAD ? state : next;
+        while (isRunning() && !waiting.isEmpty()) {
+            waiting.remove().run();
+        }
+    }
+
+    /** Runs a task now, or when a pause ends. */
+    void run(Runnable task) {
+        switch (state) {
+            case RUNNING -> task.run();
+            case PAUSED -> waiting.add(task);
+            case DEAD -> {}
+        }
+    }
+
+    @Override
+    public long nowMillis() {
+        return originMillis + cluster.time.nowMillis();
+    }
+
+    @Override
+    public long wallMicros() {
+        return cluster.time.wallMicros();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(task, 0);
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayMillis) {
+        cluster.time.schedule(() -> run(task), delayMillis);
+    }
+}
