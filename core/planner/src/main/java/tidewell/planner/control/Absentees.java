@@ -68,7 +68,8 @@ public final class Absentees {
     void presume(double swingWithinReachWatts, double heardSeconds, Forecast certain, Forecast doubtful) {
         blindness.judge(swingWithinReachWatts, swingIfHearingWatts, heardSeconds, nowSeconds);
         // A unit that was lost before the rest stays lost, unless there is little else to steer.
-        boolean olderLossesToo = isBlind() && swingOfOlderLossesWatts() > swingIfHearingWatts / 2;
+        boolean olderLossesToo =
+                isBlind() && swingOfOlderLossesWatts() > (swingIfHearingWatts + swingWithinReachWatts) / 2;
         for (int i = 0; i < all.count(); i++) {
             int slot = all.get(i);
             boolean atRest = table.seconds(slot, UnitTable.REPORTED) < nowSeconds - AT_REST_SECONDS;
