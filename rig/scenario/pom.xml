@@ -25,7 +25,7 @@
       </resource>
       <!-- The shipped recipes travel in the jar, so a release archive has them too. -->
       <resource>
-        <directory>../scenarios</directory>
+        <directory>../../scenarios</directory>
         <targetPath>tidewell/scenario/shipped</targetPath>
       </resource>
     </resources>

@@ -63,15 +63,18 @@ public record FleetRow(
 
     /** Writes the cells of {@link #ALL_COLUMNS}, and leaves the row open. */
     public TableWriter writeTo(TableWriter table) {
+        return writeRequiredTo(table).whole(meterLagMillis).whole(commandGapMillis);
+    }
+
+    /** The same for {@link #COLUMNS}. */
+    public TableWriter writeRequiredTo(TableWriter table) {
         return table.text(unit)
                 .text(pool)
                 .text(maker)
                 .text(Words.of(link))
                 .number(dischargeWatts / 1000.0)
                 .number(chargeWatts / 1000.0)
-                .number(capacityWattHours / 1000.0)
-                .whole(meterLagMillis)
-                .whole(commandGapMillis);
+                .number(capacityWattHours / 1000.0);
     }
 
     /** A rating in kW or kWh, as whole watts or watt-hours. */

@@ -34,6 +34,11 @@ public record PoolScore(
 
     /** Judges one pool's targets, of which there is at least one, in time order. */
     public static PoolScore judge(double soldKw, List<Target> targets, PowerTrace power) {
-        return new PowerJudge(soldKw, targets, power).judge();
+        return judge(soldKw, Rules.DEADLINE_SECONDS * 1000, targets, power);
+    }
+
+    /** The same for a pool with a deadline of its own. */
+    public static PoolScore judge(double soldKw, int deadlineMillis, List<Target> targets, PowerTrace power) {
+        return new PowerJudge(soldKw, deadlineMillis, targets, power).judge();
     }
 }

@@ -6,10 +6,10 @@ import tidewell.scenario.Target;
 
 /** Walks one pool's power millisecond by millisecond. Power that is not known is outside every corridor. */
 final class PowerJudge {
-    private static final long DEADLINE_MILLIS = Rules.DEADLINE_SECONDS * 1000L;
     private static final long WARM_UP_MILLIS = Rules.WARM_UP_SECONDS * 1000L;
 
     private final double soldKw;
+    private final long deadlineMillis;
     private final List<Target> targets;
     private final PowerTrace power;
     private final long firstMicros;
@@ -24,8 +24,9 @@ final class PowerJudge {
 
     private record Corridor(double lowKw, double highKw) {}
 
-    PowerJudge(double soldKw, List<Target> targets, PowerTrace power) {
+    PowerJudge(double soldKw, long deadlineMillis, List<Target> targets, PowerTrace power) {
         this.soldKw = soldKw;
+        this.deadlineMillis = deadlineMillis;
         this.targets = targets;
         this.power = power;
         double firstSeconds = targets.getFirst().atSeconds();
@@ -61,7 +62,7 @@ final class PowerJudge {
         PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
         boolean highEnough = false;
         boolean lowEnough = false;
-        for (long ms = 0; ms <= DEADLINE_MILLIS && !(highEnough && lowEnough); ms++) {
+        for (long ms = 0; ms <= deadlineMillis && !(highEnough && lowEnough); ms++) {
             double now = delivered.read(micros(dueMillis[target] + ms));
             highEnough |= now >= kw - bandKw;
             lowEnough |= now <= kw + bandKw;
@@ -73,7 +74,7 @@ final class PowerJudge {
         double kw = targets.get(target).kw();
         PowerTrace.Cursor limit = power.new Cursor(kw > 0 ? power.upKw() : power.downKw(), micros(dueMillis[target]));
         boolean beyond = true;
-        for (long ms = 0; ms <= DEADLINE_MILLIS && beyond; ms++) {
+        for (long ms = 0; ms <= deadlineMillis && beyond; ms++) {
             beyond = limit.read(micros(dueMillis[target] + ms)) < Math.abs(kw) - bandKw;
         }
         return beyond;
@@ -82,14 +83,14 @@ final class PowerJudge {
     /** Measures the time in which this target is in force, and says whether power kept to the corridor. */
     private boolean followCorridor(int target) {
         int oldest = target;
-        while (oldest > 0 && dueMillis[oldest] + DEADLINE_MILLIS > dueMillis[target]) {
+        while (oldest > 0 && dueMillis[oldest] + deadlineMillis > dueMillis[target]) {
             oldest--;
         }
         Corridor corridor = corridor(oldest, target);
         PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
         boolean always = true;
         for (long ms = dueMillis[target]; ms < dueMillis[target + 1]; ms++) {
-            while (dueMillis[oldest + 1] + DEADLINE_MILLIS <= ms) {
+            while (dueMillis[oldest + 1] + deadlineMillis <= ms) {
                 oldest++;
                 corridor = corridor(oldest, target);
             }

@@ -39,11 +39,18 @@ final class FleetMaker {
 
     List<SimUnit> fleet() {
         List<Integer> pools = drawPools();
-        List<String> makers = drawMakers(pools);
+        List<Integer> makers = drawMakers(pools);
+        List<String> makerNames = IntStream.rangeClosed(1, recipe.makerShares().size())
+                .mapToObj(i -> "m" + i)
+                .toList();
         List<SimUnit> fleet = new ArrayList<>();
+        var real = recipe.hardware() == RecipeKeys.HardwareKind.REAL ? new RealHardware(recipe.seed()) : null;
+        var columns = new FleetColumns(recipe.columns().entries());
         for (int i = 0; i < recipe.units(); i++) {
             String name = "u" + Integer.toString(10_000_000 + i).substring(1);
-            fleet.add(withPhysics(drawNameplate(name, poolNames.get(pools.get(i)), makers.get(i))));
+            int maker = makers.get(i);
+            SimUnit unit = withPhysics(drawNameplate(name, poolNames.get(pools.get(i)), makerNames.get(maker)), maker);
+            fleet.add(columns.apply(real == null ? unit : real.fit(unit, maker)));
         }
         return fleet;
     }
@@ -54,13 +61,19 @@ final class FleetMaker {
         fleet.forEach(unit ->
                 watts.merge(unit.nameplate().pool(), (double) unit.nameplate().dischargeWatts(), Double::sum));
         long[] soldKw = Shares.apportion(
-                Math.round(recipe.units() * MEAN_RATING_KW / recipe.nameplateRatio()),
+                Math.round(recipe.units() * meanRatingKw(fleet) / recipe.nameplateRatio()),
                 poolNames.stream()
                         .mapToDouble(pool -> watts.getOrDefault(pool, 0.0))
                         .toArray());
         return IntStream.range(0, soldKw.length)
                 .mapToObj(i -> new PoolRow(poolNames.get(i), Math.max(1, soldKw[i]) * 1000))
                 .toList();
+    }
+
+    private double meanRatingKw(List<SimUnit> fleet) {
+        return recipe.columns().find("discharge_kw").isPresent()
+                ? fleet.getFirst().nameplate().dischargeWatts() / 1000.0
+                : MEAN_RATING_KW;
     }
 
     /** Each pool gets one unit, and then its share of the rest. */
@@ -83,7 +96,7 @@ final class FleetMaker {
     }
 
     /** Each maker has its exact share of the fleet, but more of some pools than of others. */
-    private List<String> drawMakers(List<Integer> pools) {
+    private List<Integer> drawMakers(List<Integer> pools) {
         double[] leanings = random.doubles(recipe.pools(), 0.85, 1.15).toArray();
         double[] draws = pools.stream()
                 .mapToDouble(pool -> StrictMath.pow(random.nextDouble(), leanings[pool]))
@@ -92,9 +105,9 @@ final class FleetMaker {
         long[] sizes = Shares.apportion(
                 draws.length,
                 recipe.makerShares().stream().mapToDouble(share -> share).toArray());
-        List<String> byRank = new ArrayList<>();
+        List<Integer> byRank = new ArrayList<>();
         for (int maker = 0; maker < sizes.length; maker++) {
-            byRank.addAll(Collections.nCopies((int) sizes[maker], "m" + (maker + 1)));
+            byRank.addAll(Collections.nCopies((int) sizes[maker], maker));
         }
         return Arrays.stream(draws)
                 .mapToObj(draw -> byRank.get(Arrays.binarySearch(sorted, draw)))
@@ -112,8 +125,9 @@ final class FleetMaker {
     }
 
     /** A slow unit is like the home systems measured in laboratories: about a second dead, and several to settle. */
-    private SimUnit withPhysics(FleetRow nameplate) {
-        boolean slow = chance(recipe.slowShare());
+    private SimUnit withPhysics(FleetRow nameplate, int maker) {
+        Integer quickMakers = recipe.quickMakers();
+        boolean slow = quickMakers == null ? chance(recipe.slowShare()) : maker >= quickMakers;
         return new SimUnit(
                 nameplate,
                 Math.rint(Math.clamp(recipe.chargePct() + 22 * random.nextGaussian(), 2, 99)),

@@ -37,17 +37,21 @@ public final class GenerateCommand implements Subcommand, Runnable {
             new Key("largest_pool", "N", "Units in the largest pool, in place of that rule."),
             new Key("maker_shares", "[A,B,..]", "The weight of each maker, from m1 on."),
             new Key("slow_share", "0..1", "Units that need seconds to settle."),
+            new Key("quick_makers", "N", "In place of that share: all but the first N makers are slow."),
             new Key("weak_share", "0..1", "Units that deliver nine tenths of a setpoint."),
             new Key("direct_share", "0..1", "Units with links of their own."),
             new Key("nameplate_ratio", "X", "Nameplate over the power sold."),
             new Key("latency_ms", "MS", "The median unit's one-way delay."),
             new Key("charge_pct", "0..100", "The median unit's charge at the start."),
             new Key("drops_per_h", "X", "Random silences of an ordinary unit."),
+            new Key("hardware", "ideal|real", "Perfect meters and links, or each maker's real limits."),
+            new Key("columns", "{A: X,..}", "Values that every unit gets, by fleet column."),
             new Key("shape", "smooth|sharp", "The kind of synthetic targets."),
             new Key("signal", "FILE", "Take targets from a t_s,signal table."),
             new Key("signal_from_s", "S", "Where in that table to start."),
             new Key("signal_stagger_s", "S", "How much further in each next pool starts."),
-            new Key("period_s", "S", "Time between targets."));
+            new Key("period_s", "S", "Time between targets."),
+            new Key("deadline_s", "S", "The pools' deadline, if not 4 s."));
 
     private CommandSpec spec = CommandSpec.create();
 

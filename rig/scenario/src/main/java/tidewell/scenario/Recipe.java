@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -83,6 +85,7 @@ public final class Recipe {
         Set<String> makers =
                 fleet.stream().map(unit -> unit.nameplate().maker()).collect(Collectors.toCollection(TreeSet::new));
         EventReader events = new EventReader(keys.seed(), keys.nodes(), poolNames, makers);
+        Double deadlineSeconds = keys.deadlineSeconds();
         return new Scenario(
                 keys.name(),
                 keys.seed(),
@@ -92,21 +95,18 @@ public final class Recipe {
                 pools,
                 fleet,
                 TargetMaker.targets(keys, pools, keys.signal() == null ? null : signalFolder.resolve(keys.signal())),
-                keys.events().stream().map(events::read).toList());
+                keys.events().stream().map(events::read).toList(),
+                deadlineSeconds == null
+                        ? Map.of()
+                        : poolNames.stream().collect(Collectors.toMap(pool -> pool, _ ->
+                                (int) Math.round(deadlineSeconds * 1000))));
     }
 
     /** Writes scenario.yaml and its three tables into the folder, and returns the path of the first. */
     public Path writeTo(Path folder) {
         Scenario scenario = generate();
-        try (TableWriter table = TableWriter.create(folder.resolve("pools.csv"), PoolRow.COLUMNS)) {
-            scenario.pools()
-                    .forEach(pool -> table.text(pool.name())
-                            .number(pool.soldWatts() / 1000.0)
-                            .endRow());
-        }
-        try (TableWriter table = TableWriter.create(folder.resolve("fleet.csv"), SimUnit.COLUMNS)) {
-            scenario.fleet().forEach(unit -> unit.writeTo(table));
-        }
+        writePools(folder.resolve("pools.csv"), scenario);
+        FleetTable.write(folder.resolve("fleet.csv"), scenario.fleet());
         try (TableWriter table = TableWriter.create(folder.resolve("targets.csv"), ScenarioReader.TARGET_COLUMNS)) {
             scenario.targets()
                     .forEach(target -> table.number(target.atSeconds())
@@ -119,6 +119,23 @@ public final class Recipe {
             return Files.writeString(file, scenarioText(scenario));
         } catch (IOException e) {
             throw TextFiles.unwritable(file, e);
+        }
+    }
+
+    private static void writePools(Path file, Scenario scenario) {
+        boolean hasDeadlines = !scenario.deadlinesMillis().isEmpty();
+        List<String> header = new ArrayList<>(PoolRow.COLUMNS);
+        if (hasDeadlines) {
+            header.add(ScenarioReader.DEADLINE_COLUMN);
+        }
+        try (TableWriter table = TableWriter.create(file, header)) {
+            for (PoolRow pool : scenario.pools()) {
+                table.text(pool.name()).number(pool.soldWatts() / 1000.0);
+                if (hasDeadlines) {
+                    table.whole(scenario.deadlineMillis(pool.name()));
+                }
+                table.endRow();
+            }
         }
     }
 

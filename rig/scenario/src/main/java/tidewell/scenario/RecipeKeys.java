@@ -35,21 +35,32 @@ record RecipeKeys(
         List<Double> makerShares,
 
         @Default("0.2") @Range(max = 1) double slowShare,
+        @Range @Nullable Integer quickMakers,
         @Default("0.1") @Range(max = 1) double weakShare,
         @Default("0.05") @Range(max = 1) double directShare,
         @Default("2.4") @Range(min = 0.1, max = 100) double nameplateRatio,
         @Default("60") @Range(min = 1, max = 60_000) double latencyMillis,
         @Default("50") @Range(max = 100) double chargePct,
         @Default("0.5") @Range(max = 1000) double dropsPerH,
+        @Default("ideal") HardwareKind hardware,
+        @Default("{}") Yaml columns,
         @Default("smooth") Shape shape,
         @Nullable String signal,
         @Default("0") @Range double signalFromSeconds,
         @Default("0") @Range double signalStaggerSeconds,
         @Default("2") @Range(min = 0.1) double periodSeconds,
+        @Range(min = 1, max = 900) @Nullable Double deadlineSeconds,
         @Default("[]") List<Activation> activations,
         @Default("[]") List<Yaml> events) {
 
     static final int MAX_TARGETS = 10_000_000;
+
+    enum HardwareKind {
+        /** Every meter is always current, and every unit reports twice a second. */
+        IDEAL,
+        /** As {@link RealHardware}. */
+        REAL
+    }
 
     enum Shape {
         /** Wanders like a fast regulation signal. */

@@ -2,10 +2,15 @@ package tidewell.scenario;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import tidewell.input.PoolRow;
 
-/** Everything that a drill needs. Pools, fleet and events are in file order, and targets in time order. */
+/**
+ * Everything that a drill needs. Pools, fleet and events are in file order, and targets in time order.
+ *
+ * @param deadlinesMillis of the pools that state one
+ */
 public record Scenario(
         String name,
         long seed,
@@ -15,7 +20,27 @@ public record Scenario(
         List<PoolRow> pools,
         List<SimUnit> fleet,
         List<Target> targets,
-        List<Event> events) {
+        List<Event> events,
+        Map<String, Integer> deadlinesMillis) {
+    public static final int USUAL_DEADLINE_MILLIS = 4_000;
+
+    private static final int USUAL_PERIOD_MILLIS = 2_000;
+    private static final int MIN_PERIOD_MILLIS = 500;
+    private static final int MAX_PERIOD_MILLIS = 60_000;
+
+    /** With the usual deadline in every pool. */
+    public Scenario(
+            String name,
+            long seed,
+            double durationSeconds,
+            int nodes,
+            int replicas,
+            List<PoolRow> pools,
+            List<SimUnit> fleet,
+            List<Target> targets,
+            List<Event> events) {
+        this(name, seed, durationSeconds, nodes, replicas, pools, fleet, targets, events, Map.of());
+    }
 
     /** Reads and validates a scenario file and the tables that it names. */
     public static Scenario load(Path file) {
@@ -25,6 +50,18 @@ public record Scenario(
     /** The same, but keeps only some units. The test is put to each unit once, in file order. */
     public static Scenario load(Path file, Predicate<SimUnit> keep) {
         return ScenarioReader.read(file, keep);
+    }
+
+    public int deadlineMillis(String pool) {
+        return deadlinesMillis.getOrDefault(pool, USUAL_DEADLINE_MILLIS);
+    }
+
+    /** What a pool with these targets is told of their period: the median time between them. */
+    public static int periodMillis(List<Target> targetsOfPool) {
+        long[] gaps = Target.sortedGapsMillis(targetsOfPool);
+        return gaps.length == 0
+                ? USUAL_PERIOD_MILLIS
+                : Math.clamp(gaps[gaps.length / 2], MIN_PERIOD_MILLIS, MAX_PERIOD_MILLIS);
     }
 
     public double firstTargetSeconds() {

@@ -28,6 +28,7 @@ import tidewell.input.Yaml;
 /** Reads a scenario file and its three tables. */
 final class ScenarioReader {
     static final List<String> TARGET_COLUMNS = List.of("at_s", "pool", "target_kw");
+    static final String DEADLINE_COLUMN = "deadline_ms";
     static final int MAX_NODES = 1_000;
     static final double MAX_SECONDS = 31 * 86_400;
 
@@ -56,7 +57,8 @@ final class ScenarioReader {
         }
         Keys keys = yaml.as(Keys.class);
         requireRoom(yaml, keys.nodes, keys.replicas);
-        Map<String, PoolRow> pools = readPools(beside(file, keys.pools));
+        Map<String, Integer> deadlinesMillis = new HashMap<>();
+        Map<String, PoolRow> pools = readPools(beside(file, keys.pools), deadlinesMillis);
         List<Target> targets = readTargets(beside(file, keys.targets), pools);
         List<SimUnit> fleet = new ArrayList<>();
         Set<String> makers = new TreeSet<>();
@@ -78,7 +80,8 @@ final class ScenarioReader {
                 List.copyOf(pools.values()),
                 List.copyOf(fleet),
                 targets,
-                keys.events.stream().map(events::read).toList());
+                keys.events.stream().map(events::read).toList(),
+                Map.copyOf(deadlinesMillis));
     }
 
     static void requireRoom(Yaml file, int nodes, int replicas) {
@@ -104,12 +107,15 @@ final class ScenarioReader {
         }
     }
 
-    private static Map<String, PoolRow> readPools(Path file) {
+    private static Map<String, PoolRow> readPools(Path file, Map<String, Integer> deadlinesMillis) {
         Map<String, PoolRow> pools = new LinkedHashMap<>();
         PoolRow.Parser parser = new PoolRow.Parser();
         Table.read(file, PoolRow.COLUMNS, row -> {
             PoolRow pool = parser.parse(row);
             pools.put(pool.name(), pool);
+            if (!row.text(DEADLINE_COLUMN, "").isEmpty()) {
+                deadlinesMillis.put(pool.name(), (int) row.whole(DEADLINE_COLUMN, 1_000, 900_000));
+            }
         });
         requireRows(file, pools.size(), "pool");
         return pools;
@@ -119,9 +125,9 @@ final class ScenarioReader {
         FleetRow.Parser parser = new FleetRow.Parser(pools::containsKey);
         Table.read(file, FleetRow.COLUMNS, row -> {
             if (parser.count() == 0) {
-                SimUnit.refuseUnknownColumns(row);
+                SimColumn.refuseUnknown(row);
             }
-            eachUnit.accept(SimUnit.parse(parser.parse(row), row));
+            eachUnit.accept(SimUnit.of(parser.parse(row), column -> column.read(row)));
         });
         requireRows(file, parser.count(), "unit");
     }

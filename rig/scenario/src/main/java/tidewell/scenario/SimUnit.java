@@ -1,11 +1,8 @@
 package tidewell.scenario;
 
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import tidewell.input.FleetRow;
-import tidewell.input.Table;
-import tidewell.input.TableWriter;
-import tidewell.input.TextFiles;
 
 /** A unit of a scenario: what the dispatcher is told, and the physical truth that only the simulator may read. */
 public record SimUnit(
@@ -18,58 +15,68 @@ public record SimUnit(
         double gain,
         double houseKw,
         double dropsPerHour,
-        double dropSeconds) {
-    private static final List<String> SIM_COLUMNS = List.of(
-            "sim_soc_pct",
-            "sim_latency_ms",
-            "sim_dead_ms",
-            "sim_ramp_pct_s",
-            "sim_tau_ms",
-            "sim_gain",
-            "sim_house_kw",
-            "sim_drops_per_h",
-            "sim_drop_s");
-    private static final double MAX_MILLIS = 3_600_000;
+        double dropSeconds,
+        Hardware hardware) {
 
-    static final List<String> COLUMNS =
-            Stream.concat(FleetRow.ALL_COLUMNS.stream(), SIM_COLUMNS.stream()).toList();
+    /** A unit with ideal hardware. */
+    public SimUnit(
+            FleetRow nameplate,
+            double socPct,
+            double latencyMillis,
+            double deadMillis,
+            double rampPctPerSecond,
+            double tauMillis,
+            double gain,
+            double houseKw,
+            double dropsPerHour,
+            double dropSeconds) {
+        this(
+                nameplate,
+                socPct,
+                latencyMillis,
+                deadMillis,
+                rampPctPerSecond,
+                tauMillis,
+                gain,
+                houseKw,
+                dropsPerHour,
+                dropSeconds,
+                Hardware.IDEAL);
+    }
 
-    static SimUnit parse(FleetRow nameplate, Table row) {
+    /** This unit with other values in some columns. */
+    public SimUnit with(Map<SimColumn, Double> values) {
+        return with(nameplate, values);
+    }
+
+    SimUnit with(FleetRow told, Map<SimColumn, Double> values) {
+        return of(told, column -> values.containsKey(column) ? values.get(column) : column.of(this));
+    }
+
+    static SimUnit of(FleetRow nameplate, ToDoubleFunction<SimColumn> values) {
+        var hardware = new Hardware(
+                values.applyAsDouble(SimColumn.REPORT_MS),
+                values.applyAsDouble(SimColumn.METER_MS),
+                values.applyAsDouble(SimColumn.METER_LAG_MS),
+                values.applyAsDouble(SimColumn.METER_STEP_W),
+                values.applyAsDouble(SimColumn.METER_GAIN),
+                values.applyAsDouble(SimColumn.CYCLE_MS),
+                values.applyAsDouble(SimColumn.OVERSHOOT_PCT),
+                values.applyAsDouble(SimColumn.MIN_W),
+                values.applyAsDouble(SimColumn.STEP_W),
+                values.applyAsDouble(SimColumn.REVERSE_MS),
+                values.applyAsDouble(SimColumn.WAKE_MS));
         return new SimUnit(
                 nameplate,
-                row.number("sim_soc_pct", 0, 100, 50),
-                row.number("sim_latency_ms", 0, MAX_MILLIS, 60),
-                row.number("sim_dead_ms", 0, MAX_MILLIS, 300),
-                row.number("sim_ramp_pct_s", 0, 1e9, 100),
-                row.number("sim_tau_ms", 0, MAX_MILLIS, 200),
-                row.number("sim_gain", -10, 10, 1),
-                row.number("sim_house_kw", -FleetRow.MAX_RATING_KW, FleetRow.MAX_RATING_KW, 0),
-                row.number("sim_drops_per_h", 0, 36_000, 0.5),
-                row.number("sim_drop_s", 0, 1e9, 30));
-    }
-
-    /** A misspelt column would silently leave the whole fleet at a default. */
-    static void refuseUnknownColumns(Table table) {
-        for (String column : table.columns()) {
-            if (column.startsWith("sim_") && !SIM_COLUMNS.contains(column)) {
-                throw table.error("the header has the unknown column " + TextFiles.quote(column)
-                        + ". The simulator's columns are: " + String.join(", ", SIM_COLUMNS) + ".");
-            }
-        }
-    }
-
-    void writeTo(TableWriter table) {
-        nameplate
-                .writeTo(table)
-                .number(socPct)
-                .number(latencyMillis)
-                .number(deadMillis)
-                .number(rampPctPerSecond)
-                .number(tauMillis)
-                .number(gain)
-                .number(houseKw)
-                .number(dropsPerHour)
-                .number(dropSeconds)
-                .endRow();
+                values.applyAsDouble(SimColumn.SOC_PCT),
+                values.applyAsDouble(SimColumn.LATENCY_MS),
+                values.applyAsDouble(SimColumn.DEAD_MS),
+                values.applyAsDouble(SimColumn.RAMP_PCT_S),
+                values.applyAsDouble(SimColumn.TAU_MS),
+                values.applyAsDouble(SimColumn.GAIN),
+                values.applyAsDouble(SimColumn.HOUSE_KW),
+                values.applyAsDouble(SimColumn.DROPS_PER_H),
+                values.applyAsDouble(SimColumn.DROP_S),
+                hardware.equals(Hardware.IDEAL) ? Hardware.IDEAL : hardware);
     }
 }

@@ -1,7 +1,7 @@
 package tidewell.simulator;
 
-import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tidewell.scenario.SimUnit;
 
 /**
@@ -16,58 +16,55 @@ final class Battery {
     private static final double WANDER_SHARE = 0.3;
 
     private static final double WANDER_SECONDS = 60;
-    private static final double SETTLED_WATTS = 0.01;
-
-    private record Waiting(long fromMicros, int setpointWatts) {}
 
     private final double dischargeWatts;
     private final double chargeWatts;
     private final double capacityJoules;
-    private final double rampWattsPerSecond;
-    private final double tauSeconds;
     private final double gain;
     private final double meanHouseWatts;
-    private final long deadMicros;
-    private final ArrayDeque<Waiting> inDeadTime = new ArrayDeque<>(2);
+    private final double minWatts;
+    private final double stepWatts;
+    private final SetpointPath path;
+    private final Response response;
+    private final @Nullable Reversal reversal;
 
     private Condition condition = Condition.HEALTHY;
     private long nowMicros;
-    private long nextSetpointMicros = Long.MAX_VALUE;
     private int setpointWatts;
     private double storedShare;
     private double houseWatts;
     private double dischargeLimitWatts;
     private double chargeLimitWatts;
     private double baselineWatts;
-    private double deliveredWatts;
     private double deliveredJoules;
 
-    Battery(SimUnit unit, long startMicros) {
+    Battery(SimUnit unit, long startMicros, RandomGenerator random) {
         dischargeWatts = unit.nameplate().dischargeWatts();
         chargeWatts = unit.nameplate().chargeWatts();
         capacityJoules = unit.nameplate().capacityWattHours() * JOULES_PER_WH;
-        rampWattsPerSecond = nameplateWatts() * unit.rampPctPerSecond() / 100;
-        tauSeconds = unit.tauMillis() / 1000;
         gain = unit.gain();
         meanHouseWatts = unit.houseKw() * 1000;
-        deadMicros = Math.round(unit.deadMillis() * Timeline.MILLISECOND);
+        minWatts = unit.hardware().minWatts();
+        stepWatts = unit.hardware().stepWatts();
+        path = new SetpointPath(unit, startMicros, random);
+        response = new Response(unit, nameplateWatts());
+        reversal = unit.hardware().reverseMillis() > 0
+                ? new Reversal(unit.hardware().reverseMillis())
+                : null;
         storedShare = unit.socPct() / 100;
         houseWatts = meanHouseWatts;
         nowMicros = startMicros;
         applyLimits();
     }
 
-    /** Power starts to move once the dead time has passed. */
     void steer(int watts) {
-        inDeadTime.addLast(new Waiting(nowMicros + deadMicros, watts));
-        nextSetpointMicros = inDeadTime.getFirst().fromMicros;
+        path.add(watts, nowMicros);
     }
 
     void advanceTo(long micros) {
-        while (nextSetpointMicros <= micros) {
-            step(nextSetpointMicros);
-            setpointWatts = inDeadTime.removeFirst().setpointWatts;
-            nextSetpointMicros = inDeadTime.isEmpty() ? Long.MAX_VALUE : inDeadTime.getFirst().fromMicros;
+        while (path.nextMicros() <= micros) {
+            step(path.nextMicros());
+            setpointWatts = path.take();
         }
         step(micros);
     }
@@ -75,8 +72,7 @@ final class Battery {
     void suffer(Condition next) {
         condition = next;
         if (next.tripped) {
-            inDeadTime.clear();
-            nextSetpointMicros = Long.MAX_VALUE;
+            path.cutPower();
             setpointWatts = 0;
         }
         applyLimits();
@@ -98,7 +94,7 @@ final class Battery {
     }
 
     long readAhead() {
-        return nowMicros + (long) (dischargeWatts + deliveredJoules) + inDeadTime.size();
+        return nowMicros + (long) (dischargeWatts + deliveredJoules + response.watts()) + path.nextMicros();
     }
 
     double nameplateWatts() {
@@ -110,7 +106,7 @@ final class Battery {
     }
 
     double deliveredWatts() {
-        return deliveredWatts;
+        return response.watts();
     }
 
     double deliveredJoules() {
@@ -147,30 +143,28 @@ final class Battery {
         }
         double seconds = (double) (untilMicros - nowMicros) / Timeline.SECOND;
         nowMicros = untilMicros;
-        double joules = approach(condition.follows ? within(gain * setpointWatts) : 0, seconds);
+        double joules = reversal == null
+                ? response.approach(goalWatts(), seconds)
+                : reversal.approach(response, goalWatts(), -baselineWatts, seconds);
         deliveredJoules += joules;
         double outJoules = joules + baselineWatts * seconds;
         double drawnJoules = outJoules > 0 ? outJoules / EFFICIENCY : outJoules * EFFICIENCY;
         storedShare = Math.clamp(storedShare - drawnJoules / capacityJoules, 0, 1);
         applyLimits();
+        path.sawTotal(baselineWatts + response.watts(), nowMicros);
     }
 
-    /** Moves at the ramp limit while settling alone would be faster, and then settles. Returns the energy delivered. */
-    private double approach(double goalWatts, double seconds) {
-        double gapWatts = deliveredWatts - goalWatts;
-        if (Math.abs(gapWatts) < SETTLED_WATTS) {
-            deliveredWatts = goalWatts;
-            return goalWatts * seconds;
+    /** Where delivery is heading. The minimum and the rounding act on total power, and only while it is steered. */
+    private double goalWatts() {
+        if (!condition.follows || setpointWatts == 0) {
+            return 0;
         }
-        double rampSeconds = Math.clamp(Math.abs(gapWatts) / rampWattsPerSecond - tauSeconds, 0, seconds);
-        double rampedGapWatts = gapWatts - Math.copySign(rampWattsPerSecond * rampSeconds, gapWatts);
-        double lastGapWatts = rampSeconds < seconds
-                ? rampedGapWatts * Math.exp((rampSeconds - seconds) / tauSeconds)
-                : rampedGapWatts;
-        deliveredWatts = goalWatts + lastGapWatts;
-        return goalWatts * seconds
-                + (gapWatts + rampedGapWatts) / 2 * rampSeconds
-                + (rampedGapWatts - lastGapWatts) * tauSeconds;
+        double goalWatts = within(gain * setpointWatts);
+        double totalWatts = baselineWatts + goalWatts;
+        if (Math.abs(totalWatts) < minWatts) {
+            return -baselineWatts;
+        }
+        return stepWatts > 1 ? within(Math.round(totalWatts / stepWatts) * stepWatts - baselineWatts) : goalWatts;
     }
 
     private void applyLimits() {
@@ -179,7 +173,10 @@ final class Battery {
         dischargeLimitWatts = atBackup ? 0 : dischargeWatts * Math.min(powerShare, storedShare / TAPER_SHARE);
         chargeLimitWatts = chargeWatts * Math.min(powerShare, (1 - storedShare) / TAPER_SHARE);
         baselineWatts = Math.max(-chargeLimitWatts, Math.min(houseWatts, dischargeLimitWatts));
-        deliveredWatts = within(deliveredWatts);
+        double allowedWatts = within(response.watts());
+        if (allowedWatts != response.watts()) {
+            response.stopAt(allowedWatts);
+        }
     }
 
     private double within(double offsetWatts) {

@@ -64,6 +64,8 @@ public final class Fleet {
                     .setDischargeW(row.dischargeWatts())
                     .setChargeW(row.chargeWatts())
                     .setCapacityWh(row.capacityWattHours())
+                    .setMeterLagMs(row.meterLagMillis())
+                    .setCommandGapMs(row.commandGapMillis())
                     .build());
         }
         return roster;

@@ -1,9 +1,11 @@
 package tidewell.simulator;
 
+import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
-import tidewell.agent.Agent;
+import org.jspecify.annotations.Nullable;
 import tidewell.agent.Inverter;
 import tidewell.protocol.unit.Report;
+import tidewell.scenario.Hardware;
 
 /** A battery as its agent sees it: through a noisy meter, and readings that may stick or lie. */
 final class Instruments implements Inverter {
@@ -11,7 +13,12 @@ final class Instruments implements Inverter {
     /** A 16-bit register with every bit set. */
     private static final int BLIP_WATTS = 65_535;
 
+    /** Null for a meter that is always current, which the agent reads only when it reports. */
+    final @Nullable Register register;
+
     private final Battery battery;
+    private final Hardware hardware;
+    private final int turnMillis;
     private final RandomGenerator random;
     private Condition condition = Condition.HEALTHY;
 
@@ -21,6 +28,7 @@ final class Instruments implements Inverter {
     private long countedMicros;
 
     private long readings;
+    private long refreshes;
     private int deliveredWatts;
     private int baselineWatts;
     private int chargePercent;
@@ -29,9 +37,12 @@ final class Instruments implements Inverter {
     private int backupPercent;
     private boolean withdrawn;
 
-    Instruments(Battery battery, RandomGenerator random) {
+    Instruments(Battery battery, Hardware hardware, int turnMillis, RandomGenerator random) {
+        this.hardware = hardware;
+        this.turnMillis = turnMillis;
         this.battery = battery;
         this.random = random;
+        register = Register.isNeededFor(hardware) ? new Register(hardware, battery.nowMicros(), random) : null;
         countedMicros = battery.nowMicros();
         sample();
     }
@@ -57,8 +68,12 @@ final class Instruments implements Inverter {
     }
 
     @Override
+    public OptionalInt meterWatts() {
+        return OptionalInt.of(deliveredWatts);
+    }
+
+    @Override
     public void read(Report.Builder report) {
-        sample();
         report.setDeliveredW(deliveredWatts)
                 .setBaselineW(baselineWatts)
                 .setChargePct(chargePercent)
@@ -69,20 +84,33 @@ final class Instruments implements Inverter {
         if (condition.readsZero) {
             report.setChargePct(0).setDischargeLimitW(0).setChargeLimitW(0);
         }
-        if (condition.chargeJump != null && onceIn(condition.chargeJump.everySeconds())) {
+        if (condition.chargeJump != null && onceIn(condition.chargeJump.everySeconds(), readings, turnMillis)) {
             report.setChargePct(whole(condition.chargeJump.toPct()));
         }
-        if (condition.meterBlip != null && onceIn(condition.meterBlip.everySeconds())) {
+        if (hardware.meterMillis() == 0 && blips(readings, turnMillis)) {
             report.setDeliveredW(BLIP_WATTS);
         }
     }
 
-    private void sample() {
-        count();
-        readings++;
-        noiseWatts = NOISE_SHARE * battery.nameplateWatts() * random.nextGaussian();
+    /** The register takes its next value. The battery must stand at that time. */
+    void refresh(Register due) {
+        int watts = measure(due.takeMeanWatts(battery));
+        due.refresh(hardware.meterMillis() > 0 && blips(++refreshes, hardware.meterMillis()) ? BLIP_WATTS : watts);
+    }
+
+    /** Puts the register's value of this time where the agent reads it. */
+    void show(Register shown, long micros) {
         if (!condition.meterStuck) {
-            deliveredWatts = whole((battery.deliveredWatts() + noiseWatts) * condition.meterFactor);
+            deliveredWatts = shown.shownAt(micros);
+        }
+    }
+
+    /** Takes the readings for a report. */
+    void sample() {
+        readings++;
+        int watts = register == null ? measure(battery.deliveredWatts()) : register.shownAt(battery.nowMicros());
+        if (!condition.meterStuck) {
+            deliveredWatts = watts;
             baselineWatts = whole(battery.baselineWatts());
         }
         if (!condition.chargeStuck) {
@@ -96,16 +124,31 @@ final class Instruments implements Inverter {
         }
     }
 
+    private int measure(double trueWatts) {
+        count();
+        noiseWatts = NOISE_SHARE * battery.nameplateWatts() * random.nextGaussian();
+        double stepWatts = Math.max(1, hardware.meterStepWatts());
+        return whole(Math.rint((trueWatts + noiseWatts) * scale() / stepWatts) * stepWatts);
+    }
+
+    private double scale() {
+        return condition.meterFactor * hardware.meterGain();
+    }
+
     /** The running total has the same noise and scale as the live reading, since both come from one meter. */
     private void count() {
         double noiseJoules = noiseWatts * (double) (battery.nowMicros() - countedMicros) / Timeline.SECOND;
-        meterJoules += (battery.deliveredJoules() - countedJoules + noiseJoules) * condition.meterFactor;
+        meterJoules += (battery.deliveredJoules() - countedJoules + noiseJoules) * scale();
         countedJoules = battery.deliveredJoules();
         countedMicros = battery.nowMicros();
     }
 
-    private boolean onceIn(double seconds) {
-        return readings % Math.max(1, Math.round(seconds * 1000 / Agent.REPORT_PERIOD_MILLIS)) == 0;
+    private boolean blips(long count, double periodMillis) {
+        return condition.meterBlip != null && onceIn(condition.meterBlip.everySeconds(), count, periodMillis);
+    }
+
+    private static boolean onceIn(double seconds, long count, double periodMillis) {
+        return count % Math.max(1, Math.round(seconds * 1000 / periodMillis)) == 0;
     }
 
     private static int whole(double value) {

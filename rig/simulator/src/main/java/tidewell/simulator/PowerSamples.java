@@ -1,12 +1,12 @@
 package tidewell.simulator;
 
 /**
- * A pool's power at each multiple of 100 ms. A unit adds its share whenever it is next looked at, which its reports
- * make at least twice a second. That spares a pass over every battery for each sample, but a sum is complete only
+ * A pool's power at each multiple of 100 ms. A unit adds its share whenever it is next looked at, which is
+ * at least twice a second. That spares a pass over every battery for each sample, but a sum is complete only
  * later.
  */
 final class PowerSamples {
-    static final long COMPLETE_AFTER_MICROS = Site.REPORT_PERIOD_MICROS;
+    static final long COMPLETE_AFTER_MICROS = Site.UPKEEP_MICROS;
 
     private static final int OPEN_SAMPLES = (int) (COMPLETE_AFTER_MICROS / Fleet.SAMPLE_MICROS) + 3;
 

@@ -3,6 +3,7 @@ package tidewell.simulator;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import tidewell.agent.Agent;
+import tidewell.agent.DataSheet;
 import tidewell.agent.MemoryJournal;
 import tidewell.agent.Outcome;
 import tidewell.input.FleetRow;
@@ -16,7 +17,8 @@ import tidewell.scenario.SimUnit;
 final class Site implements Timeline.Subject {
     static final int NO_SLOT = -1;
 
-    static final long REPORT_PERIOD_MICROS = Agent.REPORT_PERIOD_MILLIS * Timeline.MILLISECOND;
+    /** How often a unit is brought up to date and its baseline wanders, however seldom it reports. */
+    static final long UPKEEP_MICROS = Agent.REPORT_PERIOD_MILLIS * Timeline.MILLISECOND;
     /** Over half an hour of commands at the highest rate allowed. */
     private static final int JOURNAL_RECORDS = 4096;
 
@@ -53,15 +55,33 @@ final class Site implements Timeline.Subject {
         nextSampleMicros = PowerSamples.firstAfter(nowMicros());
         FleetRow row = unit.nameplate();
         random = new SplittableRandom(Seeds.derive(world.seed(), row.unit()));
-        battery = new Battery(unit, nowMicros());
-        instruments = new Instruments(battery, random);
+        battery = new Battery(unit, nowMicros(), random);
+        instruments = new Instruments(battery, unit.hardware(), turnMillis(), random);
         journal = new WatchedJournal(
                 new MemoryJournal(JOURNAL_RECORDS), record -> world.history().record(row.pool(), row.unit(), record));
         up = new DelayLine(unit.latencyMillis(), random);
         down = new DelayLine(unit.latencyMillis(), world.downlinkRandom());
         boot();
-        world.timeline()
-                .every(REPORT_PERIOD_MICROS, nowMicros() + random.nextLong(REPORT_PERIOD_MICROS), this, this::report);
+        long turnMicros = turnMillis() * Timeline.MILLISECOND;
+        if (turnMicros == UPKEEP_MICROS) {
+            every(UPKEEP_MICROS, () -> {
+                keepUp();
+                takeTurn();
+            });
+        } else {
+            every(UPKEEP_MICROS, this::keepUp);
+            every(turnMicros, this::takeTurn);
+        }
+    }
+
+    private void every(long periodMicros, Runnable action) {
+        world.timeline().every(periodMicros, nowMicros() + random.nextLong(periodMicros), this, action);
+    }
+
+    /** No unit sends over two messages a second, however quick it is. */
+    private int turnMillis() {
+        return (int)
+                Math.max(Agent.REPORT_PERIOD_MILLIS, Math.ceil(unit.hardware().reportMillis()));
     }
 
     @Override
@@ -114,6 +134,21 @@ final class Site implements Timeline.Subject {
     }
 
     private void runTo(long micros) {
+        Register register = instruments.register;
+        while (register != null && Math.min(register.nextRefreshMicros(), register.nextLookMicros()) <= micros) {
+            if (register.nextRefreshMicros() <= register.nextLookMicros()) {
+                runBatteryTo(register.nextRefreshMicros());
+                instruments.refresh(register);
+            } else {
+                instruments.show(register, register.nextLookMicros());
+                agent.look(clock.millisAt(register.nextLookMicros()));
+                register.looked();
+            }
+        }
+        runBatteryTo(micros);
+    }
+
+    private void runBatteryTo(long micros) {
         if (holdEndsMicros <= micros) {
             battery.advanceTo(holdEndsMicros);
             agent.expire(clock.millisAt(holdEndsMicros));
@@ -189,13 +224,23 @@ final class Site implements Timeline.Subject {
         return true;
     }
 
-    private void report() {
+    private void keepUp() {
         catchUp();
-        battery.wander((double) REPORT_PERIOD_MICROS / Timeline.SECOND, random);
+        battery.wander((double) UPKEEP_MICROS / Timeline.SECOND, random);
+    }
+
+    private void takeTurn() {
         if (slot == NO_SLOT || !condition.speaks) {
             return;
         }
-        Report report = agent.report(slot, clock.millisAt(nowMicros()));
+        catchUp();
+        instruments.sample();
+        long clockMillis = clock.millisAt(nowMicros());
+        if (!agent.takeTurn(clockMillis)) {
+            up.skip();
+            return;
+        }
+        Report report = agent.report(slot, clockMillis);
         // The size is remembered, and is cheapest to find while the report is at hand.
         var _ = report.getSerializedSize();
         var sent = new SentReport(report, admittedVersion);
@@ -232,8 +277,12 @@ final class Site implements Timeline.Subject {
 
     private void boot() {
         clock = UnitClock.boot(nowMicros(), random);
+        var sheet = new DataSheet(turnMillis(), unit.nameplate().commandGapMillis(), 0);
         // The time keeps a restarted simulator, whose seed is the same, from repeating its boot ids.
-        agent = new Agent((random.nextLong() + 2 * nowMicros()) | 1, instruments, journal);
+        agent = new Agent((random.nextLong() + 2 * nowMicros()) | 1, sheet, instruments, journal);
+        if (instruments.register != null) {
+            agent.look(clock.millisAt(nowMicros()));
+        }
     }
 
     private long nowMicros() {

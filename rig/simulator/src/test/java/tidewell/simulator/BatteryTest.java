@@ -15,7 +15,8 @@ class BatteryTest {
     private static final FleetRow NAMEPLATE = Rig.unit("u", FleetRow.Link.CLOUD).nameplate();
 
     private static Battery battery(double socPct, double gain, double houseKw) {
-        return new Battery(new SimUnit(NAMEPLATE, socPct, 60, 300, 100, 200, gain, houseKw, 0, 30), 0);
+        return new Battery(
+                new SimUnit(NAMEPLATE, socPct, 60, 300, 100, 200, gain, houseKw, 0, 30), 0, new SplittableRandom(1));
     }
 
     private static void run(Battery battery, double seconds) {
@@ -28,7 +29,10 @@ class BatteryTest {
     @ParameterizedTest
     @CsvSource({"300, 100, 200", "1600, 20, 900", "0, 500, 0", "50, 1000, 400"})
     void agreesWithTheEquationIntegratedInTinySteps(int deadMillis, double rampPct, double tauMillis) {
-        var battery = new Battery(new SimUnit(NAMEPLATE, 50, 60, deadMillis, rampPct, tauMillis, 1, 0, 0, 30), 0);
+        var battery = new Battery(
+                new SimUnit(NAMEPLATE, 50, 60, deadMillis, rampPct, tauMillis, 1, 0, 0, 30),
+                0,
+                new SplittableRandom(1));
         int[] setpoints = {5_000, -4_000, 700, 0, 0, 0};
         double stepSeconds = 1e-5;
         double watts = 0;

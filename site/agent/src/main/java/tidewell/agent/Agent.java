@@ -1,5 +1,7 @@
 package tidewell.agent;
 
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -10,7 +12,11 @@ import tidewell.protocol.unit.Report;
  * all calls, with readings of the unit's own monotonic clock taken just before each.
  */
 public final class Agent {
+    /** The shortest that any unit may keep. */
     public static final int REPORT_PERIOD_MILLIS = 500;
+
+    public static final int MAX_PERIOD_MILLIS = 10_000;
+    public static final int LOOK_PERIOD_MILLIS = 100;
     public static final int MAX_HOLD_MILLIS = 10_000;
     public static final int MAX_RECORDS_PER_REPORT = 64;
     /** The end of the hold while no setpoint is in force. */
@@ -19,7 +25,9 @@ public final class Agent {
     private static final int REPEAT_RECORDS_MILLIS = 2_000;
 
     private final long bootId;
-    private final Inverter inverter;
+    private final DataSheet sheet;
+    private final GuardedInverter inverter;
+    private final Pace pace;
     private final Journal journal;
     /** Keeps the journal in order across a reboot, whatever the dispatcher sends. */
     private final long recordedBeforeBoot;
@@ -31,20 +39,28 @@ public final class Agent {
     private long holdEndsMillis = NEVER;
     private boolean recordedSinceBoot;
     private long recordsDueMillis = Long.MIN_VALUE;
+    private long gapEndsMillis = Long.MIN_VALUE / 2;
+    private @Nullable MeterWatch meter;
+
+    public Agent(long bootId, Inverter inverter, Journal journal) {
+        this(bootId, DataSheet.PLAIN, inverter, journal);
+    }
 
     /** Returns the inverter to its baseline, since the hold of an earlier boot's setpoint is forgotten. */
-    public Agent(long bootId, Inverter inverter, Journal journal) {
+    public Agent(long bootId, DataSheet sheet, Inverter inverter, Journal journal) {
         if (bootId == 0) {
             throw new IllegalArgumentException("a boot id is never zero");
         }
         this.bootId = bootId;
-        this.inverter = inverter;
+        this.sheet = sheet;
+        this.inverter = new GuardedInverter(inverter);
+        this.pace = new Pace(sheet.leastPeriodMillis(), bootId);
         this.journal = journal;
         this.recordedBeforeBoot = journal.records().stream()
                 .mapToLong(MemoryJournal::stampOf)
                 .max()
                 .orElse(Stamp.NONE);
-        inverter.steer(0);
+        this.inverter.steer(0);
     }
 
     /** Checks a command and applies it, in one step. Its token and its receipt count even if it is refused. */
@@ -52,10 +68,7 @@ public final class Agent {
         see(token);
         stored(Stamp.of(command.getStoredEpoch(), command.getStoredRevision()));
         Outcome outcome = judge(token, stamp, command, nowMillis);
-        if (outcome == Outcome.APPLIED) {
-            apply(stamp, command, nowMillis);
-        }
-        return outcome;
+        return outcome == Outcome.APPLIED ? apply(stamp, command, nowMillis) : outcome;
     }
 
     /** Saving a token takes time, so a caller with a real disk does this before it reads the clock for a command. */
@@ -75,20 +88,46 @@ public final class Agent {
         return holdEndsMillis;
     }
 
-    /** Ends the setpoint if its hold has run out. */
+    /** Ends the setpoint if its hold has run out, and makes good a write that failed. */
     public void expire(long nowMillis) {
         if (nowMillis >= holdEndsMillis) {
             // The inverter comes first: a journal that fails must not leave it running.
             inverter.steer(0);
-            closeRecord(nowMillis, inverter.deliveredJoules());
+            closeRecord(nowMillis, inverter.deliveredJoules(nowMillis));
+        } else if (inverter.inDoubt()) {
+            inverter.steer(wattsInForce(nowMillis));
         }
+    }
+
+    /** Looks at the meter. Call it every {@link #LOOK_PERIOD_MILLIS}. */
+    public void look(long nowMillis) {
+        OptionalInt watts = inverter.meterWatts();
+        if (watts.isPresent() && meter != null) {
+            meter.see(watts.getAsInt(), nowMillis);
+        } else if (watts.isPresent()) {
+            meter = new MeterWatch(watts.getAsInt(), nowMillis);
+        }
+    }
+
+    /** Call it once in each of the unit's shortest periods. It says whether to report now. */
+    public boolean takeTurn(long nowMillis) {
+        // Keeps a recent total at hand, in case the counter cannot be read when a record closes.
+        inverter.deliveredJoules(nowMillis);
+        return pace.takeTurn();
     }
 
     public Report report(int slot, long nowMillis) {
         expire(nowMillis);
-        var report = Report.newBuilder();
-        inverter.read(report);
-        report.setSlot(slot).setBootId(bootId).setClockMs(nowMillis);
+        Report.Builder report = inverter.read()
+                .setSlot(slot)
+                .setBootId(bootId)
+                .setClockMs(nowMillis)
+                .setMeterErrorPermille(sheet.meterErrorPermille())
+                .setGapLeftMs((int) Math.max(0, gapEndsMillis - nowMillis));
+        pace.state(report);
+        if (meter != null && report.hasDeliveredW()) {
+            meter.date(report, nowMillis);
+        }
         if (appliedStamp != Stamp.NONE) {
             report.setEpoch(Stamp.epoch(appliedStamp))
                     .setRevision(Stamp.revision(appliedStamp))
@@ -131,14 +170,32 @@ public final class Agent {
         if (nowMillis >= command.getApplyByMs()) {
             return Outcome.LATE;
         }
+        if (nowMillis < gapEndsMillis && startsGap(command, nowMillis)) {
+            return Outcome.TOO_SOON;
+        }
         int recordsOwed = inForce() ? 2 : 1;
         return journal.room() < recordsOwed ? Outcome.JOURNAL_FULL : Outcome.APPLIED;
     }
 
-    private void apply(long stamp, Command command, long nowMillis) {
+    private boolean startsGap(Command command, long nowMillis) {
+        return command.getSetpointW() != 0 && command.getSetpointW() != wattsInForce(nowMillis);
+    }
+
+    private int wattsInForce(long nowMillis) {
+        return inForce() && nowMillis < holdEndsMillis ? setpointWatts : 0;
+    }
+
+    private Outcome apply(long stamp, Command command, long nowMillis) {
         // The inverter comes first: a slow write to the journal must not carry the setpoint past its deadline.
-        inverter.steer(command.getSetpointW());
-        double meterJoules = inverter.deliveredJoules();
+        if (!inverter.steer(command.getSetpointW())) {
+            // Trying this setpoint again later could carry it past the fence.
+            return Outcome.WRITE_FAILED;
+        }
+        if (startsGap(command, nowMillis)) {
+            gapEndsMillis = nowMillis + sheet.commandGapMillis();
+        }
+        pace.follow(command.getPaceMs(), command.getSetpointW() != wattsInForce(nowMillis));
+        double meterJoules = inverter.deliveredJoules(nowMillis);
         if (inForce()) {
             closeRecord(nowMillis, meterJoules);
         }
@@ -147,11 +204,13 @@ public final class Agent {
         joulesWhenApplied = meterJoules;
         setpointWatts = command.getSetpointW();
         holdEndsMillis = nowMillis + Math.min(Integer.toUnsignedLong(command.getHoldMs()), MAX_HOLD_MILLIS);
+        return Outcome.APPLIED;
     }
 
     private void closeRecord(long nowMillis, double meterJoules) {
         long inForceMillis = nowMillis - appliedMillis;
-        double joules = meterJoules - joulesWhenApplied;
+        // Energy that was not metered is not claimed.
+        double joules = Double.isNaN(meterJoules - joulesWhenApplied) ? 0 : meterJoules - joulesWhenApplied;
         holdEndsMillis = NEVER;
         journal.append(DeliveryRecord.newBuilder()
                 .setEpoch(Stamp.epoch(appliedStamp))

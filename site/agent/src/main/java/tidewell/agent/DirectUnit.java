@@ -18,7 +18,7 @@ import tidewell.protocol.unit.Welcome;
  * All of a unit with links of its own, but for the MQTT client and a timer. Any thread may call it.
  *
  * <p>Send {@link #hello} on every new connection, and each second until there are {@link #holders}. Keep a connection
- * to each holder, publish {@link #report} to them all every 500 ms, and pass on whatever they send. Call {@link #tick}
+ * to each holder, call {@link #report} once in the unit's shortest period, publish any result to them all, and pass on whatever they send. Call {@link #tick}
  * every 20 ms or so, from a thread that the network cannot block.
  */
 public final class DirectUnit {
@@ -30,11 +30,16 @@ public final class DirectUnit {
     private Welcome layout = Welcome.getDefaultInstance();
     private int slot = NO_SLOT;
     private long admittedVersion;
+    private long lookDueMillis = Long.MIN_VALUE;
+
+    public DirectUnit(String name, Inverter inverter, Journal journal, LongSupplier clockMillis) {
+        this(name, DataSheet.PLAIN, inverter, journal, clockMillis);
+    }
 
     /** The clock must never go back or stand still, not even in a suspend. */
-    public DirectUnit(String name, Inverter inverter, Journal journal, LongSupplier clockMillis) {
+    public DirectUnit(String name, DataSheet sheet, Inverter inverter, Journal journal, LongSupplier clockMillis) {
         this.name = name;
-        this.agent = new Agent(new SecureRandom().nextLong() | 1, inverter, journal);
+        this.agent = new Agent(new SecureRandom().nextLong() | 1, sheet, inverter, journal);
         this.clockMillis = clockMillis;
     }
 
@@ -47,8 +52,9 @@ public final class DirectUnit {
         return admitted() ? layout.getShards(shard()).getAddressesList() : List.of();
     }
 
+    /** Empty until the unit is admitted, and on the turns that a slower pace leaves out. */
     public synchronized Optional<Reports> report() {
-        if (!admitted()) {
+        if (!admitted() || !agent.takeTurn(clockMillis.getAsLong())) {
             return Optional.empty();
         }
         return Optional.of(Reports.newBuilder()
@@ -74,7 +80,13 @@ public final class DirectUnit {
     }
 
     public synchronized void tick() {
-        agent.expire(clockMillis.getAsLong());
+        long nowMillis = clockMillis.getAsLong();
+        agent.expire(nowMillis);
+        if (nowMillis >= lookDueMillis) {
+            lookDueMillis =
+                    Math.max(lookDueMillis, nowMillis - Agent.LOOK_PERIOD_MILLIS / 2) + Agent.LOOK_PERIOD_MILLIS;
+            agent.look(nowMillis);
+        }
     }
 
     /**

@@ -1,8 +1,12 @@
 package tidewell.agent;
 
+import java.util.OptionalInt;
 import tidewell.protocol.unit.Report;
 
-/** The battery, as its maker connects it to the agent. Power is an offset from the baseline, positive for discharge. */
+/**
+ * The battery, as its maker connects it to the agent. Power is at the AC terminals, as an offset from the baseline, and
+ * positive for discharge. Any call may throw an unchecked exception, and the agent goes on.
+ */
 public interface Inverter {
     /** Follows this setpoint until the next call. Zero is the baseline. */
     void steer(int setpointWatts);
@@ -12,4 +16,12 @@ public interface Inverter {
 
     /** Fills in the delivery, baseline, charge, limits and owner's wishes. What is not known is left unset. */
     void read(Report.Builder report);
+
+    /**
+     * The delivery alone, as {@link #read} would give it. Implement this unless the meter is always current: the agent
+     * calls it ten times a second, and dates each reading by when it saw the value change.
+     */
+    default OptionalInt meterWatts() {
+        return OptionalInt.empty();
+    }
 }

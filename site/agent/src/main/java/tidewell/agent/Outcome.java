@@ -13,6 +13,10 @@ public enum Outcome {
     LATE,
     /** The unit has applied a later command. */
     SUPERSEDED,
+    /** The maker allows no new setpoint so soon after the last. */
+    TOO_SOON,
+    /** The inverter did not confirm the setpoint, and is given the one in force again. */
+    WRITE_FAILED,
     /** There is no room to record what it would deliver. */
     JOURNAL_FULL
 }

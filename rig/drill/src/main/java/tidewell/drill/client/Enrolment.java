@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,11 +27,10 @@ import tools.jackson.databind.JsonNode;
  * nothing of the simulator's truth, the events or the targets' values.
  */
 public final class Enrolment {
-    private static final List<String> POOL_COLUMNS = List.of("pool", "sold_kw", "period_ms", "keep_target_ms");
+    private static final List<String> POOL_COLUMNS =
+            List.of("pool", "sold_kw", "period_ms", "keep_target_ms", "deadline_ms");
     private static final int UNITS_PER_REQUEST = 100_000;
     private static final Pace USUAL = new Pace(2_000, 10_000);
-    private static final long MIN_PERIOD_MILLIS = 500;
-    private static final long MAX_PERIOD_MILLIS = 60_000;
     private static final long MAX_KEEP_MILLIS = 86_400_000;
 
     /** How often targets come, and how long one is followed when no new one does. */
@@ -38,24 +38,12 @@ public final class Enrolment {
 
     private final Scenario scenario;
     private final NodeClient node;
-    private final Map<String, List<Long>> sortedGapsMillis;
+    private final Map<String, List<Target>> targets;
 
     Enrolment(Scenario scenario, NodeClient node) {
         this.scenario = scenario;
         this.node = node;
-        sortedGapsMillis = scenario.targets().stream()
-                .collect(Collectors.groupingBy(
-                        Target::pool, Collectors.collectingAndThen(Collectors.toList(), Enrolment::sortedGapsMillis)));
-    }
-
-    private static List<Long> sortedGapsMillis(List<Target> targets) {
-        return targets.stream()
-                .map(target -> Math.round(target.atSeconds() * 1_000))
-                .gather(Gatherers.windowSliding(2))
-                .filter(pair -> pair.size() == 2)
-                .map(pair -> pair.getLast() - pair.getFirst())
-                .sorted()
-                .toList();
+        targets = scenario.targets().stream().collect(Collectors.groupingBy(Target::pool));
     }
 
     public void enrol() {
@@ -88,12 +76,11 @@ public final class Enrolment {
 
     /** A target is kept for twice the longest gap, in case the next is late. */
     private Pace paceOf(PoolRow pool) {
-        List<Long> gaps = sortedGapsMillis.getOrDefault(pool.name(), List.of());
-        return gaps.isEmpty()
-                ? USUAL
-                : new Pace(
-                        Math.clamp(gaps.get(gaps.size() / 2), MIN_PERIOD_MILLIS, MAX_PERIOD_MILLIS),
-                        Math.clamp(2 * gaps.getLast(), USUAL.keepMillis, MAX_KEEP_MILLIS));
+        List<Target> own = targets.getOrDefault(pool.name(), List.of());
+        long longestGapMillis =
+                Arrays.stream(Target.sortedGapsMillis(own)).max().orElse(0);
+        return new Pace(
+                Scenario.periodMillis(own), Math.clamp(2 * longestGapMillis, USUAL.keepMillis, MAX_KEEP_MILLIS));
     }
 
     private void postPools(List<PoolRow> pools, Function<PoolRow, Pace> paces) {
@@ -102,7 +89,8 @@ public final class Enrolment {
             table.text(pool.name())
                     .number(pool.soldWatts() / 1e3)
                     .whole(pace.periodMillis)
-                    .whole(pace.keepMillis);
+                    .whole(pace.keepMillis)
+                    .whole(scenario.deadlineMillis(pool.name()));
         });
     }
 

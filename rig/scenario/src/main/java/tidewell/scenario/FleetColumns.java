@@ -1,0 +1,78 @@
+package tidewell.scenario;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import tidewell.input.FleetRow;
+import tidewell.input.TextFiles;
+import tidewell.input.Yaml;
+
+/** A recipe's {@code columns}: values that every unit gets, whatever was drawn for it. */
+final class FleetColumns {
+    private static final String METER_LAG = "meter_lag_ms";
+
+    private final Map<SimColumn, Double> physical = new EnumMap<>(SimColumn.class);
+    private final Map<String, Integer> told = new HashMap<>();
+
+    FleetColumns(Map<String, Yaml> columns) {
+        columns.forEach(this::add);
+        // A data sheet may be off by a quarter at most, so the one that is left out follows the other.
+        Double trueLagMillis = physical.get(SimColumn.METER_LAG_MS);
+        if (trueLagMillis != null) {
+            told.putIfAbsent(METER_LAG, Math.clamp(Math.round(trueLagMillis), 0, FleetRow.MAX_METER_LAG_MILLIS));
+        } else if (told.containsKey(METER_LAG)) {
+            physical.put(SimColumn.METER_LAG_MS, (double) told.get(METER_LAG));
+        }
+    }
+
+    SimUnit apply(SimUnit unit) {
+        if (physical.isEmpty() && told.isEmpty()) {
+            return unit;
+        }
+        FleetRow row = unit.nameplate();
+        return unit.with(
+                new FleetRow(
+                        row.unit(),
+                        row.pool(),
+                        row.maker(),
+                        row.link(),
+                        told.getOrDefault("discharge_kw", row.dischargeWatts()),
+                        told.getOrDefault("charge_kw", row.chargeWatts()),
+                        told.getOrDefault("capacity_kwh", row.capacityWattHours()),
+                        told.getOrDefault(METER_LAG, row.meterLagMillis()),
+                        told.getOrDefault("command_gap_ms", row.commandGapMillis())),
+                physical);
+    }
+
+    private void add(String name, Yaml value) {
+        switch (name) {
+            case "discharge_kw", "charge_kw" -> told.put(name, thousandths(value, FleetRow.MAX_RATING_KW));
+            case "capacity_kwh" -> told.put(name, thousandths(value, FleetRow.MAX_CAPACITY_KWH));
+            case METER_LAG -> told.put(name, (int) value.whole(0, FleetRow.MAX_METER_LAG_MILLIS));
+            case "command_gap_ms" -> told.put(name, (int) value.whole(0, FleetRow.MAX_COMMAND_GAP_MILLIS));
+            default -> {
+                SimColumn column = Arrays.stream(SimColumn.values())
+                        .filter(known -> known.header().equals(name))
+                        .findAny()
+                        .orElseThrow(() -> value.error(TextFiles.quote(name)
+                                + " is not a column of numbers in a fleet. Use any of: " + String.join(", ", names())
+                                + "."));
+                physical.put(column, value.number(column.min, column.max));
+            }
+        }
+    }
+
+    private static List<String> names() {
+        return Stream.concat(
+                        FleetRow.ALL_COLUMNS.stream().dropWhile(name -> !name.equals("discharge_kw")),
+                        SimColumn.HEADERS.stream())
+                .toList();
+    }
+
+    private static int thousandths(Yaml value, double max) {
+        return (int) Math.round(value.number(0.001, max) * 1000);
+    }
+}

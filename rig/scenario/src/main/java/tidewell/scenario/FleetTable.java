@@ -1,0 +1,36 @@
+package tidewell.scenario;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tidewell.input.FleetRow;
+import tidewell.input.TableWriter;
+
+/** Writes a fleet. Columns about hardware are left out where all units have the default, so older versions read it. */
+final class FleetTable {
+    private FleetTable() {}
+
+    static void write(Path file, List<SimUnit> fleet) {
+        boolean hasDataSheets = fleet.stream()
+                .map(SimUnit::nameplate)
+                .anyMatch(row -> row.meterLagMillis() > 0 || row.commandGapMillis() > 0);
+        List<SimColumn> physical = Arrays.stream(SimColumn.values())
+                .filter(column ->
+                        !column.isHardware() || fleet.stream().anyMatch(unit -> column.of(unit) != column.fallback))
+                .toList();
+        List<String> header = new ArrayList<>(hasDataSheets ? FleetRow.ALL_COLUMNS : FleetRow.COLUMNS);
+        physical.forEach(column -> header.add(column.header()));
+        try (TableWriter table = TableWriter.create(file, header)) {
+            for (SimUnit unit : fleet) {
+                if (hasDataSheets) {
+                    unit.nameplate().writeTo(table);
+                } else {
+                    unit.nameplate().writeRequiredTo(table);
+                }
+                physical.forEach(column -> table.number(column.of(unit)));
+                table.endRow();
+            }
+        }
+    }
+}

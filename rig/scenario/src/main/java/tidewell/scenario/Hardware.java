@@ -1,0 +1,17 @@
+package tidewell.scenario;
+
+/** The ways in which a real site falls short of an ideal one. Each is a column of {@link SimColumn}. */
+public record Hardware(
+        double reportMillis,
+        double meterMillis,
+        double meterLagMillis,
+        double meterStepWatts,
+        double meterGain,
+        double cycleMillis,
+        double overshootPct,
+        double minWatts,
+        double stepWatts,
+        double reverseMillis,
+        double wakeMillis) {
+    public static final Hardware IDEAL = new Hardware(500, 0, 0, 1, 1, 0, 0, 0, 1, 0, 0);
+}
