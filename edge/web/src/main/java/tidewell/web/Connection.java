@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -26,7 +27,7 @@ import java.util.function.Supplier;
  * A client's connection, for a thread that may block. The socket is read only when that thread has run out of input,
  * so at most one read of it is held in memory.
  */
-final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+final class Connection extends SimpleChannelInboundHandler<HttpObject> implements Places.Tenant {
     /** What a client sends, in order: each head is followed by pieces, of which the last says so. */
     sealed interface Input {}
 
@@ -40,9 +41,20 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private static final Duration MAX_WRITE_TIME = Duration.ofMinutes(2);
 
+    /** Each costs far more memory than its bytes. */
+    static final int MAX_HEADERS = 100;
+
     private final Channel channel;
     private final BlockingQueue<Input> unread = new LinkedBlockingQueue<>();
     private volatile boolean resets;
+    private volatile boolean operates;
+
+    /** Of the present request: the waits for the client that are over, and when the one under way began. */
+    private volatile long waitedNanos;
+
+    private volatile long waitingSinceNanos = System.nanoTime();
+    private volatile boolean waiting = true;
+    private int headerCount;
 
     Connection(Channel channel) {
         this.channel = channel;
@@ -54,6 +66,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (part.decoderResult().isFailure()) {
             unread.add(new Malformed(String.valueOf(part.decoderResult().cause().getMessage())));
         } else if (part instanceof HttpRequest request) {
+            headerCount = 0;
             unread.add(new Head(request));
         } else if (part instanceof HttpContent piece) {
             unread.add(new Piece(ByteBufUtil.getBytes(piece.content()), piece instanceof LastHttpContent));
@@ -81,7 +94,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         }
         try {
             long waitNanos = channel.isOpen() ? deadlineNanos - System.nanoTime() : 0;
+            beginWait();
             Input next = unread.poll(waitNanos, TimeUnit.NANOSECONDS);
+            endWait();
             if (next == null || next instanceof End) {
                 close();
                 throw new IOException("the client has gone, or was too slow");
@@ -96,13 +111,62 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     void write(HttpObject part) throws IOException {
         try {
             ChannelFuture written = channel.writeAndFlush(part);
-            if (!written.await(MAX_WRITE_TIME.toMillis()) || !written.isSuccess()) {
+            beginWait();
+            written.await(MAX_WRITE_TIME.toMillis());
+            endWait();
+            if (!written.isSuccess()) {
                 close();
                 throw new IOException("the client has gone, or has stopped reading", written.cause());
             }
         } catch (InterruptedException stopping) {
             throw interrupted();
         }
+    }
+
+    /** The decoder calls this for each header's name. */
+    void countHeader(CharSequence name) {
+        if (++headerCount > MAX_HEADERS) {
+            throw new IllegalArgumentException("it has more than " + MAX_HEADERS + " headers");
+        }
+        DefaultHttpHeadersFactory.headersFactory().getNameValidator().validateName(name);
+    }
+
+    private void beginWait() {
+        waitingSinceNanos = System.nanoTime();
+        waiting = true;
+    }
+
+    private void endWait() {
+        waiting = false;
+        waitedNanos = waitedNanos() + System.nanoTime() - waitingSinceNanos;
+    }
+
+    long waitedNanos() {
+        return waitedNanos;
+    }
+
+    /** A request has begun or ended. */
+    void forgetWaits() {
+        waitedNanos = 0;
+    }
+
+    void markOperating() {
+        operates = true;
+    }
+
+    @Override
+    public long stalledNanos() {
+        return waiting ? waitedNanos + System.nanoTime() - waitingSinceNanos : -1;
+    }
+
+    @Override
+    public boolean operates() {
+        return operates;
+    }
+
+    @Override
+    public void evict() {
+        drop(channel);
     }
 
     long millisSinceData() throws IOException {

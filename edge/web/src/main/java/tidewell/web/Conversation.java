@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +18,12 @@ import tidewell.web.identity.Identity;
  * @param otherRequests shared by all requests but targets and notices
  */
 record Conversation(
-        Connection connection, Supplier<Optional<Identity>> client, boolean tls, Router router, Semaphore otherRequests)
+        Connection connection,
+        Supplier<Optional<Identity>> client,
+        boolean tls,
+        Router router,
+        Places otherRequests,
+        MemoryBudget memory)
         implements Runnable {
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(40);
     private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
@@ -39,7 +43,9 @@ record Conversation(
     }
 
     private boolean answerNext() throws IOException {
+        connection.forgetWaits();
         Connection.Input input = connection.read(System.nanoTime() + MAX_IDLE_TIME.toNanos());
+        connection.forgetWaits();
         if (input instanceof Connection.Head head) {
             var exchange = new Exchange(connection, head.request());
             answer(exchange);
@@ -57,7 +63,9 @@ record Conversation(
             BrowserGuard.check(exchange.method(), exchange.headers(), tls);
             Router.Match match = router.match(exchange.method(), exchange.uri().getRawPath());
             match.route().access().check(identity, match.parameters().get("pool"));
-            handle(match.route(), exchange, new Request(exchange, identity, match.parameters()));
+            try (var share = memory.new Share()) {
+                handle(match.route(), exchange, new Request(exchange, identity, match.parameters(), share));
+            }
         } catch (IOException | InterruptedException | RuntimeException problem) {
             Response error = explain(exchange, problem);
             if (exchange.begun()) {
@@ -70,20 +78,25 @@ record Conversation(
     private void handle(Router.Route route, Exchange exchange, Request request)
             throws IOException, InterruptedException {
         // The operator's targets and notices have limits of their own, so readers cannot crowd them out.
-        int permits = route.access() == Access.OPERATE || route.access() == Access.LISTEN ? 0 : 1;
-        if (!otherRequests.tryAcquire(permits)) {
+        boolean operating = route.access() == Access.OPERATE || route.access() == Access.LISTEN;
+        if (!operating && !otherRequests.enter(connection, request.identity().name())) {
             throw HttpException.unavailable(
                     "this node is busy with " + WebServer.MAX_OTHER_REQUESTS + " requests: try again");
         }
         try {
             Response response = route.handler().handle(request);
+            if (operating) {
+                connection.markOperating();
+            }
             if (response.body() instanceof Response.Streamed streamed) {
                 exchange.stream(response, streamed, () -> identify(exchange));
             } else {
                 exchange.sendWhole(response);
             }
         } finally {
-            otherRequests.release(permits);
+            if (!operating) {
+                otherRequests.leave(connection);
+            }
         }
     }
 

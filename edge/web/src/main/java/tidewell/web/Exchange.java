@@ -70,7 +70,8 @@ final class Exchange {
         return connection.millisSinceData();
     }
 
-    InputStream body() {
+    InputStream body(long declaredBytes, long maxBytes) {
+        body.limit(declaredBytes, maxBytes);
         return body;
     }
 
@@ -113,6 +114,7 @@ final class Exchange {
         if (body.withheld()) {
             return false;
         }
+        body.limit(0, Long.MAX_VALUE);
         body.transferTo(OutputStream.nullOutputStream());
         return keepAlive;
     }
@@ -134,6 +136,9 @@ final class Exchange {
                 .set("Date", DateFormatter.format(Date.from(Instant.now())))
                 .set("X-Content-Type-Options", "nosniff")
                 .set("Cache-Control", "no-store");
+        if (response.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()) {
+            message.headers().setInt("Retry-After", 1);
+        }
         response.headers().forEach(message.headers()::set);
         HttpUtil.setKeepAlive(message, keepAlive);
         return message;

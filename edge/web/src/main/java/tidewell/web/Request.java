@@ -1,9 +1,12 @@
 package tidewell.web;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.URLDecoder;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -19,11 +22,15 @@ import tidewell.web.identity.Identity;
 public final class Request {
     public static final int MAX_JSON_BYTES = 64 << 10;
 
+    private static final int PIECE_BYTES = 64 << 10;
+
     private final Exchange exchange;
     private final Identity identity;
     private final Map<String, String> pathParameters;
+    private final MemoryBudget.Share memory;
 
-    Request(Exchange exchange, Identity identity, Map<String, String> pathParameters) {
+    Request(Exchange exchange, Identity identity, Map<String, String> pathParameters, MemoryBudget.Share memory) {
+        this.memory = memory;
         this.exchange = exchange;
         this.identity = identity;
         this.pathParameters = pathParameters;
@@ -91,11 +98,31 @@ public final class Request {
 
     /** The body as a record. Unknown fields and values of the wrong type are refused by name. */
     public <T> T json(Class<T> type) throws IOException {
-        return Json.parse(body(Response.JSON, MAX_JSON_BYTES), type);
+        return Json.parse(stream(Response.JSON, MAX_JSON_BYTES).readAllBytes(), type);
     }
 
-    /** The body, which must be of this media type, such as {@code text/csv}. */
+    /** The whole body, which must be of this media type, such as {@code text/csv}. */
     public byte[] body(String mediaType, int maxBytes) throws IOException {
+        InputStream body = stream(mediaType, maxBytes);
+        var pieces = new ArrayList<byte[]>();
+        for (byte[] piece = body.readNBytes(PIECE_BYTES); piece.length > 0; piece = body.readNBytes(PIECE_BYTES)) {
+            // It is there twice while it is joined.
+            reserve(2L * piece.length);
+            pieces.add(piece);
+        }
+        var whole = ByteBuffer.allocate(
+                pieces.stream().mapToInt(piece -> piece.length).sum());
+        pieces.forEach(whole::put);
+        return whole.array();
+    }
+
+    /** Counts heap that is held until the request is answered, and refuses the request if the node has too little. */
+    public void reserve(long bytes) {
+        memory.grow(bytes);
+    }
+
+    /** The body as it arrives. The handler must {@link #reserve} what it keeps of it. */
+    public InputStream stream(String mediaType, int maxBytes) {
         String given = header("Content-Type").orElse("").split(";", 2)[0].strip();
         if (!given.equalsIgnoreCase(mediaType)) {
             throw new HttpException(415, "the body must be " + mediaType + ": send 'Content-Type: " + mediaType + "'");
@@ -103,13 +130,7 @@ public final class Request {
         long declared = header("Content-Length")
                 .map(text -> wholeNumber("Content-Length", text))
                 .orElse(0L);
-        if (declared <= maxBytes) {
-            byte[] body = exchange.body().readNBytes(maxBytes + 1);
-            if (body.length <= maxBytes) {
-                return body;
-            }
-        }
-        throw new HttpException(413, "the body is larger than the limit of " + maxBytes + " bytes");
+        return exchange.body(declared, maxBytes);
     }
 
     /**

@@ -10,16 +10,34 @@ import java.time.Duration;
 
 /** A request's body as it arrives. A body that is cut short or malformed throws, and never just ends. */
 final class RequestBody extends InputStream {
+    /** A body that comes more slowly than this, after the grace, would hold its place and memory for nothing. */
+    private static final long MIN_BYTES_PER_SECOND = 16 << 10;
+
+    private static final Duration GRACE = Duration.ofSeconds(10);
+
     private final Connection connection;
     private final long deadlineNanos;
     private ByteBuffer piece = ByteBuffer.allocate(0);
     private boolean withheld;
     private boolean last;
+    private long bytesRead;
+    private long maxBytes = Long.MAX_VALUE;
 
     RequestBody(Connection connection, boolean awaitsContinue, Duration maxTime) {
         this.connection = connection;
         withheld = awaitsContinue;
         deadlineNanos = System.nanoTime() + maxTime.toNanos();
+    }
+
+    void limit(long declaredBytes, long allowedBytes) {
+        maxBytes = allowedBytes;
+        refuseBeyondLimit(declaredBytes);
+    }
+
+    private void refuseBeyondLimit(long bytes) {
+        if (bytes > maxBytes) {
+            throw new HttpException(413, "the body is larger than the limit of " + maxBytes + " bytes");
+        }
     }
 
     /** Whether the client still waits to be asked for it. */
@@ -48,12 +66,18 @@ final class RequestBody extends InputStream {
             connection.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
         while (!piece.hasRemaining() && !last) {
-            if (!(connection.read(deadlineNanos) instanceof Connection.Piece next)) {
+            long patienceNanos =
+                    GRACE.plusSeconds(bytesRead / MIN_BYTES_PER_SECOND).toNanos() - connection.waitedNanos();
+            long nowNanos = System.nanoTime();
+            if (!(connection.read(nowNanos + Math.min(deadlineNanos - nowNanos, patienceNanos))
+                    instanceof Connection.Piece next)) {
                 connection.close();
                 throw new IOException("the request's body is malformed");
             }
             piece = ByteBuffer.wrap(next.bytes());
+            bytesRead += next.bytes().length;
             last = next.last();
+            refuseBeyondLimit(bytesRead);
         }
         return piece.hasRemaining();
     }

@@ -1,6 +1,7 @@
 package tidewell.web;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -8,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
@@ -15,13 +17,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +40,19 @@ public final class WebServer implements AutoCloseable {
     static final int MAX_STRANGERS = 256;
     static final int MAX_HEADER_BYTES = 32 << 10;
 
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** A smaller heap has fewer places, in proportion. */
+    private static final long HEAP_BYTES_FOR_ALL_PLACES = 2L << 30;
+
+    /** What is read at once is also decoded at once, and may be hundreds of requests. */
+    private static final int MAX_READ_BYTES = 16 << 10;
+
     private static final int BACKLOG = 4_096;
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
     private final @Nullable Credentials credentials;
-    /** One thread, which owns the lobby and the count of each role's connections. */
+    /** One thread, which owns the lobby and the map of each role's places. */
     private final EventLoopGroup sockets =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http-io", true), Transport.halfClosingIo());
     /** However many strangers come, their handshakes take one core at most, and hold up nobody who is connected. */
@@ -52,8 +62,9 @@ public final class WebServer implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool(new DefaultThreadFactory("http", true));
 
     private final Lobby<Channel> lobby = new Lobby<>(MAX_STRANGERS);
-    private final Map<Role, Integer> connected = new EnumMap<>(Role.class);
-    private final Semaphore otherRequests = new Semaphore(MAX_OTHER_REQUESTS);
+    private final Map<Role, Places> connected = new EnumMap<>(Role.class);
+    private final Places otherRequests = new Places(MAX_OTHER_REQUESTS, Duration.ofSeconds(1));
+    private final MemoryBudget memory = new MemoryBudget(HEAP_BYTES / 2);
     private final Channel listener;
     private volatile @Nullable Router router;
 
@@ -66,6 +77,8 @@ public final class WebServer implements AutoCloseable {
                 .option(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(512, 2_048, MAX_READ_BYTES))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -101,18 +114,23 @@ public final class WebServer implements AutoCloseable {
 
     /** Each role has room of its own, so that no other can use up the operator's. */
     static int maxConnections(Role role) {
-        return switch (role) {
+        int places = switch (role) {
             case OPERATOR, LOCAL -> 2_000;
             case ADMIN, VIEWER, NODE -> 500;
             case MAKER, UNIT -> 50;
         };
+        return (int) Math.ceilDiv(places * Math.min(HEAP_BYTES, HEAP_BYTES_FOR_ALL_PLACES), HEAP_BYTES_FOR_ALL_PLACES);
     }
 
     private void receive(SocketChannel channel) {
         var connection = new Connection(channel);
         var limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEADER_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES);
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setHeadersFactory(
+                        DefaultHttpHeadersFactory.headersFactory().withNameValidator(connection::countHeader))
+                .setTrailersFactory(
+                        DefaultHttpHeadersFactory.trailersFactory().withNameValidator(connection::countHeader));
         channel.pipeline().addLast(new HttpServerCodec(limits), connection);
         if (credentials == null) {
             // Once the channel is active, since a read that is asked for earlier is forgotten.
@@ -146,18 +164,20 @@ public final class WebServer implements AutoCloseable {
 
     /** The holder of a revoked certificate is told so, but stays in the lobby meanwhile. */
     private void admit(SocketChannel channel, Connection connection, Supplier<Optional<Identity>> client) {
-        Role role = client.get().map(Identity::role).orElse(null);
-        if (role != null) {
+        Identity identity = client.get().orElse(null);
+        if (identity != null) {
             lobby.leave(channel.remoteAddress().getAddress(), channel);
-            int count = connected.merge(role, 1, Integer::sum);
-            var _ = channel.closeFuture().addListener(_ -> connected.merge(role, -1, Integer::sum));
-            if (count > maxConnections(role)) {
+            Places places =
+                    connected.computeIfAbsent(identity.role(), role -> new Places(maxConnections(role), Duration.ZERO));
+            boolean placed = places.enter(connection, identity.name());
+            var _ = channel.closeFuture().addListener(_ -> places.leave(connection));
+            if (!placed) {
                 Connection.drop(channel);
                 return;
             }
         }
         threads.execute(new Conversation(
-                connection, client, credentials != null, Objects.requireNonNull(router), otherRequests));
+                connection, client, credentials != null, Objects.requireNonNull(router), otherRequests, memory));
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -178,8 +179,14 @@ class IdentitiesTest {
             sockets.add(connect(unit));
             assertThat(ask(sockets.getLast())).isEqualTo("HTTP/1.1 200 OK");
         }
-        assertThatThrownBy(() -> status(client(unit), "/anyone")).isInstanceOf(IOException.class);
         assertThat(status(client(authority.credentials(VIEWER)), "/anyone")).isEqualTo(200);
+        for (Socket socket : sockets) {
+            assertThat(ask(socket)).isEqualTo("HTTP/1.1 200 OK");
+        }
+        assertThat(status(client(unit), "/anyone")).isEqualTo(200);
+        assertThat(sockets.getFirst().getInputStream().transferTo(OutputStream.nullOutputStream()))
+                .as("the longest idle is closed")
+                .isLessThan(1_000);
     }
 
     @Test
