@@ -16,7 +16,8 @@ import tidewell.protocol.Clock;
 /** Puts together the requests that reach the leader, and keeps each outcome for a sender that asks again. */
 final class RequestReceiver {
     private static final int MAX_REQUESTS = 4_096;
-    private static final long MAX_BYTES = 512L << 20;
+    private static final long MAX_BYTES =
+            Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 8);
 
     /** Longer than a sender waits, so that a request is not run again while it still asks. */
     private static final long KEEP_MILLIS = RequestSender.GIVE_UP_MILLIS + 2_000;

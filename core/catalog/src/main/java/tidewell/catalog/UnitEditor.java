@@ -171,14 +171,32 @@ final class UnitEditor {
         if (draft.pool(edit.getPool()).getSlots() >= MAX_POOL_SLOTS) {
             throw refusal(edit, "does not fit: a pool has at most " + MAX_POOL_SLOTS + " slots. Use another pool.");
         }
-        draft.enrol(
-                edit.getPool(), merged(Unit.newBuilder().setName(edit.getName()).build(), edit));
+        var unit = merged(Unit.newBuilder().setName(edit.getName()).build(), edit);
+        if (!restores(edit)) {
+            checkRatings(unit, edit);
+        }
+        draft.enrol(edit.getPool(), unit);
         tally.changed("enrolled", () -> "enrol " + edit.getName() + " in " + edit.getPool());
+    }
+
+    private void checkRatings(Unit unit, UnitEdit edit) {
+        var mistake = Ratings.mistake(unit);
+        if (mistake.isPresent() && !request.getAllowOddRatings()) {
+            throw refusal(
+                    edit,
+                    mistake.get() + " Correct it, or if it is true, allow it (--odd-ratings, ?odd_ratings=true).");
+        }
+        mistake.or(() -> Ratings.doubt(unit))
+                .ifPresent(
+                        doubt -> tally.warn(String.valueOf(refusal(edit, doubt).getMessage())));
     }
 
     private UnitRow edited(String home, UnitRow row, UnitEdit edit) {
         String pool = row.hasTransfer() ? row.getTransfer().getPool() : home;
         var unit = merged(inService(row), edit);
+        if (Ratings.differ(inService(row), unit)) {
+            checkRatings(unit, edit);
+        }
         String wanted = edit.hasPool() ? edit.getPool() : pool;
         boolean wasRetired = inService(row).getStanding() == Standing.RETIRED;
         if (unit.getStanding() == Standing.RETIRED) {

@@ -9,6 +9,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.dataformat.csv.CsvFactory;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvReadFeature;
@@ -17,6 +18,7 @@ import tools.jackson.dataformat.csv.CsvSchema;
 /** Splits CSV text into rows of trimmed cells, and counts the lines that they take. */
 final class Cells implements AutoCloseable {
     static final int MAX_COLUMNS = 16_384;
+    static final int MAX_ROW_CHARS = 1 << 20;
 
     private static final CsvMapper MAPPER = new CsvMapper(CsvFactory.builder()
             .enable(CsvReadFeature.TRIM_SPACES)
@@ -56,8 +58,13 @@ final class Cells implements AutoCloseable {
         if (parser.nextToken() != JsonToken.START_ARRAY) {
             return false;
         }
+        int chars = 0;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
             String cell = parser.getString();
+            chars += cell.length() + 1;
+            if (chars > MAX_ROW_CHARS) {
+                throw new StreamConstraintsException("the row is too long");
+            }
             if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
                 noteLines(cell);
             }

@@ -82,9 +82,9 @@ public record FleetRow(
         return (int) Math.round(row.number(column, 0.001, max) * 1000);
     }
 
-    /** A time in whole milliseconds, which is 0 where none is given. */
+    /** A time in whole milliseconds, rounded up, which is 0 where none is given. */
     public static int millis(Table row, String column, int max) {
-        return (int) Math.round(row.number(column, 0, max, 0));
+        return (int) Math.ceil(row.number(column, 0, max, 0));
     }
 
     /** Reads the rows of one table, and remembers them in order to refuse a repeat. */
@@ -104,6 +104,9 @@ public record FleetRow(
         }
 
         public FleetRow parse(Table row) {
+            if (lines.isEmpty()) {
+                Headings.unread(row, ALL_COLUMNS);
+            }
             String unit = row.name("unit");
             Long earlier = lines.put(unit, row.line());
             if (earlier != null) {

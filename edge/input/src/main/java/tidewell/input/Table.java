@@ -103,7 +103,7 @@ public final class Table {
                 throw TextFiles.unreadable(source, cause);
             }
             throw error("a quote is not closed, or a cell is longer than " + Header.MAX_LINE_CHARS
-                    + " characters. Mend the row.");
+                    + " characters, or the row than " + Cells.MAX_ROW_CHARS + ". Mend the row.");
         }
     }
 
@@ -229,6 +229,10 @@ public final class Table {
     /** An error in this row. The problem gives the cause and what to do. */
     public InputException error(String problem) {
         return new InputException(source + " line " + line + ": " + problem);
+    }
+
+    InputException headingError(String heading, String problem) {
+        return new InputException(source + " line " + header.line() + ", column " + heading + ": " + problem);
     }
 
     public InputException error(String column, String problem) {

@@ -209,6 +209,10 @@ paths:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/move"
         - $ref: "#/components/parameters/file"
+        - name: odd_ratings
+          in: query
+          description: Takes ratings that look as if they were in the wrong unit.
+          schema: {type: boolean}
       requestBody:
         required: true
         content:
@@ -926,7 +930,7 @@ components:
         moving_units: {type: integer}
     Unit:
       type: object
-      required: [unit, pool, maker, link, discharge_kw, charge_kw, capacity_kwh, owner, standing, slot, superseded]
+      required: [unit, pool, maker, link, discharge_kw, charge_kw, capacity_kwh, standing, slot, superseded]
       properties:
         unit: {type: string}
         pool: {type: string}
@@ -935,7 +939,7 @@ components:
         discharge_kw: {type: number}
         charge_kw: {type: number}
         capacity_kwh: {type: number}
-        owner: {type: string}
+        owner: {type: string, description: "Left out for a grid operator."}
         standing: {enum: [active, suspended, retired]}
         slot: {type: integer}
         moving_to: {type: string}

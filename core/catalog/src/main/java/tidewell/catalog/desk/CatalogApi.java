@@ -2,7 +2,6 @@ package tidewell.catalog.desk;
 
 import static tidewell.input.Address.MAX_PORT;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.Comparator;
@@ -41,14 +40,19 @@ import tidewell.web.Router;
 public final class CatalogApi {
     private static final int MAX_POOLS_BYTES = 4 << 20;
 
-    /** Tables are held in memory while they are read, so only this many at once. */
+    /** Each keeps a core busy while it is read. */
     private static final int MAX_UPLOADS = 8;
+
+    /** The heap that a row costs until the catalog has judged and logged it: so much, and so many copies of its edit. */
+    private static final int HEAP_BYTES_PER_ROW = 500;
+
+    private static final int COPIES_OF_ROW = 5;
 
     /** Half of the epochs that a stamp can hold. */
     private static final long MAX_LEAP = Stamp.epoch(Long.MAX_VALUE) / 2;
 
     private static final long MAX_WAIT_SECONDS = 110;
-    private static final List<String> CHANGE_KEYS = List.of("dry_run", "move", "file", "leap");
+    private static final List<String> CHANGE_KEYS = List.of("dry_run", "move", "odd_ratings", "file", "leap");
     private static final Pattern HOST =
             Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]{1,40}");
     private static final Map<String, State> ACTIONS =
@@ -109,22 +113,27 @@ public final class CatalogApi {
         return json;
     }
 
-    private Response editPools(Request request) throws IOException, InterruptedException {
-        var edits = Sheets.pools(source(request), text(request, MAX_POOLS_BYTES));
+    private Response editPools(Request request) throws InterruptedException {
+        var sheet = Sheets.pools(source(request), text(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
         if (leap < 0 || leap > MAX_LEAP) {
             throw new InputException("leap must be a whole number from 0 to " + MAX_LEAP + ".");
         }
-        return change(request, question().setPools(edits.toBuilder().setLeap(leap)));
+        return change(request, question().setPools(sheet.edits().setLeap(leap)), sheet.unread());
     }
 
-    private Response editUnits(Request request) throws IOException, InterruptedException {
+    private Response editUnits(Request request) throws InterruptedException {
         if (!uploads.tryAcquire()) {
             throw HttpException.unavailable("this node is reading " + MAX_UPLOADS + " tables already. Try again.");
         }
         try {
-            var edits = Sheets.units(source(request), text(request, FleetRow.MAX_UPLOAD_BYTES));
-            return change(request, question().setUnits(edits.setAllowMoves(request.flag("move"))));
+            var sheet = Sheets.units(
+                    source(request),
+                    text(request, FleetRow.MAX_UPLOAD_BYTES),
+                    bytes -> request.reserve(HEAP_BYTES_PER_ROW + (long) COPIES_OF_ROW * bytes));
+            var edits =
+                    sheet.edits().setAllowMoves(request.flag("move")).setAllowOddRatings(request.flag("odd_ratings"));
+            return change(request, question().setUnits(edits), sheet.unread());
         } finally {
             uploads.release();
         }
@@ -140,12 +149,12 @@ public final class CatalogApi {
                 .orElseThrow(() -> HttpException.notFound(
                         "there is no pool " + TextFiles.quote(name) + ". See `tidewell pools list`."));
         int next = from + found.getUnitsCount();
-        return Response.json(new UnitJson.Listing(units(found), next < pool.getSlots() ? next : null));
+        return Response.json(new UnitJson.Listing(units(request, found), next < pool.getSlots() ? next : null));
     }
 
     private Response findUnit(Request request) throws InterruptedException {
         String name = request.path("unit");
-        var slots = units(ask(question().setFindUnit(name), ""));
+        var slots = units(request, ask(question().setFindUnit(name), ""));
         if (slots.isEmpty()) {
             throw HttpException.notFound("unit " + TextFiles.quote(name) + " was never enrolled. Check the name.");
         }
@@ -156,8 +165,10 @@ public final class CatalogApi {
                 null));
     }
 
-    private static List<UnitJson> units(Outcome outcome) {
-        return outcome.getUnitsList().stream().map(UnitJson::of).toList();
+    private static List<UnitJson> units(Request request, Outcome outcome) {
+        return outcome.getUnitsList().stream()
+                .map(found -> UnitJson.of(found, request.identity().readsAllPools()))
+                .toList();
     }
 
     private Response listNodes() throws InterruptedException {
@@ -190,13 +201,14 @@ public final class CatalogApi {
     }
 
     private Response editNodes(Request request, NodeEdits.Builder edits) throws InterruptedException {
-        return change(request, question().setNodes(edits));
+        return change(request, question().setNodes(edits), List.of());
     }
 
-    private Response change(Request request, CatalogRequest.Builder change) throws InterruptedException {
+    private Response change(Request request, CatalogRequest.Builder change, List<String> unread)
+            throws InterruptedException {
         request.allowQueryKeys(CHANGE_KEYS);
         change.setDryRun(request.flag("dry_run"));
-        return Response.json(Changes.of(ask(change, source(request)), change.getDryRun()));
+        return Response.json(Changes.of(ask(change, source(request)), change.getDryRun(), unread));
     }
 
     private Outcome ask(CatalogRequest.Builder question, String source) throws InterruptedException {
@@ -223,8 +235,8 @@ public final class CatalogApi {
         return request.query("file").orElse("the table");
     }
 
-    private static Reader text(Request request, int maxBytes) throws IOException {
-        return TextFiles.utf8(new ByteArrayInputStream(request.body("text/csv", maxBytes)));
+    private static Reader text(Request request, int maxBytes) {
+        return TextFiles.utf8(request.stream("text/csv", maxBytes));
     }
 
     private static int inRange(String field, @Nullable Number value, int min, int max) {

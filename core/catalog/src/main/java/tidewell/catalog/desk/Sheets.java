@@ -4,11 +4,13 @@ import static tidewell.input.FleetRow.millis;
 import static tidewell.input.FleetRow.thousandths;
 
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import tidewell.catalog.PoolSetting;
 import tidewell.catalog.wire.PoolEdit;
@@ -16,6 +18,7 @@ import tidewell.catalog.wire.PoolEdits;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitEdits;
 import tidewell.input.FleetRow;
+import tidewell.input.Headings;
 import tidewell.input.InputException;
 import tidewell.input.PoolRow;
 import tidewell.input.Replicas;
@@ -32,7 +35,6 @@ final class Sheets {
                     Stream.of("replicas", "common_address"))
             .toList();
 
-    private static final List<String> RATINGS = List.of("discharge_kw", "charge_kw", "capacity_kwh");
     private static final int MAX_COMMON_ADDRESS = 65_534;
     private static final String NO_OWNER = "(none)";
 
@@ -45,11 +47,15 @@ final class Sheets {
 
     private Sheets() {}
 
-    static PoolEdits pools(String source, Reader text) {
+    /** A table's edits, and the headings of its columns that were not read. */
+    record Sheet<T>(T edits, List<String> unread) {}
+
+    static Sheet<PoolEdits.Builder> pools(String source, Reader text) {
         var edits = PoolEdits.newBuilder();
+        var unread = new ArrayList<String>();
         Table.read(source, text, List.of("pool"), row -> {
             if (edits.getEditsCount() == 0) {
-                refuseUnknownSettings(row);
+                unread.addAll(checkPoolColumns(row));
             }
             if (edits.getEditsCount() == PoolRow.MAX_POOLS) {
                 throw row.error("there are more than " + edits.getEditsCount() + " pools. Use fewer.");
@@ -57,22 +63,26 @@ final class Sheets {
             edits.addEdits(pool(row));
         });
         refuseEmpty(source, edits.getEditsCount());
-        return edits.build();
+        return new Sheet<>(edits, unread);
     }
 
-    static UnitEdits.Builder units(String source, Reader text) {
+    /** {@code eachRow} is told how many bytes each row has become, and may throw. */
+    static Sheet<UnitEdits.Builder> units(String source, Reader text, IntConsumer eachRow) {
         var edits = UnitEdits.newBuilder();
+        var unread = new ArrayList<String>();
         Table.read(source, text, List.of("unit"), row -> {
             if (edits.getEditsCount() == 0) {
-                checkUnitColumns(row);
+                unread.addAll(checkUnitColumns(row));
             }
             if (edits.getEditsCount() == MAX_UNIT_ROWS) {
                 throw row.error("there are more than " + MAX_UNIT_ROWS + " units. Split the table.");
             }
-            edits.addEdits(unit(row).build().toByteString());
+            var edit = unit(row).build().toByteString();
+            eachRow.accept(edit.size());
+            edits.addEdits(edit);
         });
         refuseEmpty(source, edits.getEditsCount());
-        return edits;
+        return new Sheet<>(edits, unread);
     }
 
     private static void refuseEmpty(String source, int rows) {
@@ -81,8 +91,8 @@ final class Sheets {
         }
     }
 
-    /** A misspelt setting would silently keep its default. Other columns, such as notes, are ignored. */
-    private static void refuseUnknownSettings(Table row) {
+    /** Whatever starts like a setting, or has a unit, is taken for a misspelt one. */
+    private static List<String> checkPoolColumns(Table row) {
         for (String column : row.columns()) {
             String stem = column.replaceFirst("[_ ][^_ ]*$", "");
             boolean near = POOL_COLUMNS.stream()
@@ -92,22 +102,20 @@ final class Sheets {
                         column, "this is not a setting. The settings are: " + String.join(", ", POOL_COLUMNS) + ".");
             }
         }
+        return Headings.unread(
+                row, Stream.concat(POOL_COLUMNS.stream(), Stream.of("pool")).toList());
     }
 
-    /** A rating under another heading, such as {@code discharge_w}, would silently stay as it was. */
-    private static void checkUnitColumns(Table row) {
-        for (String rating : RATINGS) {
-            String lookalike = rating.substring(0, rating.indexOf('_')) + "((_.*)?_[km]?wh?)?";
-            for (String column : row.columns()) {
-                if (column.matches(lookalike) && !row.columns().contains(rating)) {
-                    throw row.error(column, "this column is not read. Give it as " + rating + ", or remove it.");
-                }
-            }
-        }
+    private static List<String> checkUnitColumns(Table row) {
+        var unread = new ArrayList<>(Headings.unread(
+                row,
+                Stream.concat(Stream.of("unit"), UnitJson.EDITABLE.stream()).toList()));
+        unread.removeAll(UnitJson.COLUMNS);
         if (Collections.disjoint(row.columns(), UnitJson.EDITABLE)) {
             throw row.error("no column says what to change. The columns are: unit, "
                     + String.join(", ", UnitJson.EDITABLE) + ".");
         }
+        return unread;
     }
 
     private static PoolEdit.Builder pool(Table row) {

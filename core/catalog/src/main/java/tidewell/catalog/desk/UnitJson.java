@@ -10,6 +10,7 @@ import tidewell.input.Words;
 /**
  * One slot of a pool, over HTTP.
  *
+ * @param owner left out for a grid operator, who has no business with it
  * @param movingTo the pool in which a retired unit is about to be enrolled
  * @param superseded the unit has since been enrolled in another slot
  */
@@ -21,7 +22,7 @@ record UnitJson(
         double dischargeKw,
         double chargeKw,
         double capacityKwh,
-        String owner,
+        @Nullable String owner,
         String standing,
         int slot,
         @Nullable String movingTo,
@@ -72,7 +73,7 @@ record UnitJson(
                 .toList();
     }
 
-    static UnitJson of(FoundUnit found) {
+    static UnitJson of(FoundUnit found, boolean withOwner) {
         var row = found.getRow();
         var unit = row.getUnit();
         return new UnitJson(
@@ -83,7 +84,7 @@ record UnitJson(
                 unit.getDischargeW() / 1e3,
                 unit.getChargeW() / 1e3,
                 unit.getCapacityWh() / 1e3,
-                unit.getOwner(),
+                withOwner ? unit.getOwner() : null,
                 Words.of(unit.getStanding()),
                 unit.getSlot(),
                 row.hasTransfer() ? row.getTransfer().getPool() : null,

@@ -32,6 +32,9 @@ final class Upload {
     @Option(names = "--dry-run", description = "Says what would change, and changes nothing.")
     private boolean dryRun;
 
+    @Option(names = "--odd-ratings", description = "Takes units' ratings that look as if they were in the wrong unit.")
+    private boolean oddRatings;
+
     void file(String route, Path file, boolean move) {
         send(route, file.toString(), TextFiles.readAll(file, FleetRow.MAX_UPLOAD_BYTES), move);
     }
@@ -82,7 +85,8 @@ final class Upload {
     }
 
     private void send(String route, String source, byte[] table, boolean move) {
-        String path = "%s?dry_run=%b&move=%b&file=%s".formatted(route, dryRun, move, NodeClient.encode(source));
+        String path = "%s?dry_run=%b&move=%b&file=%s".formatted(route, dryRun, move, NodeClient.encode(source))
+                + (oddRatings ? "&odd_ratings=true" : "");
         try (var client = node.client()) {
             client.call("POST", path, Response.CSV, table, Changes.class)
                     .print(spec.commandLine().getOut());

@@ -111,6 +111,42 @@ class FleetDeskTest {
     }
 
     @Test
+    void noColumnIsDroppedWithoutAWord() throws IOException {
+        run("units", "apply", file(FLEET));
+        assertThat(run("units", "apply", file("unit,maker,Status\nu1,m1,suspended\n")))
+                .contains("refused", "column status", "standing");
+        assertThat(run("pools", "apply", file("pool,sold_kw,replica\neast,5,1\n")))
+                .contains("refused", "replicas");
+        assertThat(run("units", "apply", file("unit,maker,Titulaire\nu1,m1,Ada\n")))
+                .contains("warning", "not read: \"titulaire\"", "1 unchanged");
+        assertThat(run("units", "apply", file(run("units", "list")))).isEqualTo("3 unchanged\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            discharge_kw=5000,    discharge_kw is in W
+            charge_kw=0.005,      charge_kw in MW
+            capacity_kwh=10000,   capacity_kwh is in Wh
+            capacity_kwh=0.01,    capacity_kwh in MWh
+            meter_lag_ms=0.5,     it is in seconds
+            command_gap_ms=10,    it is in seconds
+            """)
+    void aFigureInTheWrongUnitIsRefusedUnlessItIsAllowed(String change, String cause) throws IOException {
+        run("units", "apply", file(FLEET));
+        assertThat(run("units", "change", "u1", change)).contains("refused", "u1", cause);
+        assertThat(run("units", "change", "u1", change, "--odd-ratings")).contains("warning", cause, "1 changed");
+        assertThat(run("units", "suspend", "u1")).doesNotContain("warning").endsWith("1 suspended\n");
+    }
+
+    @Test
+    void aNewUnitInTheWrongUnitsIsRefusedOrNamed() throws IOException {
+        assertThat(run("units", "apply", file(HEADER + "u1,north,m1,cloud,5000,5000,10\n")))
+                .contains("refused", "line 2", "would last 7 s");
+        assertThat(run("units", "apply", file(HEADER + "u1,north,m1,cloud,5000,5000,10000\n")))
+                .contains("warning", "W and Wh", "1 enrolled");
+    }
+
+    @Test
     void whatASpreadsheetAddedOrSpoiltIsNotTakenForData() throws IOException {
         assertThat(run("pools", "apply", file("pool,sold_kw\neast,5\nTotal,5\n")))
                 .contains("refused", "line 3", "spreadsheet's sum");

@@ -51,7 +51,7 @@ public final class Enrolment {
         scenario.fleet().stream()
                 .map(SimUnit::nameplate)
                 .gather(Gatherers.windowFixed(UNITS_PER_REQUEST))
-                .forEach(units -> post("/v1/units", FleetRow.ALL_COLUMNS, units, FleetRow::writeTo));
+                .forEach(units -> post("/v1/units?odd_ratings=true", FleetRow.ALL_COLUMNS, units, FleetRow::writeTo));
     }
 
     /** Sets how long every pool follows a target when no new one comes. */

@@ -1,0 +1,69 @@
+package tidewell.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HeadingsTest {
+    private static final List<String> KNOWN = Stream.concat(
+                    FleetRow.ALL_COLUMNS.stream(),
+                    Stream.of("owner", "standing", "replicas", "band_pct", "common_address"))
+            .toList();
+
+    private static List<String> unread(String headings) {
+        var unread = new ArrayList<String>();
+        Table.read(
+                "t.csv",
+                new StringReader("unit," + headings + "\nu1\n"),
+                List.of("unit"),
+                row -> unread.addAll(Headings.unread(row, KNOWN)));
+        return unread;
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            Owner name,        owner
+            OwnerName,         owner
+            Owners,            owner
+            onwer,             owner
+            Customer No.,      owner
+            Status,            standing
+            Unit state,        standing
+            standng,           standing
+            Manufacturer,      maker
+            Link type,         link
+            Pool ID,           pool
+            Max discharge (W), discharge_kw
+            Charge power,      charge_kw
+            Battery capacity,  capacity_kwh
+            capacity_mwh,      capacity_kwh
+            Meter lag (s),     meter_lag_ms
+            meterLagMs,        meter_lag_ms
+            comand_gap_ms,     command_gap_ms
+            replica,           replicas
+            Band %,            band_pct
+            ASDU address,      common_address
+            """)
+    void aHeadingThatNearlyNamesAMissingColumnIsRefused(String heading, String column) {
+        assertThatThrownBy(() -> unread(heading)).hasMessageContainingAll("t.csv line 1", "meant as " + column + ",");
+    }
+
+    @Test
+    void anyOtherIsOnlyNamed() {
+        assertThat(unread("Colour,line,charge_pct,owner,Owner name,sim_meter_lag_ms,Notes"))
+                .containsExactly("colour", "line", "charge_pct", "owner_name");
+    }
+
+    @Test
+    void aRowWithoutEndIsRefused() {
+        assertThatThrownBy(() -> unread("owner\n" + "x,".repeat(Cells.MAX_ROW_CHARS)))
+                .hasMessageContainingAll("line 2", "the row than");
+    }
+}
