@@ -176,6 +176,7 @@ public final class Catalog implements AutoCloseable {
     private Poll.Builder condition() {
         var poll = Poll.newBuilder()
                 .setProcessId(processId)
+                .setKnowsShards(true)
                 .setSeated(replica != null && replica.log().caughtUp());
         host.replicas().forEach(view -> poll.addReplicas(view.report()));
         return poll;

@@ -135,7 +135,10 @@ final class CatalogReplica implements AutoCloseable {
         var pages = Pages.newBuilder();
         query.getIndexesList().stream()
                 .limit(Hosting.MAX_PAGES_A_QUERY)
-                .forEach(index -> state.contents().page(query.getPool(), index).ifPresent(pages::addPages));
+                .forEach(index -> state.contents()
+                        .page(query.getPool(), index)
+                        .map(page -> query.hasShard() ? Contents.partOf(page, query.getShard()) : page)
+                        .ifPresent(pages::addPages));
         post.send(from, Envelope.newBuilder().setPages(pages));
     }
 

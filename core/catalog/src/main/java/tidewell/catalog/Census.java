@@ -29,6 +29,12 @@ record Census(long nowMillis, Map<Integer, Poll> polls, Set<Integer> absent, Lis
         return polls.containsKey(node);
     }
 
+    boolean allKnowShards(Directory directory) {
+        return directory.nodeRows().stream()
+                .allMatch(node -> polls.getOrDefault(node.getId(), Poll.getDefaultInstance())
+                        .getKnowsShards());
+    }
+
     /** Empty unless the node has seen the pool's row as it is now, so that nothing rests on an outdated report. */
     Optional<ReplicaReport> report(PoolRow pool, int node) {
         return Optional.ofNullable(polls.get(node)).filter(poll -> poll.getVersion() >= pool.getVersion()).stream()

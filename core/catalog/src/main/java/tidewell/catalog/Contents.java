@@ -13,6 +13,8 @@ import tidewell.catalog.wire.Page;
 import tidewell.catalog.wire.PageRows;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.Shard;
 
 /** The whole catalog at one version. Immutable, so that long work can read it away from the loop. */
 record Contents(Directory directory, Map<PageKey, Page> pages) {
@@ -40,6 +42,19 @@ record Contents(Directory directory, Map<PageKey, Page> pages) {
 
     Stream<FoundUnit> units() {
         return directory.poolRows().stream().flatMap(pool -> units(pool, 0));
+    }
+
+    /** The page with only a shard's rows, under that shard's name. */
+    static Page partOf(Page page, Shard shard) {
+        List<ByteString> rows = encodedRows(page);
+        var part = PageRows.newBuilder();
+        IntStream.range(0, rows.size())
+                .filter(row -> Shards.owns(shard, page.getIndex() * PAGE_SLOTS + row))
+                .forEach(row -> part.addRows(rows.get(row)));
+        return page.toBuilder()
+                .setPool(Shards.group(page.getPool(), shard.getNumber()))
+                .setRows(part.build().toByteString())
+                .build();
     }
 
     static Stream<UnitRow> rows(Page page) {

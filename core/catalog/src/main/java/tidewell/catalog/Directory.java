@@ -11,12 +11,15 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.Delta;
 import tidewell.catalog.wire.Move;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Layout;
+import tidewell.protocol.Shards;
 
 /** The nodes and pools at one version of the catalog: all of it but the units. Immutable. */
 public final class Directory {
@@ -75,10 +78,41 @@ public final class Directory {
     }
 
     public Optional<Placement> pool(String name) {
-        return poolRow(name).map(this::placement);
+        return poolRow(name).filter(Directory::isPool).map(this::placement);
+    }
+
+    /** Every shard that the pool has ever had, by number. */
+    public List<Placement> shardsOf(String pool) {
+        return poolRow(pool).stream()
+                .flatMap(this::shardRows)
+                .map(this::placement)
+                .toList();
+    }
+
+    private Stream<PoolRow> shardRows(PoolRow pool) {
+        return pool.getSettings().getShardsList().stream()
+                .map(shard -> poolRow(Shards.group(pool.getSettings().getName(), shard.getNumber()))
+                        .orElseThrow());
+    }
+
+    /** The shards that the pool has, or is about to get. A pool with one log counts as one. */
+    public static int shardCount(PoolRow pool) {
+        return Math.max(pool.getWantedShards(), new ShardTree(pool).buckets());
+    }
+
+    public static boolean isPool(PoolRow row) {
+        return !row.getSettings().hasShard();
     }
 
     public List<Placement> pools() {
+        return pools.values().stream()
+                .filter(Directory::isPool)
+                .map(this::placement)
+                .toList();
+    }
+
+    /** Pools and shards. */
+    public List<Placement> groups() {
         return pools.values().stream().map(this::placement).toList();
     }
 
@@ -96,7 +130,7 @@ public final class Directory {
         return Optional.ofNullable(pools.get(name));
     }
 
-    /** By name. */
+    /** By name, with those of shards. */
     public Collection<PoolRow> poolRows() {
         return List.copyOf(pools.values());
     }
@@ -132,16 +166,39 @@ public final class Directory {
     }
 
     Placement placement(PoolRow pool) {
-        var holders = pool.getReplicasList().stream()
-                .map(id -> new Layout.Holder(id, node(id).orElseThrow().mqtt()))
-                .toList();
         boolean releasing = pool.getMove().getStage() == Move.Stage.RELEASING;
         return new Placement(
                 pool.getSettings(),
-                new Layout(pool.getLayoutVersion(), holders),
+                layout(pool),
                 pool.getFoundersList(),
                 releasing ? pool.getReplicasList() : hosts(pool),
                 pool.getDepartedFoundersList());
+    }
+
+    private Layout layout(PoolRow group) {
+        PoolRow pool = poolRow(Shards.poolOf(group.getSettings().getName())).orElse(group);
+        if (pool.getSettings().getShardsCount() == 0) {
+            return new Layout(pool.getLayoutVersion(), holders(pool));
+        }
+        var tree = new ShardTree(pool);
+        List<PoolRow> shards = shardRows(pool).toList();
+        List<Layout.Holder> poolReplicas = holders(pool);
+        var buckets = IntStream.range(0, tree.buckets())
+                .mapToObj(bucket -> tree.ownerOf(bucket)
+                        .map(shard -> Layout.Bucket.heldBy(
+                                shard.getNumber(),
+                                holders(shards.get(shard.getNumber())),
+                                Shards.localSlot(shard, bucket)))
+                        .orElseGet(() -> Layout.Bucket.heldBy(Shards.NONE, poolReplicas, bucket)))
+                .toList();
+        long version = shards.stream().mapToLong(PoolRow::getLayoutVersion).reduce(pool.getLayoutVersion(), Math::max);
+        return new Layout(version, holders(group), poolReplicas, buckets);
+    }
+
+    private List<Layout.Holder> holders(PoolRow group) {
+        return group.getReplicasList().stream()
+                .map(id -> new Layout.Holder(id, node(id).orElseThrow().mqtt()))
+                .toList();
     }
 
     Delta since(long known) {

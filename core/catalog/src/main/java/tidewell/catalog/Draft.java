@@ -121,7 +121,15 @@ final class Draft {
         return Optional.of(delta.build());
     }
 
+    private void describeShards(PoolRow.Builder pool) {
+        if (pool.getSettings().getShardsCount() > 0) {
+            var tree = new ShardTree(pool.build());
+            tree.shards().forEach(shard -> tree.describe(shard, pool(tree.group(shard))));
+        }
+    }
+
     private Delta.Builder directoryDelta() {
+        List.copyOf(pools.values()).forEach(this::describeShards);
         var delta = Delta.newBuilder().setSince(version() - 1).setVersion(version());
         nodes.values().forEach(delta::addNodes);
         pools.values().forEach(delta::addPools);

@@ -8,11 +8,14 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.Envelope;
+import tidewell.catalog.wire.Page;
 import tidewell.catalog.wire.PageQuery;
 import tidewell.catalog.wire.Pages;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.Clock;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 
 /** Tells the node what the directory asks of it, and fetches the units of its own pools and no others. */
@@ -25,7 +28,11 @@ final class Hosting {
 
     private static final class Hosted {
         final Map<Integer, Units> pages = new HashMap<>();
+        PoolSettings settings = PoolSettings.getDefaultInstance();
+
+        /** The pool's row, for a shard too. */
         PoolRow row = PoolRow.getDefaultInstance();
+
         long definedVersion;
         long retryAtMillis = Long.MIN_VALUE;
 
@@ -69,7 +76,8 @@ final class Hosting {
             if (Directory.hosts(row).contains(self)) {
                 var pool = pools.computeIfAbsent(name, _ -> new Hosted());
                 var placement = directory.placement(row);
-                pool.row = row;
+                pool.settings = row.getSettings();
+                pool.row = directory.poolRow(Shards.poolOf(name)).orElseThrow();
                 if (!placement.equals(pool.placement)) {
                     pool.placement = placement;
                     host.host(placement);
@@ -95,15 +103,22 @@ final class Hosting {
         for (var page : answer.getPagesList()) {
             var pool = pools.get(page.getPool());
             if (pool != null && page.getVersion() > pool.versionOf(page.getIndex())) {
-                pool.pages.put(
-                        page.getIndex(),
-                        new Units(
-                                page.getVersion(),
-                                Contents.rows(page).map(UnitRow::getUnit).toList()));
+                pool.pages.put(page.getIndex(), new Units(page.getVersion(), units(page, pool.settings)));
                 pool.retryAtMillis = Long.MIN_VALUE;
             }
         }
         tick();
+    }
+
+    private static List<Unit> units(Page page, PoolSettings log) {
+        return Contents.rows(page)
+                .map(UnitRow::getUnit)
+                .map(unit -> log.hasShard()
+                        ? unit.toBuilder()
+                                .setSlot(Shards.localSlot(log.getShard(), unit.getSlot()))
+                                .build()
+                        : unit)
+                .toList();
     }
 
     private void fetch(Hosted pool) {
@@ -112,7 +127,11 @@ final class Hosting {
         if (pool.definedVersion == row.getDefinitionVersion()) {
             return;
         }
-        var indexes = IntStream.range(0, row.getPageVersionsCount()).boxed().toList();
+        var tree = new ShardTree(row);
+        int slots = tree.slotsKnownTo(Shards.numberOf(pool.settings.getName()));
+        var indexes = IntStream.range(0, Math.ceilDiv(slots, Contents.PAGE_SLOTS))
+                .boxed()
+                .toList();
         var missing = indexes.stream()
                 .filter(index -> pool.versionOf(index) < row.getPageVersions(index))
                 .limit(MAX_PAGES_A_QUERY)
@@ -121,6 +140,9 @@ final class Hosting {
             pool.retryAtMillis = clock.nowMillis() + RETRY_MILLIS;
             var query =
                     PageQuery.newBuilder().setPool(row.getSettings().getName()).addAllIndexes(missing);
+            if (pool.settings.hasShard()) {
+                query.setShard(pool.settings.getShard());
+            }
             post.send(
                     sources.get(Math.floorMod(source, sources.size())),
                     Envelope.newBuilder().setPageQuery(query));
@@ -129,7 +151,7 @@ final class Hosting {
             var units = indexes.stream()
                     .flatMap(index -> Objects.requireNonNull(pool.pages.get(index)).units().stream())
                     .toList();
-            host.define(pool.definedVersion, row.getSettings(), units);
+            host.define(pool.definedVersion, pool.settings, tree.asEnrolledBy(pool.settings, units));
         }
     }
 }

@@ -49,6 +49,9 @@ public final class Loads {
     }
 
     static long weight(PoolRowOrBuilder pool) {
+        if (pool.getSettings().getShardsCount() > 0) {
+            return POOL_OVERHEAD;
+        }
         long units = pool.getSlots() == 0 ? pool.getSettings().getSoldW() / SOLD_WATTS_PER_UNIT : pool.getUnits();
         return POOL_OVERHEAD + units + DIRECT_SURCHARGE * pool.getDirectUnits();
     }
@@ -126,7 +129,8 @@ public final class Loads {
     /** A direct unit links to each holder of its shard, and those are a majority of the replicas. */
     private static long socketsPerReplica(PoolRowOrBuilder pool) {
         int replicas = pool.getWantedReplicas();
-        return Math.ceilDiv((long) pool.getDirectUnits() * (replicas / 2 + 1), replicas);
+        long units = pool.getSettings().getShardsCount() > 0 ? 0 : pool.getDirectUnits();
+        return Math.ceilDiv(units * (replicas / 2 + 1), replicas);
     }
 
     /** The pool's replicas once the one that is being copied has its place in the layout. */

@@ -26,16 +26,16 @@ final class PoolEditor {
     private final int defaultReplicas;
     private final Directory directory;
     private final Set<Integer> homes;
-    private final Set<Integer> absent;
+    private final Census census;
 
     /** A pool's name is also its folder's, and some file systems ignore letter case. */
     private final Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-    PoolEditor(Draft draft, Tally tally, int defaultReplicas, Set<Integer> absent) {
+    PoolEditor(Draft draft, Tally tally, int defaultReplicas, Census census) {
         this.draft = draft;
         this.tally = tally;
         this.defaultReplicas = defaultReplicas;
-        this.absent = absent;
+        this.census = census;
         directory = draft.base().directory();
         homes = directory.nodeRows().stream()
                 .filter(Directory::stays)
@@ -56,7 +56,7 @@ final class PoolEditor {
             }
             directory.poolRow(name).ifPresentOrElse(pool -> change(pool, edit), () -> created.add(create(edit)));
         }
-        if (directory.poolRows().size() + created.size() > tidewell.input.PoolRow.MAX_POOLS) {
+        if (spellings.size() > tidewell.input.PoolRow.MAX_POOLS) {
             throw Tally.refusal(0, "a cluster holds at most " + tidewell.input.PoolRow.MAX_POOLS + " pools.");
         }
         // Any later pool may be one that the backup lacked, so a restore's leap passes on to them all.
@@ -65,7 +65,7 @@ final class PoolEditor {
                 .reduce(request.getLeap(), Math::max);
         created.forEach(pool -> pool.getSettingsBuilder().setLeap(leap));
         address(edits, created);
-        place(created);
+        place(withShards(created));
     }
 
     private PoolRow.Builder create(PoolEdit edit) {
@@ -88,6 +88,7 @@ final class PoolEditor {
                 .setSettings(merged(Pools.defaults(name, 0), edit))
                 .setWantedReplicas(replicas(edit, possible))
                 .setCommonAddress(edit.getCommonAddress())
+                .setWantedShards(edit.getShards())
                 .setDefinitionVersion(draft.version())
                 .setLayoutVersion(draft.version());
     }
@@ -116,18 +117,32 @@ final class PoolEditor {
                 .forEach(pool -> pool.setCommonAddress(free.nextInt()));
     }
 
+    /** A pool that is known to become large is split before it has any unit, which spares it the handing over. */
+    private List<PoolRow.Builder> withShards(List<PoolRow.Builder> created) {
+        var groups = new ArrayList<>(created);
+        for (var pool : created) {
+            if (pool.getWantedShards() > 1 && census.allKnowShards(directory)) {
+                groups.addAll(Splits.split(draft, pool.getSettings().getName(), pool.getWantedShards()));
+            }
+        }
+        return groups;
+    }
+
     private void place(List<PoolRow.Builder> created) {
         var loads = new Loads(directory);
-        var present = homes.stream().filter(node -> !absent.contains(node)).collect(Collectors.toSet());
+        var present =
+                homes.stream().filter(node -> !census.absent().contains(node)).collect(Collectors.toSet());
         created.sort(Comparator.comparingLong(Loads::weight).reversed());
         for (var pool : created) {
             var nodes = loads.place(pool, present.size() >= pool.getWantedReplicas() ? present : homes);
-            if (!Collections.disjoint(nodes, absent)) {
+            if (!Collections.disjoint(nodes, census.absent())) {
                 tally.warn("pool %s starts only once all of nodes %s run"
                         .formatted(pool.getSettings().getName(), nodes));
             }
             pool.addAllFounders(nodes).addAllReplicas(nodes);
-            tally.changed("created", () -> "create " + pool.getSettings().getName() + " on nodes " + nodes);
+            if (!pool.getSettings().hasShard()) {
+                tally.changed("created", () -> "create " + pool.getSettings().getName() + " on nodes " + nodes);
+            }
         }
     }
 
@@ -142,11 +157,16 @@ final class PoolEditor {
         differences.note("replicas", pool.getWantedReplicas(), replicas);
         int address = edit.hasCommonAddress() ? edit.getCommonAddress() : pool.getCommonAddress();
         differences.note("common_address", pool.getCommonAddress(), address);
+        int shards = Directory.shardCount(pool);
+        differences.note("shards", shards, Math.max(shards, edit.getShards()));
         if (differences.none()) {
             tally.unchanged();
             return;
         }
         var changed = draft.pool(old.getName()).setWantedReplicas(replicas).setCommonAddress(address);
+        if (edit.getShards() > shards) {
+            changed.setWantedShards(edit.getShards());
+        }
         if (!settings.equals(old)) {
             changed.setSettings(settings).setDefinitionVersion(draft.version());
         }

@@ -12,6 +12,7 @@ import tidewell.catalog.wire.ReplicaReport;
  * @param whole it holds every sealed segment
  * @param enrolmentVersion the version of the last definition that it has applied
  * @param answering the units that it hears, itself or through other holders
+ * @param epoch the newest that it has applied
  */
 public record ReplicaView(
         String pool,
@@ -21,7 +22,8 @@ public record ReplicaView(
         boolean ready,
         boolean whole,
         long enrolmentVersion,
-        int answering) {
+        int answering,
+        long epoch) {
 
     ReplicaReport report() {
         return ReplicaReport.newBuilder()
@@ -33,6 +35,7 @@ public record ReplicaView(
                 .setWhole(whole)
                 .setEnrolmentVersion(enrolmentVersion)
                 .setAnswering(answering)
+                .setEpoch(epoch)
                 .build();
     }
 }

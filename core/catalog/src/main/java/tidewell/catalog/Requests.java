@@ -15,7 +15,7 @@ final class Requests {
         var outcome = tally.outcome();
         var contents = draft.base();
         switch (request.getKindCase()) {
-            case POOLS -> new PoolEditor(draft, tally, defaultReplicas, census.absent()).apply(request.getPools());
+            case POOLS -> new PoolEditor(draft, tally, defaultReplicas, census).apply(request.getPools());
             case UNITS -> new UnitEditor(draft, tally, request.getUnits()).apply();
             case NODES -> new NodeEditor(draft, tally).apply(request.getNodes());
             case FIND_UNIT ->

@@ -11,6 +11,9 @@ final class Transfers {
     /** The longest hold that an agent accepts, and a second for clocks that run at different rates. */
     private static final long HOLD_MILLIS = 10_000 + 1_000;
 
+    /** From the commit of a unit's retirement until none of that log's commands can move it. */
+    static final long QUIET_AFTER_MILLIS = PoolSetting.MAX_FENCE_MILLIS + HOLD_MILLIS;
+
     /** The old pool's log was seen, at this time, to hold every retirement up to this version of the catalog. */
     private record Confirmation(long version, long atMillis) {}
 
@@ -25,7 +28,7 @@ final class Transfers {
                 if (pool.getTransfers() > 0 && retirementsLogged(pool, census)) {
                     confirmations.put(name, new Confirmation(directory.version(), census.nowMillis()));
                 }
-            } else if (census.nowMillis() - confirmation.atMillis() >= PoolSetting.MAX_FENCE_MILLIS + HOLD_MILLIS) {
+            } else if (census.nowMillis() - confirmation.atMillis() >= QUIET_AFTER_MILLIS) {
                 confirmations.remove(name);
                 draft.base()
                         .units(pool, 0)

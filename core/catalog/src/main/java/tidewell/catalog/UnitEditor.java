@@ -114,7 +114,12 @@ final class UnitEditor {
     }
 
     private void apply(UnitEdit edit) {
-        if (edit.hasPool() && draft.base().directory().poolRow(edit.getPool()).isEmpty()) {
+        if (edit.hasPool()
+                && draft.base()
+                        .directory()
+                        .poolRow(edit.getPool())
+                        .filter(Directory::isPool)
+                        .isEmpty()) {
             throw refusal(edit, unknownPool(edit.getPool()));
         }
         if (edit.getSuperseded()) {
@@ -138,6 +143,7 @@ final class UnitEditor {
 
     private String unknownPool(String name) {
         String fix = draft.base().directory().poolRows().stream()
+                .filter(Directory::isPool)
                 .map(pool -> pool.getSettings().getName())
                 .filter(name::equalsIgnoreCase)
                 .findFirst()

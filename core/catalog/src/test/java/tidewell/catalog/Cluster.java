@@ -125,6 +125,7 @@ public final class Cluster {
                     true,
                     whole,
                     stalled.contains(pool) ? 0 : defined.getOrDefault(pool, 0L),
+                    0,
                     0);
         }
     }

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
+import tidewell.catalog.Directory;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
@@ -58,6 +59,7 @@ public final class ClusterPlant implements Plant {
     @Override
     public List<Pool> pools() {
         return catalog.directory().poolRows().stream()
+                .filter(Directory::isPool)
                 .map(row -> new Pool(row.getCommonAddress(), row.getSettings()))
                 .toList();
     }

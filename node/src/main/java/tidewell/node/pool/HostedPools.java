@@ -128,7 +128,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.ready(premises.clock().nowMillis()),
                 seen.whole(),
                 seen.pool().map(PoolStatus::enrolmentVersion).orElse(0L),
-                seen.pool().map(status -> status.figures().answering()).orElse(0));
+                seen.pool().map(status -> status.figures().answering()).orElse(0),
+                seen.pool().map(PoolStatus::epoch).orElse(0L));
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
+import tidewell.catalog.Directory;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.PoolSetting;
 import tidewell.catalog.wire.CatalogRequest;
@@ -92,6 +93,7 @@ public final class CatalogApi {
 
     private Response listPools(Request request) {
         var pools = catalog.directory().poolRows().stream()
+                .filter(Directory::isPool)
                 .filter(pool -> request.identity().mayRead(pool.getSettings().getName()))
                 .map(CatalogApi::json)
                 .toList();
@@ -146,6 +148,7 @@ public final class CatalogApi {
                 ask(question().setListUnits(UnitQuery.newBuilder().setPool(name).setFromSlot(from)), "");
         var pool = catalog.directory()
                 .poolRow(name)
+                .filter(Directory::isPool)
                 .orElseThrow(() -> HttpException.notFound(
                         "there is no pool " + TextFiles.quote(name) + ". See `tidewell pools list`."));
         int next = from + found.getUnitsCount();

@@ -1,0 +1,86 @@
+package tidewell.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.PoolEdits;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.Unit;
+
+class ShardingTest {
+    @TempDir
+    Path root;
+
+    private static CatalogRequest.Builder pool(int shards) {
+        return CatalogRequest.newBuilder()
+                .setPools(PoolEdits.newBuilder().addEdits(Edits.pool("p0", 1000).setShards(shards)));
+    }
+
+    private Cluster cluster(int nodes, int shards, int units) {
+        var cluster = new Cluster(root, nodes, 1);
+        cluster.run(3_000);
+        cluster.insist(0, pool(shards));
+        cluster.insist(0, Edits.fleet(units, 1));
+        cluster.run(2_000);
+        return cluster;
+    }
+
+    /** For each unit that some node has been told is active, the group. It fails if there are two. */
+    private static Map<String, String> steeredBy(Cluster cluster) {
+        var groups = new HashMap<String, String>();
+        for (var node : cluster.nodes()) {
+            node.units.forEach((group, units) -> units.stream()
+                    .filter(unit -> unit.getStanding() == Unit.Standing.ACTIVE)
+                    .forEach(unit ->
+                            assertThat(groups.put(unit.getName(), group)).isIn(null, group)));
+        }
+        return groups;
+    }
+
+    @Test
+    void eachUnitIsInOneShardUnderADenseSlot() {
+        var cluster = cluster(6, 5, 3_000);
+        List<Placement> shards = cluster.directory().shardsOf("p0");
+        assertThat(steeredBy(cluster)).hasSize(3_000).containsEntry("u1032", "p0~2");
+        assertThat(cluster.directory().pools()).extracting(Placement::pool).containsExactly("p0");
+        assertThat(shards).hasSize(5).allSatisfy(shard -> {
+            var units = Objects.requireNonNull(
+                    cluster.node(shard.replicas().getFirst()).units.get(shard.pool()));
+            assertThat(units.stream().map(Unit::getSlot))
+                    .isEqualTo(IntStream.range(0, 600).boxed().toList());
+            assertThat(shard.settings().getSoldW()).isEqualTo(200_000);
+        });
+        assertThat(cluster.nodes()).allSatisfy(node -> assertThat(node.hosted).hasSizeBetween(2, 4));
+    }
+
+    @Test
+    void everyGroupGivesUnitsTheSameDirections() {
+        var directory = cluster(6, 5, 100).directory();
+        Placement pool = directory.pool("p0").orElseThrow();
+        for (Placement shard : directory.shardsOf("p0")) {
+            int number = Shards.numberOf(shard.pool());
+            Layout.Bucket bucket = pool.layout().buckets().get(number);
+            assertThat(shard.directions()).isEqualTo(pool.directions());
+            assertThat(bucket.shard()).isEqualTo(number);
+            assertThat(bucket.holders()).hasSize(2).isSubsetOf(shard.layout().replicas());
+        }
+    }
+
+    @Test
+    void aShardIsNoPoolToEnrolIn() {
+        var cluster = cluster(3, 3, 10);
+        var outcome = cluster.insist(0, Edits.units(List.of(Edits.unit("x", "p0~1")).stream()));
+        assertThat(outcome.getStatus()).isEqualTo(Outcome.Status.INVALID);
+        assertThat(cluster.directory().pool("p0~1")).isEmpty();
+    }
+}
