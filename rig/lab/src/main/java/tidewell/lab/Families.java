@@ -31,6 +31,14 @@ record Families(int units, int pools, @Nullable Path signal) {
         return List.copyOf(BUILT_IN.keySet());
     }
 
+    /** The families that a name such as {@code real-*} stands for. Any other name stands for itself. */
+    static List<String> matching(String name) {
+        List<String> found = names().stream()
+                .filter(family -> name.endsWith("*") && family.startsWith(name.substring(0, name.length() - 1)))
+                .toList();
+        return found.isEmpty() ? List.of(name) : found;
+    }
+
     /** A file is run as it is written, and only a family takes the seed, the size and the signal. */
     List<PoolCase> cases(String name, long seed) {
         Yaml family = BUILT_IN.get(name);

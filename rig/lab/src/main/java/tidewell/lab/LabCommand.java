@@ -69,7 +69,11 @@ public final class LabCommand implements Subcommand, Runnable {
         requireWithin("--threads", threads, MAX_THREADS);
         List<Contender> contenders =
                 plannerNames.stream().map(LabCommand::contender).toList();
-        List<String> chosen = names.isEmpty() ? Families.names() : names;
+        List<String> chosen = names.isEmpty()
+                ? Families.names()
+                : names.stream()
+                        .flatMap(name -> Families.matching(name).stream())
+                        .toList();
         var families = new Families(units, pools, signal);
         chosen.forEach(name -> families.cases(name, firstSeed));
         PrintWriter out = spec.commandLine().getOut();

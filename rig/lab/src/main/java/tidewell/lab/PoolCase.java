@@ -16,7 +16,13 @@ import tidewell.simulator.Fleet;
 
 /** One pool of a scenario. Pools share nothing, so each is tried alone. Its events come {@code shiftSeconds} late. */
 record PoolCase(
-        long seed, PoolRow pool, List<SimUnit> units, List<Target> targets, List<Event> events, double shiftSeconds) {
+        long seed,
+        PoolRow pool,
+        int deadlineMillis,
+        List<SimUnit> units,
+        List<Target> targets,
+        List<Event> events,
+        double shiftSeconds) {
 
     /**
      * The pools that have units and targets. Each one's events are moved by its own draw of up to
@@ -34,6 +40,7 @@ record PoolCase(
         return new PoolCase(
                 seed,
                 pool,
+                scenario.deadlineMillis(pool.name()),
                 scenario.fleet().stream()
                         .filter(unit -> unit.nameplate().pool().equals(pool.name()))
                         .toList(),
@@ -53,15 +60,21 @@ record PoolCase(
     }
 
     long longestReportMillis() {
-        return 500;
+        return Math.round(units.stream()
+                .mapToDouble(unit -> unit.hardware().reportMillis())
+                .max()
+                .orElse(0));
     }
 
     PoolSettings settings() {
-        return Pools.defaults(pool.name(), pool.soldWatts());
+        return Pools.defaults(pool.name(), pool.soldWatts()).toBuilder()
+                .setPeriodMs(Scenario.periodMillis(targets))
+                .setDeadlineMs(deadlineMillis)
+                .build();
     }
 
     PoolScore judge(Recording recording) {
-        return PoolScore.judge((double) pool.soldWatts() / 1e3, targets, recording.power());
+        return PoolScore.judge((double) pool.soldWatts() / 1e3, deadlineMillis, targets, recording.power());
     }
 
     /** How far the target moves in all, from rest and back to it. */

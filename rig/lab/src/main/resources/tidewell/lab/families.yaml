@@ -168,3 +168,122 @@ long-stall:
   events:
     - {at_s: 30, do: delay, units: {share: 1}, delay_s: 1, for_s: 10}
     - {at_s: 70, do: delay, units: {share: 1}, delay_s: 2, for_s: 10}
+
+# One property of real hardware at a time, on every unit.
+each-meter-1s: {columns: {sim_meter_ms: 1000}}
+each-meter-1s-late: {columns: {sim_meter_ms: 1000, meter_lag_ms: 500}}
+each-meter-2s: {columns: {sim_meter_ms: 2000}}
+each-meter-3s-late: {columns: {sim_meter_ms: 3000, meter_lag_ms: 1500}}
+each-meter-step: {columns: {sim_meter_step_w: 200}}
+each-meter-gain: {columns: {sim_meter_gain: 1.01}}
+each-report-2s: {columns: {sim_report_ms: 2000}}
+each-report-5s: {columns: {sim_report_ms: 5000}}
+each-cycle: {columns: {sim_cycle_ms: 1000}}
+each-ringing: {columns: {sim_overshoot_pct: 30}}
+each-minimum: {columns: {sim_min_w: 500}}
+each-minimum-low:
+  columns: {sim_min_w: 500}
+  activations: [{from_s: 0, to_s: 60, level: 0.1}, {from_s: 60, to_s: 120, level: -0.05}]
+each-rounding: {columns: {sim_step_w: 200}}
+each-reversal: {columns: {sim_reverse_ms: 2000}}
+each-reversal-20s: {columns: {sim_reverse_ms: 20000}}
+each-sleep: {columns: {sim_wake_ms: 20000, sim_house_kw: 0}}
+each-gap-5s: {columns: {command_gap_ms: 5000}}
+each-gap-10s: {columns: {command_gap_ms: 10000}}
+
+# Eight makers' hardware, mixed.
+real-calm: {hardware: real}
+real-sharp: {hardware: real, shape: sharp}
+real-three-failures:
+  hardware: real
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events:
+    - {at_s: 38, do: freeze, units: {maker: m3}, for_s: 45}
+    - {at_s: 41.3, do: silence, units: {maker: m1}, for_s: 30}
+    - {at_s: 44.7, do: drain, units: {maker: m3}, to_pct: 1}
+    - {at_s: 50.7, do: pause, node: 0, for_s: 10}
+real-outages:
+  hardware: real
+  activations: [{from_s: 35, to_s: 100, level: 0.9}]
+  events:
+    - {at_s: 20, do: silence, units: {maker: m2}, for_s: 12}
+    - {at_s: 50, do: silence, units: {maker: m1}, for_s: 15}
+    - {at_s: 80, do: silence, units: {share: 0.15}, for_s: 15}
+real-blinks:
+  hardware: real
+  activations: [{from_s: 10, to_s: 120, level: 0.8}]
+  events:
+    - {at_s: 35, do: silence, units: {share: 1}, for_s: 1}
+    - {at_s: 55, do: silence, units: {share: 1}, direction: up, for_s: 3}
+    - {at_s: 75, do: silence, units: {maker: m2}, for_s: 2}
+    - {at_s: 95, do: pause, node: 0, for_s: 10}
+real-trips:
+  hardware: real
+  duration_s: 180
+  activations: [{from_s: 15, to_s: 180, level: 0.85}]
+  events:
+    - {at_s: 30.3, do: trip, units: {share: 0.02, draw: 1}, for_s: 10}
+    - {at_s: 55.1, do: trip, units: {share: 0.05, draw: 2}, for_s: 10}
+    - {at_s: 80.9, do: trip, units: {share: 0.1, draw: 3}, for_s: 10}
+    - {at_s: 105.5, do: trip, units: {share: 0.15, draw: 4}, for_s: 10}
+    - {at_s: 130.2, do: trip, units: {share: 0.05, draw: 5}, for_s: 10}
+    - {at_s: 155.7, do: trip, units: {share: 0.1, draw: 6}, for_s: 10}
+polled-cloud:
+  period_s: 4
+  deadline_s: 30
+  duration_s: 240
+  columns: {sim_report_ms: 5000, sim_cycle_ms: 5000}
+
+# Losses that the reserve, the holds and the failover must cover.
+loss-trips:
+  duration_s: 180
+  activations: [{from_s: 15, to_s: 180, level: 0.85}]
+  events:
+    - {at_s: 30.3, do: trip, units: {share: 0.02, draw: 1}, for_s: 10}
+    - {at_s: 55.1, do: trip, units: {share: 0.05, draw: 2}, for_s: 10}
+    - {at_s: 80.9, do: trip, units: {share: 0.1, draw: 3}, for_s: 10}
+    - {at_s: 105.5, do: trip, units: {share: 0.15, draw: 4}, for_s: 10}
+    - {at_s: 130.2, do: trip, units: {share: 0.05, draw: 5}, for_s: 10}
+    - {at_s: 155.7, do: trip, units: {share: 0.1, draw: 6}, for_s: 10}
+loss-trips-and-silences:
+  duration_s: 180
+  activations: [{from_s: 15, to_s: 180, level: 0.85}]
+  events:
+    - {at_s: 30.3, do: trip, units: {share: 0.1, draw: 1}, for_s: 10}
+    - {at_s: 55.1, do: silence, units: {share: 0.1, draw: 2}, for_s: 10}
+    - {at_s: 80.9, do: trip, units: {share: 0.1, draw: 3}, for_s: 10}
+    - {at_s: 105.5, do: trip, units: {share: 0.15, draw: 4}, for_s: 10}
+    - {at_s: 130.2, do: silence, units: {share: 0.15, draw: 5}, for_s: 10}
+    - {at_s: 155.7, do: silence, units: {share: 0.1, draw: 6}, for_s: 10}
+loss-of-quick-makers:
+  nameplate_ratio: 1.5
+  quick_makers: 2
+  duration_s: 140
+  activations: [{from_s: 0, to_s: 140, level: 0.9}]
+  events:
+    - {at_s: 20, do: silence, units: {maker: m1}, for_s: 8}
+    - {at_s: 40, do: silence, units: {maker: m2}, for_s: 8}
+    - {at_s: 60, do: disconnect, units: {maker: m1}, for_s: 8}
+    - {at_s: 80, do: trip, units: {maker: m2}, for_s: 8}
+    - {at_s: 100, do: silence, units: {maker: m1}, for_s: 8}
+    - {at_s: 120, do: silence, units: {maker: m2}, for_s: 8}
+loss-in-a-tight-fleet:
+  duration_s: 150
+  nameplate_ratio: 1.35
+  activations: [{from_s: 20, to_s: 130, level: 1}]
+  events:
+    - {at_s: 31.3, do: silence, units: {maker: m1}, for_s: 25}
+    - {at_s: 80.7, do: silence, units: {maker: m2}, for_s: 25}
+loss-of-coordinators:
+  duration_s: 210
+  shape: sharp
+  events:
+    - {at_s: 19.95, do: kill, node: 0, for_s: 6}
+    - {at_s: 42.01, do: pause, node: 0, for_s: 6}
+    - {at_s: 63.6, do: partition, node: 0, for_s: 6}
+    - {at_s: 85.8, do: kill, node: 0, for_s: 6}
+    - {at_s: 108.3, do: pause, node: 0, for_s: 6}
+    - {at_s: 129.95, do: partition, node: 0, for_s: 6}
+    - {at_s: 152.01, do: kill, node: 0, for_s: 6}
+    - {at_s: 173.6, do: pause, node: 0, for_s: 6}
+    - {at_s: 195.8, do: partition, node: 0, for_s: 6}
