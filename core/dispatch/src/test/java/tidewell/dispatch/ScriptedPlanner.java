@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import tidewell.planner.Aggregate;
 import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
@@ -78,6 +79,12 @@ final class ScriptedPlanner implements Planner {
     @Override
     public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
         return outlook;
+    }
+
+    @Override
+    public Aggregate aggregate(long nowMillis) {
+        var none = new Aggregate.Side(0, 0, 0);
+        return new Aggregate(none, none, 0, List.of(), 0);
     }
 
     @Override

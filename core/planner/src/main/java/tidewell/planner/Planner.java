@@ -58,6 +58,9 @@ public interface Planner {
     /** Asked every 100 ms of each recent epoch until it is met, or until its deadline leaves just time for a notice. */
     Outlook outlook(long epoch, long nowMillis, boolean lastCall);
 
+    /** The sums by which a coordinator shares a target among shards. They may be half a second old. */
+    Aggregate aggregate(long nowMillis);
+
     /** Asked about once a second, for the people who watch the pool. */
     Figures figures(long nowMillis);
 }

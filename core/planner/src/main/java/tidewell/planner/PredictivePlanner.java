@@ -4,10 +4,7 @@ import java.nio.FloatBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import tidewell.planner.control.Allocator;
-import tidewell.planner.control.Course;
-import tidewell.planner.control.Forecast;
-import tidewell.planner.control.Holds;
+import tidewell.planner.control.Controller;
 import tidewell.planner.control.Survey;
 import tidewell.planner.control.Targets;
 import tidewell.planner.control.UnitTable;
@@ -37,21 +34,7 @@ final class PredictivePlanner implements Planner {
      */
     private static final double LONGEST_STALL_SECONDS = 0.7;
 
-    private static final double LEAST_REVISION_GAP_SECONDS = 0.12;
-    private static final double AHEAD_OF_TARGET_SECONDS = 0.22;
     private static final double CALM_SURVEY_SECONDS = 0.25;
-
-    /** About twenty times what a survey costs, so that those of a very large pool leave its thread time for reports. */
-    private static final double SURVEY_GAP_SECONDS_PER_UNIT = 1.5e-6;
-
-    /** A unit that is out of reach costs a survey as much as this many others. */
-    private static final int OUT_OF_REACH_COST = 4;
-
-    /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
-    private static final double ALARM_BANDS = 0.15;
-
-    /** After a move of this many bands the pool is watched closely. */
-    private static final double LARGE_MOVE_BANDS = 5;
 
     /** An outlook before the last call may rest on a survey this old. */
     private static final double OUTLOOK_SURVEY_SECONDS = 0.55;
@@ -78,14 +61,14 @@ final class PredictivePlanner implements Planner {
     private final Response.Prediction prediction = new Response.Prediction();
     private final ReportBatch batch = new ReportBatch(units, table, this::read);
     private final Survey survey;
-    private final Allocator allocator;
+    private final Controller controller;
 
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private boolean started;
     private long originMillis;
     private double heardSeconds = Double.NEGATIVE_INFINITY;
     private double commandedSeconds = Double.NEGATIVE_INFINITY;
-    private double roundSeconds = Double.NEGATIVE_INFINITY;
+
     private double ledSeconds = Double.NEGATIVE_INFINITY;
     private double reckonedSeconds = Double.NEGATIVE_INFINITY;
     private boolean surveyOutdated;
@@ -93,12 +76,9 @@ final class PredictivePlanner implements Planner {
     /** How far the readings since the last survey were from their predictions, summed. */
     private double surprisedWatts;
 
-    /** Whether the last survey found the pool off its course. */
-    private boolean offCourse;
-
     PredictivePlanner(Substitution substitution) {
         survey = new Survey(substitution, table);
-        allocator = new Allocator(survey, targets, delays);
+        controller = new Controller(survey, targets, suddenLoss, makers, delays);
     }
 
     @Override
@@ -106,7 +86,7 @@ final class PredictivePlanner implements Planner {
         batch.read();
         this.settings = settings;
         delays.settings(settings);
-        allocator.sold(settings.getSoldW());
+        controller.settings(settings);
         surveyOutdated = true;
         for (Unit unit : changed) {
             while (units.size() <= unit.getSlot()) {
@@ -162,6 +142,7 @@ final class PredictivePlanner implements Planner {
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
         batch.read();
         commandedSeconds = seconds(nowMillis);
+        controller.committed(commandedSeconds);
         table.inUse(commandedSeconds < ledSeconds + LEADS_SECONDS);
         delays.sent(setpoints.getFenceMs(), commandedSeconds);
         bounds.commands.committed(stamp, commandedSeconds);
@@ -221,11 +202,7 @@ final class PredictivePlanner implements Planner {
         }
         lead(nowSeconds);
         survey(nowSeconds, 0);
-        // Renewals would only delay a new target's commands, unless they are late already.
-        boolean round = nowSeconds > roundSeconds + 1.5 * Holds.ROUND_SECONDS;
-        var course = new Course(survey, targets, suddenLoss);
-        offCourse = course.scale() > LARGE_MOVE_BANDS;
-        return finish(allocator.first(course, round), round);
+        return controller.plan();
     }
 
     @Override
@@ -237,59 +214,23 @@ final class PredictivePlanner implements Planner {
         lead(nowSeconds);
         batch.read();
         bounds.commands.coordinating(nowSeconds);
-        boolean round = isRoundDue(nowSeconds);
-        if (!round && !isWorthALook(nowSeconds)) {
+        makers.judge(listenedSeconds(nowSeconds));
+        if (!controller.wantsSurvey(nowSeconds, surprisedWatts)) {
             return Optional.empty();
         }
         survey(nowSeconds, 0);
-        var course = new Course(survey, targets, suddenLoss);
-        offCourse = course.needsSteering();
-        boolean renewing = round || survey.isUrgent();
-        if (!renewing && !offCourse) {
-            return Optional.empty();
-        }
-        return allocator
-                .correction(course, round, renewing)
-                .map(plan -> finish(plan, round))
-                .filter(plan -> plan.setpoints().getSlotsCount() > 0);
+        return controller.revise();
+    }
+
+    @Override
+    public Aggregate aggregate(long nowMillis) {
+        survey(seconds(nowMillis), OUTLOOK_SURVEY_SECONDS);
+        return survey.aggregate(delays.wantedFenceMillis());
     }
 
     private void lead(double nowSeconds) {
         ledSeconds = nowSeconds;
         table.inUse(true);
-    }
-
-    /**
-     * A successor waits out the fence from the last revision, so each must leave the holds long enough for that. The
-     * next target's first revision renews nothing, and a round goes just ahead of it instead.
-     */
-    private boolean isRoundDue(double nowSeconds) {
-        double untilTargetSeconds = targets.newest().dueSeconds + settings.getPeriodMs() / 1e3 - nowSeconds;
-        boolean targetNear = untilTargetSeconds > 0 && untilTargetSeconds < AHEAD_OF_TARGET_SECONDS;
-        double gapSeconds = targetNear ? AHEAD_OF_TARGET_SECONDS : Holds.ROUND_SECONDS - Forecast.STEP_SECONDS / 2;
-        return nowSeconds > roundSeconds + gapSeconds;
-    }
-
-    /** A survey reads every unit, so between rounds one is taken only at a slow pace or for a reason. */
-    private boolean isWorthALook(double nowSeconds) {
-        makers.judge(listenedSeconds(nowSeconds));
-        return nowSeconds > commandedSeconds + LEAST_REVISION_GAP_SECONDS
-                && nowSeconds > survey.nowSeconds() + surveyGapSeconds()
-                && (offCourse
-                        || makers.isAnyFading(nowSeconds)
-                        || nowSeconds > survey.nowSeconds() + CALM_SURVEY_SECONDS
-                        || Math.abs(surprisedWatts) > ALARM_BANDS * targets.newest().bandWatts);
-    }
-
-    private double surveyGapSeconds() {
-        return SURVEY_GAP_SECONDS_PER_UNIT * (units.size() + OUT_OF_REACH_COST * survey.absentees.all.count());
-    }
-
-    private Plan finish(Plan plan, boolean round) {
-        if (round) {
-            roundSeconds = survey.nowSeconds();
-        }
-        return plan;
     }
 
     @Override
@@ -299,9 +240,9 @@ final class PredictivePlanner implements Planner {
             return lastCall ? new Outlook.Unconfirmed(0, "this node has not followed the target") : new Outlook.Open();
         }
         double nowSeconds = seconds(nowMillis);
-        survey(nowSeconds, lastCall ? Math.min(surveyGapSeconds(), OUTLOOK_SURVEY_SECONDS) : OUTLOOK_SURVEY_SECONDS);
+        survey(nowSeconds, lastCall ? Math.min(survey.gapSeconds(), OUTLOOK_SURVEY_SECONDS) : OUTLOOK_SURVEY_SECONDS);
         boolean news = nowSeconds > target.get().dueSeconds + PROVABLE_SECONDS
-                && nowSeconds > reckonedSeconds + Math.max(CALM_SURVEY_SECONDS, surveyGapSeconds());
+                && nowSeconds > reckonedSeconds + Math.max(CALM_SURVEY_SECONDS, survey.gapSeconds());
         if (lastCall || news) {
             catchUp(nowSeconds);
             bounds.reckon(table, nowSeconds, listenedSeconds(nowSeconds));

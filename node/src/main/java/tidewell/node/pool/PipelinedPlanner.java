@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import tidewell.planner.Aggregate;
 import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
@@ -102,6 +103,11 @@ final class PipelinedPlanner implements Planner {
     @Override
     public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
         return caughtUp().outlook(epoch, nowMillis, lastCall);
+    }
+
+    @Override
+    public Aggregate aggregate(long nowMillis) {
+        return caughtUp().aggregate(nowMillis);
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidewell.planner.Aggregate;
 import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
@@ -248,6 +249,11 @@ final class PlainPlanner implements Planner {
         return lastCall
                 ? new Outlook.Unconfirmed(Math.round(gapWatts), "the meters have not reached the target")
                 : new Outlook.Open();
+    }
+
+    @Override
+    public Aggregate aggregate(long nowMillis) {
+        throw new UnsupportedOperationException("The lab has no shards.");
     }
 
     @Override

@@ -7,7 +7,7 @@ import tidewell.planner.Plan;
 import tidewell.planner.estimate.CommandDelays;
 
 /** Turns a survey and a course into one revision: it steers the tiers, splits their moves, and accounts for the sum. */
-public final class Allocator {
+final class Allocator {
     /** Between rounds, a correction smaller than this share of the band is not worth a revision. */
     private static final double LEAST_CORRECTION = 0.2;
 
@@ -31,14 +31,14 @@ public final class Allocator {
 
     private double soldWatts = 1;
 
-    public Allocator(Survey survey, Targets targets, CommandDelays delays) {
+    Allocator(Survey survey, Targets targets, CommandDelays delays) {
         this.survey = survey;
         split = new Split(survey.table, commands, delays);
         this.targets = targets;
         this.delays = delays;
     }
 
-    public void sold(long watts) {
+    void sold(long watts) {
         soldWatts = (double) Math.max(1, watts);
     }
 
@@ -47,7 +47,7 @@ public final class Allocator {
      * risk: when silent units still carry part of it, slow ones are on their way, or the units give much less than
      * asked.
      */
-    public Plan first(Course course, boolean round) {
+    Plan first(Course course, boolean round) {
         Targets.Target target = targets.newest();
         List<Lever> levers = levers(course, round);
         Steering.Moves free = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
@@ -68,9 +68,28 @@ public final class Allocator {
             commands.clear();
             allocatedWatts = share(levers, moves, upkeep);
         }
-        if (commands.isEmpty()) {
-            // A few commands show that the way to the units works, and how long it takes, for every target.
-            allocatedWatts = share(levers, moves, Split.Upkeep.A_FEW);
+        return account(allocatedWatts);
+    }
+
+    /**
+     * Scales every tier toward zero. No deadline is left to meet, so nothing is overdriven, and power only falls.
+     */
+    Plan windDown() {
+        double levelWatts = survey.absentees.heldWatts()
+                + Arrays.stream(survey.tiers)
+                        .mapToDouble(tier -> tier.levelWatts)
+                        .sum();
+        double keptShare = levelWatts == 0 ? 0 : Math.clamp(targets.newest().watts / levelWatts, 0, 1);
+        double allocatedWatts = survey.allocatedWatts();
+        for (Tier tier : survey.tiers) {
+            allocatedWatts += keptShare == 0
+                    ? split.release(tier)
+                    : split.share(
+                            tier,
+                            (keptShare - 1) * tier.levelWatts,
+                            Split.Upkeep.RENEWALS,
+                            targets.newest().bandWatts,
+                            survey.nowSeconds());
         }
         return account(allocatedWatts);
     }
@@ -104,7 +123,7 @@ public final class Allocator {
     }
 
     /** A later split of the same target. Unless units are to be renewed anyway, a small one is left out. */
-    public Optional<Plan> correction(Course course, boolean round, boolean renewing) {
+    Optional<Plan> correction(Course course, boolean round, boolean renewing) {
         List<Lever> levers = levers(course, round);
         Steering.Moves moves = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
         return renewing || Math.abs(moves.sum()) >= LEAST_CORRECTION

@@ -27,10 +27,6 @@ final class Commands {
         return slots.get(slot) ? watts[slot] : uncommandedWatts;
     }
 
-    boolean isEmpty() {
-        return slots.isEmpty();
-    }
-
     void clear() {
         slots.clear();
     }

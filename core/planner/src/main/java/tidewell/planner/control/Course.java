@@ -4,6 +4,7 @@ import static tidewell.planner.control.Forecast.STEPS;
 import static tidewell.planner.control.Forecast.STEP_SECONDS;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tidewell.planner.estimate.SuddenLoss;
 
@@ -55,6 +56,8 @@ public final class Course {
      */
     private static final double[] CLOSE_MOVE_SECONDS = {0, 0.3, 0.6, 1, 2};
 
+    private static final double COMMITS_PER_MOVE = 2;
+
     /** Power should come to {@code level}, moving in the direction of the sign, at some step up to the last. */
     private record Reach(Targets.Target target, int sign, double level, int lastStep, double weight) {}
 
@@ -81,7 +84,13 @@ public final class Course {
         }
         scale = furthest;
         lead(targets, survey.nowSeconds());
-        moveSeconds = Math.abs(survey.absentees.heldWatts()) > target.bandWatts ? CLOSE_MOVE_SECONDS : MOVE_SECONDS;
+        double commitSeconds = survey.commitTime.seconds();
+        double[] planned =
+                Math.abs(survey.absentees.heldWatts()) > target.bandWatts ? CLOSE_MOVE_SECONDS : MOVE_SECONDS;
+        moveSeconds = new double[planned.length];
+        // One revision is in flight at a time, and a new target may have to wait for one.
+        Arrays.setAll(
+                moveSeconds, move -> commitSeconds + Math.max(planned[move], move * COMMITS_PER_MOVE * commitSeconds));
         for (Targets.Target open : targets.open(survey.nowSeconds())) {
             addReach(open, open.deadlineSeconds - EARLY_SECONDS - survey.nowSeconds(), REACH_WEIGHT);
             addReach(open, open.deadlineSeconds - PROOF_SECONDS - survey.nowSeconds(), PROOF_WEIGHT);
@@ -118,7 +127,7 @@ public final class Course {
         return free;
     }
 
-    /** When the moves of a plan are made, from now. */
+    /** When the commands of each move leave, from now. */
     double[] moveSeconds() {
         return moveSeconds;
     }

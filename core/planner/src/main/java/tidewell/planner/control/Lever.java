@@ -54,7 +54,7 @@ final class Lever {
         backlog = (tier.levelWatts - tier.meteredWatts) / bandWatts;
         arrived = new double[moveSeconds.length][STEPS + 1];
         for (int move = 0; move < moveSeconds.length; move++) {
-            double startSeconds = moveSeconds[move] + Survey.COMMIT_SECONDS + tier.delaySeconds();
+            double startSeconds = moveSeconds[move] + tier.delaySeconds();
             Arrays.setAll(
                     arrived[move],
                     step -> Math.clamp(0.5 + ((step - 0.5) * STEP_SECONDS - startSeconds) / SPREAD_SECONDS, 0, 1));

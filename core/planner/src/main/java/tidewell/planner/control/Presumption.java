@@ -26,7 +26,7 @@ final class Presumption {
             schedule.clear();
         }
         unit.limit(trajectory);
-        arrivesSeconds = nowSeconds + Survey.COMMIT_SECONDS + unit.link.latencySeconds();
+        arrivesSeconds = nowSeconds + CommitTime.USUAL_SECONDS + unit.link.latencySeconds();
         heldWatts = schedule.wattsAt(nowSeconds + Survey.TAKES_EFFECT_SECONDS);
         wattsOnArrival = schedule.wattsAt(arrivesSeconds);
         ordered = unit.commands.newestWatts(arrivesSeconds) == wattsOnArrival

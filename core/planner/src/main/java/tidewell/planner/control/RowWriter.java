@@ -36,7 +36,7 @@ final class RowWriter {
     Trajectory write(TrackedUnit unit, double nowSeconds) {
         UnitLink link = unit.link;
         Schedule schedule = trajectory.schedule;
-        double wayThereSeconds = Survey.COMMIT_SECONDS + link.latencySeconds();
+        double wayThereSeconds = CommitTime.USUAL_SECONDS + link.latencySeconds();
         double endSeconds = unit.commands.write(schedule, Double.POSITIVE_INFINITY, nowSeconds + wayThereSeconds);
         unit.limit(trajectory);
         int reported = schedule.stepAt(link.reportSeconds() - unit.response.deadSeconds());

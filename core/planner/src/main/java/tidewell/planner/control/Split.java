@@ -18,16 +18,13 @@ final class Split {
     /** How far the units of a tier are moved toward their fair shares in one round, in all, as a share of the band. */
     private static final double LEVELLING_BANDS = 0.7;
 
-    private static final int FEW_RENEWED = 3;
-
     private static final float UNCHANGED = Float.NaN;
 
     /** What a revision does besides its move. */
     enum Upkeep {
         /** It renews only the holds that cannot wait. */
         OVERDUE,
-        /** It renews a few of those that are due before the next round. */
-        A_FEW,
+
         /** It renews all that are due before the next round. */
         RENEWALS,
         /** It renews those, and levels the units. */
@@ -71,17 +68,31 @@ final class Split {
         if (upkeep == Upkeep.ROUND) {
             leftWatts -= level(bandWatts);
         }
-        if (Math.abs(leftWatts) >= leastMoveWatts(bandWatts)) {
+        if (tier.count > 0 && Math.abs(leftWatts) >= leastMoveWatts(bandWatts)) {
             move(leftWatts > 0 ? 1 : -1, Math.abs(leftWatts), bandWatts);
         }
         return send(nowSeconds);
     }
 
+    /** Sets every unit of a tier to zero, and returns the change in the sum of its setpoints. */
+    double release(Tier tier) {
+        double changeWatts = 0;
+        for (int row = 0; row < tier.count; row++) {
+            int slot = tier.slots[row];
+            if (table.value(slot, UnitTable.SETPOINT_WATTS) != 0
+                    && (tier.is(row, Tier.MAY_MOVE) || tier.is(row, Tier.DUE_IN_ROUND))) {
+                commands.add(slot, 0, 0);
+                changeWatts -= table.value(slot, UnitTable.SETPOINT_WATTS);
+            }
+        }
+        return changeWatts;
+    }
+
     private double renew(Upkeep upkeep) {
         int due = upkeep == Upkeep.OVERDUE ? Tier.DUE_NOW : Tier.DUE_IN_ROUND;
-        int most = upkeep == Upkeep.A_FEW ? FEW_RENEWED : tier.count;
+
         double movedWatts = 0;
-        for (int row = 0; row < tier.count && commandedCount < most; row++) {
+        for (int row = 0; row < tier.count; row++) {
             if (tier.is(row, due)) {
                 double goalWatts = goalWatts(row);
                 movedWatts += shift(row, Math.clamp(goalWatts, -usableWatts(row, -1), usableWatts(row, 1)) - goalWatts);

@@ -1,6 +1,7 @@
 package tidewell.planner.control;
 
 import java.util.Arrays;
+import tidewell.planner.Aggregate;
 import tidewell.planner.Substitution;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
@@ -8,8 +9,11 @@ import tidewell.planner.estimate.UnitLink;
 
 /** The whole pool at one instant: who can be steered, and where power goes if nothing new is asked of them. */
 public final class Survey {
-    /** From a plan to its commands leaving. */
-    static final double COMMIT_SECONDS = 0.02;
+    /** About twenty times what a survey costs, so that those of a very large pool leave its thread time for reports. */
+    private static final double GAP_SECONDS_PER_UNIT = 1.5e-6;
+
+    /** A unit that is out of reach costs a survey as much as this many others. */
+    private static final int OUT_OF_REACH_COST = 4;
 
     /** A held setpoint counts in a plan if it lasts until the plan's own commands take effect. */
     static final double TAKES_EFFECT_SECONDS = 0.4;
@@ -17,6 +21,7 @@ public final class Survey {
     final Tier[] tiers = new Tier[2 * Tier.CLASSES];
     public final Absentees absentees;
     public final UnitTable table;
+    final CommitTime commitTime = new CommitTime();
 
     private final Forecast certain = new Forecast();
     private final Forecast doubtful = new Forecast();
@@ -81,7 +86,7 @@ public final class Survey {
                     table.seconds(slot, UnitTable.START));
         }
         double setpointWatts = table.value(slot, UnitTable.SETPOINT_WATTS);
-        double slackSeconds = table.seconds(slot, UnitTable.RENEW_BY) - nowSeconds;
+        double slackSeconds = table.seconds(slot, UnitTable.RENEW_BY) - nowSeconds - commitTime.extraSeconds();
         double spare = UnitLink.spareCommands(table.seconds(slot, UnitTable.COMMANDS_PAID_UNTIL), nowSeconds);
         boolean overdue = slackSeconds < -Holds.OVERDUE_SECONDS && setpointWatts != 0 && spare >= 1;
         // A move leaves the unit enough of its budget for a renewal.
@@ -92,6 +97,28 @@ public final class Survey {
         tiers[standing + table.lagClass(slot)].add(table, slot, flags);
         allocatedWatts += setpointWatts;
         urgent |= overdue;
+    }
+
+    /** The least time between two surveys. */
+    public double gapSeconds() {
+        return GAP_SECONDS_PER_UNIT * (table.rows() + OUT_OF_REACH_COST * absentees.all.count());
+    }
+
+    public Aggregate aggregate(int wantedFenceMillis) {
+        return new Aggregate(
+                side(1),
+                side(-1),
+                Math.round(absentees.heldWatts()),
+                Arrays.stream(watts).mapToObj(Math::round).toList(),
+                wantedFenceMillis);
+    }
+
+    private Aggregate.Side side(int sign) {
+        double lastingWatts = Arrays.stream(tiers)
+                .mapToDouble(tier -> tier.side(sign).preferredWatts)
+                .sum();
+        return new Aggregate.Side(
+                Math.round(usableWatts(sign)), Math.round(lastingWatts), Math.round(Math.max(0, availableWatts(sign))));
     }
 
     public double nowSeconds() {

@@ -38,9 +38,10 @@ public final class Targets {
     }
 
     private final List<Target> targets = new ArrayList<>();
+    private boolean newestAmended;
 
     public void add(Target target) {
-        targets.removeIf(known -> known.epoch >= target.epoch);
+        newestAmended = targets.removeIf(known -> known.epoch >= target.epoch);
         if (targets.isEmpty()) {
             // Before its first target a pool is at rest, so the way up from there is inside the corridor.
             targets.add(new Target(AT_REST, 0, 0, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY));
@@ -48,6 +49,11 @@ public final class Targets {
             targets.removeFirst();
         }
         targets.add(target);
+    }
+
+    /** Whether the newest aim replaced an earlier one of the same epoch. */
+    boolean isNewestAmended() {
+        return newestAmended;
     }
 
     public boolean isEmpty() {

@@ -1,0 +1,24 @@
+package tidewell.planner;
+
+import java.util.List;
+
+/**
+ * What a group of units can do and is doing. Every figure is a sum over units, so the aggregates of shards add up.
+ *
+ * @param heldWatts what silent units are expected still to deliver
+ * @param forecastWatts power now and at each step after it, if no setpoint changes
+ * @param wantedFenceMillis the window that the units' links need, or 0 if the pool's own will do
+ */
+public record Aggregate(Side up, Side down, long heldWatts, List<Long> forecastWatts, int wantedFenceMillis) {
+    public static final int FORECAST_STEP_MILLIS = 100;
+
+    /**
+     * One direction. All are positive.
+     *
+     * @param usableWatts on the units that can be steered
+     * @param lastingWatts the part of that which their energy makes it fair to use. Shares in proportion to it run
+     *     empty together
+     * @param availableWatts usable power, and what the others deliver while their holds last
+     */
+    public record Side(long usableWatts, long lastingWatts, long availableWatts) {}
+}

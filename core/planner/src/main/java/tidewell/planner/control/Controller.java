@@ -1,0 +1,128 @@
+package tidewell.planner.control;
+
+import java.util.Optional;
+import tidewell.planner.Plan;
+import tidewell.planner.estimate.CommandDelays;
+import tidewell.planner.estimate.Makers;
+import tidewell.planner.estimate.SuddenLoss;
+import tidewell.protocol.log.PoolSettings;
+
+/** Decides when the pool is surveyed and when a revision is worth making. The {@link Allocator} makes it. */
+public final class Controller {
+    private static final double LEAST_REVISION_GAP_SECONDS = 0.12;
+    private static final double AHEAD_OF_TARGET_SECONDS = 0.22;
+    private static final double CALM_SURVEY_SECONDS = 0.25;
+
+    /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
+    private static final double ALARM_BANDS = 0.15;
+
+    /** After a move of this many bands the pool is watched closely. */
+    private static final double LARGE_MOVE_BANDS = 5;
+
+    private final Survey survey;
+    private final Targets targets;
+    private final SuddenLoss suddenLoss;
+    private final Makers makers;
+    private final Allocator allocator;
+
+    private PoolSettings settings = PoolSettings.getDefaultInstance();
+    private double committedSeconds = Double.NEGATIVE_INFINITY;
+    private double roundSeconds = Double.NEGATIVE_INFINITY;
+
+    /** Whether the last survey found the pool off its course. */
+    private boolean offCourse;
+
+    public Controller(Survey survey, Targets targets, SuddenLoss suddenLoss, Makers makers, CommandDelays delays) {
+        this.survey = survey;
+        this.targets = targets;
+        this.suddenLoss = suddenLoss;
+        this.makers = makers;
+        allocator = new Allocator(survey, targets, delays);
+    }
+
+    public void settings(PoolSettings settings) {
+        this.settings = settings;
+        allocator.sold(settings.getSoldW());
+    }
+
+    public void committed(double nowSeconds) {
+        committedSeconds = nowSeconds;
+        survey.commitTime.committed(nowSeconds);
+    }
+
+    /** The first split of a new aim, from a fresh survey. */
+    public Plan plan() {
+        // Renewals would only delay a new target's commands, unless they are late already.
+        boolean round = survey.nowSeconds() > roundSeconds + 1.5 * Holds.ROUND_SECONDS + survey.commitTime.seconds();
+        if (isWindingDown()) {
+            return proposed(allocator.windDown(), true);
+        }
+        var course = new Course(survey, targets, suddenLoss);
+        offCourse = course.scale() > LARGE_MOVE_BANDS;
+        return proposed(allocator.first(course, round), round);
+    }
+
+    /**
+     * A survey reads every unit, so between rounds one is taken only at a slow pace or for a reason.
+     *
+     * @param surprisedWatts how far the readings since the last survey were from their predictions, summed
+     */
+    public boolean wantsSurvey(double nowSeconds, double surprisedWatts) {
+        double untilTargetSeconds = untilTargetSeconds(nowSeconds);
+        if (untilTargetSeconds > 0 && untilTargetSeconds < survey.commitTime.seconds()) {
+            // The next target would have to wait for this revision.
+            return false;
+        }
+        return isRoundDue(nowSeconds)
+                || (nowSeconds > committedSeconds + LEAST_REVISION_GAP_SECONDS - survey.commitTime.extraSeconds()
+                        && nowSeconds > survey.nowSeconds() + survey.gapSeconds()
+                        && (offCourse
+                                || makers.isAnyFading(nowSeconds)
+                                || nowSeconds > survey.nowSeconds() + CALM_SURVEY_SECONDS
+                                || Math.abs(surprisedWatts) > ALARM_BANDS * targets.newest().bandWatts));
+    }
+
+    /** A substitution, correction or renewal, if a fresh survey shows that one is needed. */
+    public Optional<Plan> revise() {
+        boolean round = isRoundDue(survey.nowSeconds());
+        boolean renewing = round || survey.isUrgent();
+        Optional<Plan> plan;
+        if (isWindingDown()) {
+            offCourse = false;
+            plan = renewing ? Optional.of(allocator.windDown()) : Optional.empty();
+        } else {
+            var course = new Course(survey, targets, suddenLoss);
+            offCourse = course.needsSteering();
+            plan = renewing || offCourse ? allocator.correction(course, round, renewing) : Optional.empty();
+        }
+        roundSeconds = round ? survey.nowSeconds() : roundSeconds;
+        return plan.filter(split -> split.setpoints().getSlotsCount() > 0).map(split -> proposed(split, round));
+    }
+
+    /** The operator has been silent for longer than a target is kept, and the aim has been lowered. */
+    private boolean isWindingDown() {
+        Targets.Target target = targets.newest();
+        return targets.isNewestAmended() && survey.nowSeconds() > target.dueSeconds + settings.getKeepTargetMs() / 1e3;
+    }
+
+    /**
+     * A successor waits out the fence from the last revision, so each must leave the holds long enough for that. The
+     * next target's first revision renews nothing, and a round goes just ahead of it instead.
+     */
+    private boolean isRoundDue(double nowSeconds) {
+        double untilSeconds = untilTargetSeconds(nowSeconds) - survey.commitTime.extraSeconds();
+        boolean targetNear = untilSeconds > 0 && untilSeconds < AHEAD_OF_TARGET_SECONDS;
+        double gapSeconds = targetNear ? AHEAD_OF_TARGET_SECONDS : Holds.ROUND_SECONDS - Forecast.STEP_SECONDS / 2;
+        return nowSeconds > roundSeconds + gapSeconds;
+    }
+
+    private double untilTargetSeconds(double nowSeconds) {
+        return targets.newest().dueSeconds + settings.getPeriodMs() / 1e3 - nowSeconds;
+    }
+
+    private Plan proposed(Plan plan, boolean round) {
+        roundSeconds = round ? survey.nowSeconds() : roundSeconds;
+        survey.commitTime.proposed(survey.nowSeconds());
+        return plan;
+    }
+}
