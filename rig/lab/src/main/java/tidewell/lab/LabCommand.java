@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -81,16 +82,16 @@ public final class LabCommand implements Subcommand, Runnable {
         out.println("| --- ".repeat(Tally.HEADER.split("\\|").length + 1) + "|");
         Map<Contender, Tally> totals = new EnumMap<>(Contender.class);
         try (var workers = new ForkJoinPool(threads)) {
+            List<ForkJoinTask<String>> rows = new ArrayList<>();
             for (String name : chosen) {
                 for (Contender contender : contenders) {
                     Tally total = totals.computeIfAbsent(contender, _ -> new Tally());
-                    out.println(row(
-                            name,
-                            contender,
-                            workers.submit(() -> tally(families, name, contender, total))
-                                    .join()));
-                    out.flush();
+                    rows.add(workers.submit(() -> row(name, contender, tally(families, name, contender, total))));
                 }
+            }
+            for (ForkJoinTask<String> row : rows) {
+                out.println(row.join());
+                out.flush();
             }
         }
         totals.forEach((contender, total) -> out.println(row("all", contender, total)));
@@ -120,7 +121,7 @@ public final class LabCommand implements Subcommand, Runnable {
     }
 
     private static String row(String family, Contender contender, Tally tally) {
-        return String.format("| %-20s | %-12s %s", family, Words.of(contender), tally.row());
+        return String.format("| %-24s | %-12s %s", family, Words.of(contender), tally.row());
     }
 
     private static Contender contender(String name) {
