@@ -111,6 +111,7 @@ final class Cluster {
                 cuts[node.id]++;
                 time.schedule(() -> cuts[node.id]--, forMillis);
             }
+            case NodeFault.Lag lag -> lag(node, Math.round(lag.delayMillis()), forMillis);
             case NodeFault.SlowDisk slow -> lag(node, slow.syncMs() / 2, forMillis);
         }
     }

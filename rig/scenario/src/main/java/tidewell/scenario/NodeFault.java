@@ -41,6 +41,9 @@ public sealed interface NodeFault {
     /** Every sync takes this much longer. */
     record SlowDisk(@Range(min = 1, max = 60_000) long syncMs) implements NodeFault {}
 
+    /** Everything between the nodes and any other, of their own list too, takes this much longer each way. */
+    record Lag(@Range(max = 60_000) double delayMillis) implements NodeFault {}
+
     /** Every write to a file fails. */
     record FullDisk() implements NodeFault {}
 

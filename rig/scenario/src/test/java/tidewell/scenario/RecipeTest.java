@@ -9,8 +9,12 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -138,6 +142,65 @@ class RecipeTest {
                 .hasSize(20);
         assertThatThrownBy(CommandLine.populateCommand(new GenerateCommand(), arguments)::run)
                 .hasMessageContaining("--force");
+    }
+
+    /** Commits can be compared only on the same files. These are 0.3.0's. */
+    @Test
+    void aRecipeWithNoNewKeyGivesTheFilesThatItAlwaysDid() throws IOException, NoSuchAlgorithmException {
+        Recipe.named("three-failures").with("units", 600).writeTo(folder);
+        var digest = MessageDigest.getInstance("SHA-256");
+        for (String file : List.of("fleet.csv", "pools.csv", "scenario.yaml", "targets.csv")) {
+            digest.update(Files.readAllBytes(folder.resolve(file)));
+        }
+        assertThat(HexFormat.of().formatHex(digest.digest()))
+                .isEqualTo("8841e8b3fa5b8426ecde72845ea80bb9faec2a8035a72af788b2fdaa2c4e9331");
+    }
+
+    @Test
+    void theRealFleetHasTheFieldsLimitsAndReadsBackAsItWasMade() {
+        Recipe recipe = Recipe.parse("{units: 20000, hardware: real}");
+        List<SimUnit> fleet = recipe.generate().fleet();
+        assertThat(Scenario.load(recipe.writeTo(folder)).fleet()).isEqualTo(fleet);
+        assertThat(share(fleet, unit -> unit.hardware().reportMillis() >= 2_000))
+                .isCloseTo(0.5, within(0.02));
+        assertThat(share(fleet, unit -> unit.nameplate().commandGapMillis() >= 5_000))
+                .isCloseTo(0.2, within(0.02));
+        assertThat(share(fleet, unit -> unit.hardware().meterMillis() == 0)).isCloseTo(0.07, within(0.01));
+        assertThat(share(fleet, unit -> unit.hardware().wakeMillis() > 0 && unit.houseKw() == 0))
+                .isGreaterThan(0.05);
+        assertThat(fleet)
+                .filteredOn(unit -> unit.nameplate().dischargeWatts() <= 10_000)
+                .allSatisfy(home -> {
+                    double toldMillis = home.nameplate().meterLagMillis();
+                    assertThat(home.hardware().meterLagMillis())
+                            .isPositive()
+                            .isCloseTo(toldMillis, within(toldMillis / 4));
+                    assertThat(home.hardware().meterMillis()).isBetween(1_000.0, 3_000.0);
+                    assertThat(home.hardware().cycleMillis()).isEqualTo(1_000);
+                    assertThat(home.deadMillis()).isBetween(600.0, 1_600.0);
+                    assertThat(home.deadMillis() + 3 * home.tauMillis()).isBetween(2_700.0, 14_000.0);
+                });
+    }
+
+    @Test
+    void aRecipeSetsColumnsOnEveryUnitAndThePoolsDeadline() {
+        Scenario scenario = Scenario.load(Recipe.parse("""
+                {units: 50, pools: 2, period_s: 4, deadline_s: 30,
+                 columns: {sim_meter_lag_ms: 500, command_gap_ms: 5000, sim_gain: 0.5, discharge_kw: 12}}""").writeTo(folder));
+        assertThat(scenario.deadlineMillis("p02")).isEqualTo(30_000);
+        assertThat(scenario.pools().stream().mapToLong(PoolRow::soldWatts).sum())
+                .isEqualTo(250_000);
+        assertThat(scenario.fleet()).allSatisfy(unit -> {
+            assertThat(unit.gain()).isEqualTo(0.5);
+            assertThat(unit.nameplate().meterLagMillis()).isEqualTo(500);
+            assertThat(unit.nameplate().commandGapMillis()).isEqualTo(5_000);
+        });
+        assertThatThrownBy(Recipe.parse("{units: 50, columns: {sim_meter: 1}}")::generate)
+                .hasMessageContainingAll("sim_meter", "sim_meter_ms");
+    }
+
+    private static double share(List<SimUnit> fleet, Predicate<SimUnit> test) {
+        return (double) fleet.stream().filter(test).count() / fleet.size();
     }
 
     private static LongSummaryStatistics poolSizes(Scenario scenario) {

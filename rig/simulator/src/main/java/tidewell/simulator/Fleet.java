@@ -169,10 +169,17 @@ public final class Fleet {
 
     private void receive(PoolSites pool, Commands commands, long arrivedMicros) {
         long stamp = Stamp.of(commands.getEpoch(), commands.getRevision());
+        int shard = commands.hasShard() ? commands.getShard() : History.NO_SHARD;
         for (Command command : commands.getCommandsList()) {
             Site site = pool.at(command.getSlot());
             if (site != null) {
-                var arrival = new History.Arrival(commands.getToken(), stamp, command.getSetpointW(), arrivedMicros);
+                var arrival = new History.Arrival(
+                        commands.getToken(),
+                        shard,
+                        commands.getShardToken(),
+                        stamp,
+                        command.getSetpointW(),
+                        arrivedMicros);
                 faults.sent(site, arrival, command);
                 site.receive(arrival, command);
             }

@@ -6,8 +6,10 @@ import tidewell.protocol.unit.DeliveryRecord;
 
 /** Is told what truly happened. Nothing in it may reach the dispatcher. */
 public interface History {
-    /** A command as it came from the network. */
-    record Arrival(long token, long stamp, int setpointWatts, long arrivedMicros) {}
+    int NO_SHARD = -1;
+
+    /** A command as it came from the network. Its shard is {@link #NO_SHARD} in a pool with one log. */
+    record Arrival(long token, int shard, long shardToken, long stamp, int setpointWatts, long arrivedMicros) {}
 
     /** For every multiple of 100 ms: a pool's delivery, and the most that its steerable units could deliver. */
     default void power(long atMicros, String pool, double deliveredWatts, double upWatts, double downWatts) {}

@@ -5,7 +5,7 @@ import java.util.List;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 
-/** One client's reports for one pool. A direct unit's leave at once, and a cloud's in a batch for each shard. */
+/** One client's reports for one pool. A direct unit's leave at once, and a cloud's in a batch for each bucket. */
 final class Outbox {
     static final long BATCH_MICROS = 50 * Timeline.MILLISECOND;
     /** Keeps a message under 1 MiB even if every report carries a full backlog. */
@@ -18,7 +18,7 @@ final class Outbox {
     private final Client client;
     private final PoolSites pool;
     private final World world;
-    private final List<Report> batch = new ArrayList<>(0);
+    private final List<Report> waiting = new ArrayList<>(0);
     private long[] heartbeatDueMicros = new long[0];
     private long slotsVersion;
 
@@ -29,45 +29,51 @@ final class Outbox {
     }
 
     void add(Report report, long slotVersion) {
-        int shards = pool.layout().getShardsCount();
+        int buckets = pool.layout().getShardsCount();
         if (client.isCloud()) {
-            batch.add(report);
-            slotsVersion = batch.size() == 1 ? slotVersion : Math.min(slotsVersion, slotVersion);
-        } else if (shards > 0) {
+            waiting.add(report);
+            slotsVersion = waiting.size() == 1 ? slotVersion : Math.min(slotsVersion, slotVersion);
+        } else if (buckets > 0) {
             send(Reports.newBuilder()
-                    .setShard(report.getSlot() % shards)
+                    .setShard(report.getSlot() % buckets)
                     .setSlotsVersion(slotVersion)
                     .addReports(report));
         }
     }
 
     void flush(boolean withHeartbeats) {
-        int shards = pool.layout().getShardsCount();
-        if (heartbeatDueMicros.length != shards) {
-            heartbeatDueMicros = new long[shards];
+        int buckets = pool.layout().getShardsCount();
+        if (heartbeatDueMicros.length != buckets) {
+            heartbeatDueMicros = new long[buckets];
         }
-        for (int shard = 0; shard < shards && client.speaks(); shard++) {
-            flushShard(shard, shards, withHeartbeats);
+        if (buckets > 0 && client.speaks()) {
+            sendBatches(buckets, withHeartbeats);
         }
-        batch.clear();
+        waiting.clear();
     }
 
-    private void flushShard(int shard, int shards, boolean withHeartbeat) {
-        long nowMicros = world.timeline().nowMicros();
-        var message =
-                Reports.newBuilder().setShard(shard).setCloud(client.name()).setSlotsVersion(slotsVersion);
-        for (Report report : batch) {
-            if (report.getSlot() % shards == shard) {
-                if (message.getReportsCount() == MAX_BATCH_REPORTS) {
-                    send(message);
-                    message.clearReports();
-                }
-                message.addReports(report);
-            }
+    private void sendBatches(int buckets, boolean withHeartbeats) {
+        var batches = new Reports.Builder[buckets];
+        for (int bucket = 0; bucket < buckets; bucket++) {
+            batches[bucket] = Reports.newBuilder()
+                    .setShard(bucket)
+                    .setCloud(client.name())
+                    .setSlotsVersion(slotsVersion);
         }
-        if (message.getReportsCount() > 0 || (withHeartbeat && nowMicros >= heartbeatDueMicros[shard])) {
-            send(message);
-            heartbeatDueMicros[shard] = nowMicros + HEARTBEAT_MICROS;
+        for (Report report : waiting) {
+            Reports.Builder batch = batches[report.getSlot() % buckets];
+            if (batch.getReportsCount() == MAX_BATCH_REPORTS) {
+                send(batch);
+                batch.clearReports();
+            }
+            batch.addReports(report);
+        }
+        long nowMicros = world.timeline().nowMicros();
+        for (int bucket = 0; bucket < buckets; bucket++) {
+            if (batches[bucket].getReportsCount() > 0 || (withHeartbeats && nowMicros >= heartbeatDueMicros[bucket])) {
+                send(batches[bucket]);
+                heartbeatDueMicros[bucket] = nowMicros + HEARTBEAT_MICROS;
+            }
         }
     }
 

@@ -3,6 +3,9 @@ package tidewell.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
@@ -21,6 +24,8 @@ class AgentTest {
         int watts;
         double joules;
         long nowMillis;
+        boolean writesFail;
+        boolean readsFail;
 
         long at(long millis) {
             joules += watts * (double) (millis - nowMillis) / 1000;
@@ -30,17 +35,34 @@ class AgentTest {
 
         @Override
         public void steer(int setpointWatts) {
+            if (writesFail) {
+                throw new IllegalStateException("timed out");
+            }
             watts = setpointWatts;
         }
 
         @Override
         public double deliveredJoules() {
+            mayFail();
             return joules;
         }
 
         @Override
         public void read(Report.Builder report) {
             report.setDeliveredW(watts);
+            mayFail();
+        }
+
+        @Override
+        public OptionalInt meterWatts() {
+            mayFail();
+            return OptionalInt.of(watts);
+        }
+
+        private void mayFail() {
+            if (readsFail) {
+                throw new IllegalStateException("timed out");
+            }
         }
     }
 
@@ -54,6 +76,98 @@ class AgentTest {
 
     private Outcome send(long token, long epoch, int revision, Command.Builder command, long atMillis) {
         return agent.handle(token, Stamp.of(epoch, revision), command.build(), inverter.at(atMillis));
+    }
+
+    private List<Long> turnsUsed(long fromMillis, long toMillis) {
+        return LongStream.iterate(fromMillis, millis -> millis < toMillis, millis -> millis + 500)
+                .filter(agent::takeTurn)
+                .boxed()
+                .toList();
+    }
+
+    @Test
+    void aGapHoldsBackOnlyNewSetpointsOtherThanZero() {
+        agent = new Agent(BOOT, new DataSheet(500, 10_000, 0), inverter, journal);
+        assertThat(send(1, 1, 0, command(100), 0)).isEqualTo(Outcome.APPLIED);
+        assertThat(send(1, 2, 0, command(200), 1_000)).isEqualTo(Outcome.TOO_SOON);
+        assertThat(agent.report(0, 1_000))
+                .extracting(Report::getEpoch, Report::getGapLeftMs)
+                .containsExactly(1L, 9_000);
+        assertThat(send(1, 3, 0, command(100), 2_000)).isEqualTo(Outcome.APPLIED);
+        assertThat(send(1, 4, 0, command(100), 6_000)).as("it has run out").isEqualTo(Outcome.TOO_SOON);
+        assertThat(send(1, 5, 0, command(0), 9_000)).isEqualTo(Outcome.APPLIED);
+        assertThat(send(1, 6, 0, command(200), 9_999)).isEqualTo(Outcome.TOO_SOON);
+        assertThat(send(1, 7, 0, command(200), 10_000)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void followsAPaceAtItsOwnPhaseAndAcknowledgesAChangeAtOnce() {
+        send(1, 1, 0, command(100).setPaceMs(2_200), 0);
+        assertThat(turnsUsed(0, 4_000)).containsExactly(0L, 1_000L, 3_000L);
+        assertThat(agent.report(0, 3_000).getPeriodMs()).isEqualTo(2_000);
+        send(1, 2, 0, command(100).setPaceMs(2_000), 3_900);
+        assertThat(turnsUsed(4_000, 6_000)).as("a renewal waits").containsExactly(5_000L);
+        send(1, 3, 0, command(200).setPaceMs(-1), 5_900);
+        assertThat(turnsUsed(6_000, 20_000)).containsExactly(6_000L, 7_000L, 17_000L);
+        send(1, 4, 0, command(0), 19_900);
+        assertThat(turnsUsed(20_000, 22_000)).hasSize(4);
+    }
+
+    @Test
+    void learnsAMetersPeriodThroughRepeatedValuesAndForgetsAGlitch() {
+        for (long millis = 0; millis <= 100_000; millis += Agent.LOOK_PERIOD_MILLIS) {
+            boolean repeats = millis / 1_000 % 5 == 0;
+            inverter.watts = millis == 20_300 ? 65_535 : (int) (millis / 1_000) - (repeats ? 1 : 0);
+            agent.look(millis);
+        }
+        assertThat(agent.report(0, 100_050))
+                .extracting(Report::getMeterAgeMs, Report::getMeterSpanMs)
+                .containsExactly(1_050, 1_000);
+    }
+
+    @Test
+    void aFailedWriteAppliesNothingAndIsUndoneInCaseItWasTaken() {
+        send(1, 1, 0, command(100), 0);
+        inverter.writesFail = true;
+        assertThat(send(1, 2, 0, command(900), 1_000)).isEqualTo(Outcome.WRITE_FAILED);
+        inverter.watts = 900;
+        inverter.writesFail = false;
+        assertThat(agent.report(0, 1_020).getEpoch()).isEqualTo(1);
+        assertThat(inverter.watts).isEqualTo(100);
+        assertThat(send(1, 2, 0, command(900), 1_050)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void aHoldStillEndsAfterFailedWritesAndSoDoesAnEarlierBoots() {
+        send(1, 1, 0, command(100), 0);
+        inverter.writesFail = true;
+        agent.expire(inverter.at(4_000));
+        agent.expire(inverter.at(4_020));
+        inverter.writesFail = false;
+        agent.expire(inverter.at(4_040));
+        assertThat(inverter.watts).isZero();
+        assertThat(journal.records()).extracting(DeliveryRecord::getInForceMs).containsExactly(4_000);
+
+        inverter.watts = 700;
+        inverter.writesFail = true;
+        agent = new Agent(BOOT + 1, inverter, journal);
+        inverter.writesFail = false;
+        agent.expire(0);
+        assertThat(inverter.watts).isZero();
+    }
+
+    @Test
+    void failedReadsAreUnknownAndClaimOnlyWhatWasMetered() {
+        send(1, 1, 0, command(1_000), 0);
+        agent.takeTurn(inverter.at(3_600));
+        inverter.readsFail = true;
+        agent.look(inverter.at(3_700));
+        assertThat(agent.report(0, inverter.at(4_000)).hasDeliveredW()).isFalse();
+        assertThat(inverter.watts).isZero();
+        send(1, 2, 0, command(1_000), 9_000);
+        inverter.readsFail = false;
+        agent.expire(inverter.at(13_000));
+        assertThat(journal.records()).extracting(DeliveryRecord::getDeliveredW).containsExactly(900, 0);
     }
 
     @Test

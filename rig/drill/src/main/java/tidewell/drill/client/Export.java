@@ -32,6 +32,9 @@ public final class Export {
     private static final Duration RETRY_GAP = Duration.ofMillis(200);
     private static final int MAX_ERROR_BYTES = 500;
 
+    /** A node that is merely busy says when to come back. */
+    private record Failure(String reason, boolean busy) {}
+
     private final RemoteCluster cluster;
     private final int firstChoice;
     private final Consumer<String> warnings;
@@ -92,35 +95,42 @@ public final class Export {
         for (int tries = 0; ; tries++) {
             List<Integer> preferred = cluster.watch().preferredNodes(pool);
             int node = preferred.get((firstChoice + tries) % preferred.size());
-            Optional<String> problem = download(cluster.nodes().get(node), path, file);
+            Optional<Failure> problem = download(cluster.nodes().get(node), path, file);
             if (problem.isEmpty()) {
                 return;
             }
             Files.deleteIfExists(file);
-            if (problem.get().contains("this node is busy") && WallClock.nowMicros() < queueUntilMicros) {
+            // A pool with no coordinator is told to come back too, and no queue will end that.
+            boolean queued = problem.get().busy
+                    && cluster.watch()
+                            .bestView(pool)
+                            .filter(view -> view.coordinator() >= 0)
+                            .isPresent();
+            if (queued && WallClock.nowMicros() < queueUntilMicros) {
                 giveUpMicros = WallClock.after(RETRY_FOR);
             }
             if (tries + 1 >= preferred.size() && WallClock.nowMicros() > giveUpMicros) {
-                warnings.accept("no node exported " + path + ": " + problem.get());
+                warnings.accept("no node exported " + path + ": " + problem.get().reason);
                 return;
             }
             Thread.sleep(RETRY_GAP);
         }
     }
 
-    private static Optional<String> download(NodeClient node, String path, Path file) {
+    private static Optional<Failure> download(NodeClient node, String path, Path file) {
         try {
             HttpResponse<InputStream> response = node.send(node.request(path).build());
             try (InputStream body = response.body()) {
                 if (response.statusCode() != 200) {
-                    return Optional.of(
-                            response.statusCode() + " " + new String(body.readNBytes(MAX_ERROR_BYTES), UTF_8));
+                    return Optional.of(new Failure(
+                            response.statusCode() + " " + new String(body.readNBytes(MAX_ERROR_BYTES), UTF_8),
+                            response.headers().firstValue("Retry-After").isPresent()));
                 }
                 Files.copy(body, file, REPLACE_EXISTING);
                 return Optional.empty();
             }
         } catch (IOException problem) {
-            return Optional.of(problem.toString());
+            return Optional.of(new Failure(problem.toString(), false));
         }
     }
 

@@ -30,7 +30,8 @@ final class Notices implements AutoCloseable {
     /** Nodes send a heartbeat. A stream without one may lead to a machine that has lost its power. */
     private static final Duration SILENCE_LIMIT = Duration.ofSeconds(3);
 
-    private record Subject(String pool, long epoch, String kind) {}
+    /** A shortfall that lasts, or comes back, is told again with a higher {@code repeat}. */
+    private record Subject(String pool, long epoch, String kind, long repeat) {}
 
     private record Notice(Subject subject, double kw, long receivedMicros, int node, String cause) {}
 
@@ -117,7 +118,10 @@ final class Notices implements AutoCloseable {
             String kind = json.path("kind").asString("");
             if (KINDS_ABOUT_TARGETS.contains(kind)) {
                 var subject = new Subject(
-                        json.required("pool").asString(), json.required("epoch").asLong(), kind);
+                        json.required("pool").asString(),
+                        json.required("epoch").asLong(),
+                        kind,
+                        json.path("repeat").asLong(0));
                 double kw = json.path("kw").asDouble(Double.NaN);
                 String cause = json.path("cause").asString("");
                 heard.putIfAbsent(subject, new Notice(subject, kw, WallClock.nowMicros(), node, cause));

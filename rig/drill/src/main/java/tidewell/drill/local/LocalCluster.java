@@ -65,6 +65,12 @@ public final class LocalCluster implements AutoCloseable {
                         event.fault() instanceof NodeFault.Partition partition ? Stream.of(partition) : Stream.empty());
     }
 
+    private boolean relaysPeers() {
+        return scenario.nodeEvents().stream()
+                .anyMatch(event ->
+                        event.fault() instanceof NodeFault.Partition || event.fault() instanceof NodeFault.Lag);
+    }
+
     private String config(int id) throws IOException {
         var yaml = new StringBuilder(
                 "node: " + id + "\ndata: data/node" + id + "\nreplicas: " + scenario.replicas() + "\nnodes:\n");
@@ -74,7 +80,7 @@ public final class LocalCluster implements AutoCloseable {
                     .formatted(peer, Ports.HOST, its.peer(), its.http(), its.mqtt()));
         }
         ports.get(id).iec104().ifPresent(port -> yaml.append("iec104_port: " + port + "\n"));
-        if (ports.size() > 1 && partitions().findAny().isPresent()) {
+        if (ports.size() > 1 && relaysPeers()) {
             yaml.append("routes:\n");
             for (int peer = 0; peer < ports.size(); peer++) {
                 if (peer != id) {
@@ -141,6 +147,14 @@ public final class LocalCluster implements AutoCloseable {
         reachableByClients(cut).stream()
                 .filter(node -> !reachable.contains(node))
                 .forEach(node -> simulators.tell("mend " + mqttAddress(node)));
+    }
+
+    void slow(SlowLinks links) {
+        network.slow(links);
+    }
+
+    void mend(SlowLinks links) {
+        network.mend(links);
     }
 
     private List<Integer> reachableByClients(Cut cut) {

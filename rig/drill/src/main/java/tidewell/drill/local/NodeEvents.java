@@ -160,6 +160,7 @@ public final class NodeEvents {
         private void begin() throws IOException {
             switch (event.fault()) {
                 case NodeFault.Partition partition -> cluster.cut(cutOf(partition));
+                case NodeFault.Lag lag -> cluster.slow(slowLinksOf(lag));
                 case NodeFault.Kill _ -> forEachHit(LocalNode::kill);
                 case NodeFault.Pause _ -> forEachHit(LocalNode::pause);
                 case NodeFault.FullDisk _ -> forEachHit(LocalNode::fillDisk);
@@ -170,11 +171,16 @@ public final class NodeEvents {
         private void end() throws IOException {
             switch (event.fault()) {
                 case NodeFault.Partition partition -> cluster.mend(cutOf(partition));
+                case NodeFault.Lag lag -> cluster.mend(slowLinksOf(lag));
                 case NodeFault.Kill _ -> forEachHit(LocalNode::restart);
                 case NodeFault.Pause _ -> forEachHit(LocalNode::resume);
                 case NodeFault.FullDisk _ -> forEachHit(LocalNode::freeDisk);
                 case NodeFault.SlowDisk _ -> forEachHit(node -> node.slowDisk(0));
             }
+        }
+
+        private SlowLinks slowLinksOf(NodeFault.Lag lag) {
+            return new SlowLinks(Set.copyOf(hit), Math.round(lag.delayMillis() * 1e6));
         }
 
         private Cut cutOf(NodeFault.Partition partition) {

@@ -33,6 +33,7 @@ public final class Describe {
         return switch (fault) {
             case NodeFault.Kill kill -> "disk " + Words.of(kill.disk());
             case NodeFault.Pause _, NodeFault.FullDisk _ -> "";
+            case NodeFault.Lag lag -> Numbers.plain(lag.delayMillis()) + " ms each way";
             case NodeFault.SlowDisk slow -> slow.syncMs() + " ms for each sync";
             case NodeFault.Partition partition ->
                 (partition.oneWay() ? "one way" : "both ways") + ", clients " + Words.of(partition.clients());

@@ -8,6 +8,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,32 @@ class NetworkTest {
             network.mend(cut);
             assertThat(caller.getInputStream().read()).isEqualTo(9);
         }
+    }
+
+    @Test
+    void aLagDelaysBothWaysAndKeepsOrderPastItsEnd() throws IOException {
+        var lag = new SlowLinks(Set.of(0, 1), Duration.ofMillis(150).toNanos());
+        try (Socket caller = dial(0, 1);
+                Socket callee = server.accept()) {
+            network.slow(lag);
+            long startNanos = System.nanoTime();
+            caller.getOutputStream().write(1);
+            callee.getOutputStream().write(callee.getInputStream().read());
+            assertThat(caller.getInputStream().read()).isEqualTo(1);
+            assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(2 * lag.delayNanos());
+            caller.getOutputStream().write(2);
+            network.mend(lag);
+            caller.getOutputStream().write(3);
+            assertThat(callee.getInputStream().readNBytes(2)).containsExactly(2, 3);
+        }
+    }
+
+    @Test
+    void aLagHitsEachLinkOfItsNodesOnceAndNoClient() {
+        var lag = new SlowLinks(Set.of(0, 1), 7);
+        assertThat(List.of(lag.delayNanos(0, 1), lag.delayNanos(2, 0), lag.delayNanos(1, 3)))
+                .containsOnly(7L);
+        assertThat(List.of(lag.delayNanos(2, 3), lag.delayNanos(Cut.CLIENT, 0))).containsOnly(0L);
     }
 
     @Test

@@ -47,7 +47,8 @@ final class HistoryFiles implements History, AutoCloseable {
     private HistoryFiles(BiFunction<String, List<String>, TableWriter> open) {
         power = open.apply("power", columns("t_us,pool,delivered_kw,up_kw,down_kw"));
         commands = open.apply(
-                "commands", columns("unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome"));
+                "commands",
+                columns("unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome,shard,shard_token"));
         traces = open.apply("traces", columns("t_us,unit,delivered_w,soc_pct"));
         reports = open.apply("reports", columns("unit,pool,epoch,revision,delivered_w,in_force_ms"));
     }
@@ -79,6 +80,8 @@ final class HistoryFiles implements History, AutoCloseable {
                 .whole(command.arrivedMicros())
                 .whole(handledMicros)
                 .text(word)
+                .whole(command.shard())
+                .whole(command.shardToken())
                 .endRow());
     }
 
