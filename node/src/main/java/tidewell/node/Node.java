@@ -112,6 +112,8 @@ public final class Node implements AutoCloseable {
         HostedPools pools = own(new HostedPools(premises, node -> peers.locate(node.id(), config.peerAddress(node))));
         CatalogRunner runner = own(new CatalogRunner(config, premises, pools));
         Catalog catalog = runner.catalog();
+        peers.onDisconnect(catalog::disconnected);
+        peers.onDisconnect(node -> pools.all().forEach(pool -> pool.disconnected(node)));
         peers.serve();
         mqtt.serve(new Switchboard(pools, pool -> catalog.directory().pool(pool), tally));
         mount(

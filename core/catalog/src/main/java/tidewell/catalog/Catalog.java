@@ -103,6 +103,11 @@ public final class Catalog implements AutoCloseable {
         return seatStatus;
     }
 
+    /** See {@link RaftLog#disconnected}. */
+    public void disconnected(int node) {
+        onLoop(() -> withReplica(own -> own.log().disconnected(node)));
+    }
+
     /** See {@link RaftLog#vouch}. */
     public void vouch() {
         onLoop(() -> withReplica(own -> own.log().vouch()));

@@ -2,6 +2,7 @@ package tidewell.replication;
 
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import java.util.SplittableRandom;
 import tidewell.protocol.Loop;
 import tidewell.replication.format.Envelope;
 
@@ -15,24 +16,36 @@ final class Elections {
     /** After voting, a replica leaves the candidate this long to win. */
     private static final long AFTER_VOTE_MILLIS = 300;
 
+    /** After giving way to a rival, it leaves that one this long to ask for votes. */
+    private static final long GIVING_WAY_MILLIS = 150;
+
     /** A candidate's patience doubles with each failure, up to this many times, so that slow disks can still vote. */
     private static final int MAX_DOUBLINGS = 4;
 
     private final RaftNodeImpl node;
     private final Store store;
     private final RaftTime time;
+    private final RoundTrip roundTrip;
     private final Loop loop;
+    private final Post post;
+    private final RaftLog.Group group;
     private final boolean damaged;
     private Position floor;
+    private boolean halfDamaged;
     private long quietUntilMillis;
+    private long mayGiveWayMillis;
     private int failures;
 
-    Elections(RaftNodeImpl node, Store store, RaftTime time, Loop loop, Position floor, boolean damaged) {
+    Elections(RaftNodeImpl node, Engine.Parts parts, RestartRule.Outcome outcome, boolean damaged) {
         this.node = node;
-        this.store = store;
-        this.time = time;
-        this.loop = loop;
-        this.floor = floor;
+        this.store = parts.store();
+        this.time = parts.time();
+        this.roundTrip = parts.roundTrip();
+        this.loop = parts.loop();
+        this.post = parts.post();
+        this.group = parts.group();
+        floor = outcome.floor();
+        halfDamaged = outcome.halfDamaged();
         this.damaged = damaged;
     }
 
@@ -41,12 +54,17 @@ final class Elections {
     }
 
     /** Each full round of answers gives a floor that is safe by itself, so the lowest will do. */
-    void lowerFloor(Position heard) {
-        floor = heard.reaches(floor) ? floor : heard;
+    void heardAgain(RestartRule.Outcome outcome) {
+        floor = outcome.floor().reaches(floor) ? floor : outcome.floor();
+        halfDamaged = outcome.halfDamaged();
     }
 
     boolean reachesFloor() {
-        return Codec.position(node.state().log().lastLogOrSnapshotEntry()).reaches(floor);
+        return last().reaches(floor);
+    }
+
+    private Position last() {
+        return Codec.position(node.state().log().lastLogOrSnapshotEntry());
     }
 
     private boolean mayStand() {
@@ -57,21 +75,37 @@ final class Elections {
         quietUntilMillis = Math.max(quietUntilMillis, time.runMillis() + millis);
     }
 
+    /** Whoever it is waiting for needs two round trips besides. */
+    private boolean quiet() {
+        return time.runMillis() < quietUntilMillis + 2 * roundTrip.millis();
+    }
+
     boolean admits(Envelope incoming) {
         return switch (incoming.getKindCase()) {
-            case PRE_VOTE, VOTE_UNLESS_LED ->
-                Envelopes.position(incoming).reaches(floor) && (!damaged || reachesFloor());
-            case PRE_VOTE_GRANTED, TAKE_OVER -> mayStand();
+            case PRE_VOTE -> mayBack(incoming) && !standsIn(incoming.getTerm());
+            case VOTE_UNLESS_LED -> mayBack(incoming);
+            case PRE_VOTE_GRANTED -> mayStand() && !quiet();
+            case TAKE_OVER -> mayStand();
             default -> true;
         };
     }
 
-    /** A replica whose disk is behind could not record its own vote. */
-    boolean mayCanvass() {
-        return mayStand() && store.idle() && time.runMillis() >= quietUntilMillis;
+    /** A damaged replica that is behind keeps out if it can, so that a damaged majority stops until a person has looked. */
+    private boolean mayBack(Envelope incoming) {
+        return Envelopes.position(incoming).reaches(floor) && (!damaged || halfDamaged || reachesFloor());
     }
 
-    void received(Envelope incoming) {
+    /** MicroRaft would encourage a rival for the very term in which this replica stands. */
+    private boolean standsIn(int term) {
+        return node.state().role() == RaftRole.CANDIDATE && node.state().term() == term;
+    }
+
+    /** A replica whose disk is behind could not record its own vote. */
+    boolean mayCanvass() {
+        return mayStand() && store.idle() && !quiet();
+    }
+
+    void received(int from, Envelope incoming) {
         if (incoming.hasAppendWithCommitIndex() || node.state().role() == RaftRole.LEADER) {
             failures = 0;
         }
@@ -80,12 +114,42 @@ final class Elections {
         if (incoming.hasPreVoteGranted() && incoming.getTerm() > node.state().term() + 1) {
             node.toFollower(incoming.getTerm());
         }
+        // A rival with a shorter log may have refused this replica a moment before it gave up on the leader itself.
+        if (incoming.hasPreVote()
+                && node.state().preCandidateState() != null
+                && !Envelopes.position(incoming).reaches(last())
+                && mayCanvass()) {
+            post.send(
+                    from,
+                    Envelopes.at(last().term(), last().index())
+                            .setTerm(node.state().term() + 1)
+                            .setPreVote(Envelopes.EMPTY)
+                            .build());
+        }
     }
 
-    void sent(Envelope outgoing) {
+    void sent(int to, Envelope outgoing) {
         if (outgoing.getVoteGranted()) {
             keepQuiet(AFTER_VOTE_MILLIS);
+        } else if (outgoing.getPreVoteGranted() && rank(to) > rank(group.self())) {
+            giveWay();
         }
+    }
+
+    /**
+     * Two who canvass at once would back each other, and then split the vote. So one gives way, but not for ever: the other may be one that hears nothing.
+     */
+    private void giveWay() {
+        long nowMillis = time.runMillis();
+        if (nowMillis >= mayGiveWayMillis) {
+            keepQuiet(GIVING_WAY_MILLIS);
+            mayGiveWayMillis = nowMillis + 3 * (GIVING_WAY_MILLIS + 2 * roundTrip.millis());
+        }
+    }
+
+    /** It differs from group to group, so that a dead node's groups are shared among the others. */
+    private long rank(int member) {
+        return new SplittableRandom((long) group.name().hashCode() << Integer.SIZE | member).nextLong();
     }
 
     /**
@@ -95,12 +159,13 @@ final class Elections {
     void limitCandidacy(long patienceMillis) {
         int term = node.state().term();
         Runnable giveUp = () -> {
-            if (node.state().role() == RaftRole.CANDIDATE && node.state().term() == term) {
+            if (standsIn(term)) {
                 failures++;
                 node.toFollower(term);
                 node.runPreVote();
             }
         };
-        store.whenDurable(() -> loop.schedule(giveUp, patienceMillis << Math.min(failures, MAX_DOUBLINGS)));
+        store.whenDurable(() ->
+                loop.schedule(giveUp, (patienceMillis << Math.min(failures, MAX_DOUBLINGS)) + 2 * roundTrip.millis()));
     }
 }

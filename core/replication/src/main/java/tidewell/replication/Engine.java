@@ -49,12 +49,25 @@ final class Engine implements RaftNodeExecutor, Transport {
     /** A node is current if it lacks no more than this many committed entries. */
     private static final int CURRENT_WITHIN_ENTRIES = 4;
 
+    /** A member that is only silent may be paused or cut off, and may be needed as soon as it is back. */
+    private static final long ABSENT_MILLIS = 30_000;
+
     /** What a replica keeps across the start of its engine. */
-    record Parts(RaftLog.Group group, Store store, Applier applier, RaftTime time, Loop loop, Post post) {}
+    record Parts(
+            RaftLog.Group group,
+            Store store,
+            Applier applier,
+            RaftTime time,
+            RoundTrip roundTrip,
+            Presence presence,
+            Loop loop,
+            Post post) {}
 
     private final RaftLog.Group group;
     private final Store store;
     private final Applier applier;
+    private final RaftTime time;
+    private final Presence presence;
     private final Loop loop;
     private final Post post;
     private final RaftNodeImpl node;
@@ -70,6 +83,8 @@ final class Engine implements RaftNodeExecutor, Transport {
         group = parts.group;
         store = parts.store;
         applier = parts.applier;
+        time = parts.time;
+        presence = parts.presence;
         loop = parts.loop;
         post = parts.post;
         var compaction = new Compaction(group.limits(), store, applier, this::neededIndexes);
@@ -86,9 +101,9 @@ final class Engine implements RaftNodeExecutor, Transport {
                 .setRandom(random)
                 .build();
         state = node.state();
-        elections = new Elections(node, store, parts.time, loop, outcome.floor(), damaged);
+        elections = new Elections(node, parts, outcome, damaged);
         followers = new Followers(node, parts.time, post);
-        watchdog = new Watchdog(node, elections, followers, parts.time, loop, random);
+        watchdog = new Watchdog(node, elections, followers, parts, random);
     }
 
     void start(long committedIndex) {
@@ -114,7 +129,7 @@ final class Engine implements RaftNodeExecutor, Transport {
         replyUnwanted = envelope.getWantsNoReply();
         node.handle(Messages.unwrap(group.name(), new Peer(from), admitted));
         replyUnwanted = false;
-        elections.received(envelope);
+        elections.received(from, envelope);
         watchdog.received(envelope);
         if (envelope.hasAppendWithCommitIndex() && !envelope.getWantsNoReply() && store.lagMillis() >= TICK_MILLIS) {
             // The reply waits for the disk. This one acknowledges nothing, and keeps the leader from stepping down.
@@ -135,8 +150,12 @@ final class Engine implements RaftNodeExecutor, Transport {
         followers.keepInTouch();
     }
 
-    void tick() {
-        watchdog.tick();
+    void disconnected(int member) {
+        watchdog.disconnected(member);
+    }
+
+    void tick(long lateMillis) {
+        watchdog.tick(lateMillis);
         if (leading()) {
             shedLeadershipIfDiskLags();
         }
@@ -174,7 +193,7 @@ final class Engine implements RaftNodeExecutor, Transport {
         node.transferLeadership(new Peer(member));
     }
 
-    void reconcile(List<Integer> wanted, Predicate<Integer> alive) {
+    void reconcile(List<Integer> wanted) {
         Roster roster = roster();
         if (roster.getIndex() != state.committedGroupMembers().getLogIndex()
                 || state.leadershipTransferState() != null) {
@@ -182,13 +201,28 @@ final class Engine implements RaftNodeExecutor, Transport {
         }
         Predicate<Integer> current =
                 member -> followers.matchIndex(member) >= Math.max(1, state.commitIndex() - CURRENT_WITHIN_ENTRIES);
-        new Membership(group.self(), roster, wanted, alive, current).next().ifPresent(step -> {
-            switch (step) {
-                case Step.Change(var members, var voters) ->
-                    node.replicate(Codec.change(Codec.roster(0, members, voters)));
-                case Step.HandOver(int member) -> handOver(member);
-            }
-        });
+        new Membership(group.self(), roster, wanted, presence::alive, current, this::dead)
+                .next()
+                .ifPresent(step -> {
+                    switch (step) {
+                        case Step.Change(var members, var voters) -> {
+                            node.replicate(Codec.change(Codec.roster(0, members, voters)));
+                            followers.rosterAppended();
+                        }
+                        case Step.HandOver(int member) -> handOver(member);
+                    }
+                });
+    }
+
+    private boolean dead(int member) {
+        return presence.refuses(member)
+                || (followers.unansweredMillis(member, time.runMillis()) >= ABSENT_MILLIS && !presence.alive(member));
+    }
+
+    /** Its vote has been committed, and has not been taken away since. */
+    boolean votes() {
+        return state.isVotingMember(node.getLocalEndpoint())
+                && state.committedGroupMembers().getVotingMembers().contains(node.getLocalEndpoint());
     }
 
     Standing.Builder standing() {
@@ -277,7 +311,7 @@ final class Engine implements RaftNodeExecutor, Transport {
             heldMessages++;
             store.whenDurable(() -> {
                 heldMessages--;
-                elections.sent(envelope);
+                elections.sent(to, envelope);
                 post.send(to, envelope);
             });
         }

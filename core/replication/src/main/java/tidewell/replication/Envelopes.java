@@ -2,6 +2,7 @@ package tidewell.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.function.Consumer;
 import tidewell.replication.format.Empty;
 import tidewell.replication.format.Envelope;
 import tidewell.replication.format.LogItem;
@@ -14,8 +15,10 @@ final class Envelopes {
 
     private Envelopes() {}
 
-    static ByteString encode(Envelope envelope) {
+    /** {@code stamps} adds what every message carries. */
+    static ByteString encode(Envelope envelope, Consumer<Envelope.Builder> stamps) {
         var head = envelope.toBuilder().setVersion(VERSION).clearEntries().clearSnapshotPiece();
+        stamps.accept(head);
         ByteString bytes = head.build().toByteString();
         for (LogItem entry : envelope.getEntriesList()) {
             bytes = bytes.concat(Ropes.field(Envelope.ENTRIES_FIELD_NUMBER, entry));

@@ -83,15 +83,52 @@ final class Followers {
             return reply;
         }
         progress.answered(reply);
-        return reply.hasMismatchAtNextIndex() ? rewind(progress.follower, reply) : reply;
+        if (reply.hasMismatchAtNextIndex()) {
+            return rewind(progress.follower, reply);
+        }
+        long countedIndex = reply.hasAppended() ? counted(new Peer(from), reply.getLogIndex()) : reply.getLogIndex();
+        if (countedIndex == reply.getLogIndex()) {
+            return reply;
+        }
+        // The follower is still sent what comes after all that it has.
+        progress.follower.matchIndex(Math.max(progress.follower.matchIndex(), countedIndex));
+        progress.follower.nextIndex(Math.max(progress.follower.nextIndex(), reply.getLogIndex() + 1));
+        return reply.toBuilder().setLogIndex(countedIndex).build();
+    }
+
+    /** Called in the step that appended a roster, before anything is counted under it. */
+    void rosterAppended() {
+        for (RaftEndpoint peer : state.remoteVotingMembers()) {
+            FollowerProgress progress = progressOf(peer);
+            if (progress != null) {
+                progress.follower.matchIndex(counted(peer, progress.follower.matchIndex()));
+            }
+        }
+    }
+
+    /**
+     * How much of a follower's log counts toward a commit. MicroRaft counts a learner's from the moment that its promotion is appended. But until the learner holds the promotion, a restart takes it for a learner, whose log sets no floor.
+     */
+    private long counted(RaftEndpoint peer, long heldIndex) {
+        var roster = state.effectiveGroupMembers();
+        boolean unawareOfItsVote = heldIndex < roster.getLogIndex()
+                && roster.getVotingMembers().contains(peer)
+                && !state.committedGroupMembers().getVotingMembers().contains(peer);
+        // A roster never comes first, and MicroRaft sends no entries to a follower of which nothing counts.
+        return unawareOfItsVote ? Math.min(heldIndex, Math.max(1, state.commitIndex())) : heldIndex;
+    }
+
+    /** How long this member has owed an answer. */
+    long unansweredMillis(int member, long untilMillis) {
+        FollowerProgress progress = progressOf(new Peer(member));
+        return progress == null ? 0 : progress.unansweredMillis(untilMillis);
     }
 
     /** How long a majority of the voters has owed an answer. MicroRaft would count learners, and the leader's own stalls. */
     long unansweredMillis(long untilMillis) {
         List<Integer> voters = Peer.nodesOf(state.effectiveGroupMembers().getVotingMembers());
         return voters.stream()
-                .map(voter -> progressOf(new Peer(voter)))
-                .mapToLong(progress -> progress == null ? 0 : progress.unansweredMillis(untilMillis))
+                .mapToLong(voter -> unansweredMillis(voter, untilMillis))
                 .sorted()
                 .toArray()[voters.size() / 2];
     }

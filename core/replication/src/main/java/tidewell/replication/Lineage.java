@@ -56,10 +56,8 @@ final class Lineage {
         return false;
     }
 
-    Envelope stamp(Envelope envelope) {
-        return mark == UNMARKED
-                ? envelope
-                : envelope.toBuilder().setLineage(mark).build();
+    void stamp(Envelope.Builder envelope) {
+        envelope.setLineage(mark);
     }
 
     Optional<String> conflict() {

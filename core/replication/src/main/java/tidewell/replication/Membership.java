@@ -13,8 +13,15 @@ import tidewell.replication.format.Roster;
  *
  * @param alive the node was heard just now
  * @param current the node holds the log, or all but its last moments
+ * @param dead its process is gone, or it has long been silent
  */
-record Membership(int self, Roster roster, List<Integer> wanted, Predicate<Integer> alive, Predicate<Integer> current) {
+record Membership(
+        int self,
+        Roster roster,
+        List<Integer> wanted,
+        Predicate<Integer> alive,
+        Predicate<Integer> current,
+        Predicate<Integer> dead) {
     sealed interface Step {
         record Change(List<Integer> members, List<Integer> voters) implements Step {}
 
@@ -25,11 +32,18 @@ record Membership(int self, Roster roster, List<Integer> wanted, Predicate<Integ
         if (wanted.isEmpty()) {
             return Optional.empty();
         }
-        return dropLearner().or(this::promote).or(this::addLearner).or(this::dropVoter);
+        return dropLearner()
+                .or(this::promote)
+                .or(this::addLearner)
+                .or(this::dropVoter)
+                .or(this::dropDeadVoter);
     }
 
     private Optional<Step> dropLearner() {
-        return learners().filter(node -> !wanted.contains(node)).findFirst().map(this::without);
+        return learners()
+                .filter(dead.or(node -> !wanted.contains(node)))
+                .findFirst()
+                .map(this::without);
     }
 
     private Optional<Step> promote() {
@@ -42,7 +56,8 @@ record Membership(int self, Roster roster, List<Integer> wanted, Predicate<Integ
     /** Only a node that runs is added, since every restart waits for every member. */
     private Optional<Step> addLearner() {
         return wanted.stream()
-                .filter(alive.and(node -> !roster.getMembersList().contains(node)))
+                .filter(alive.and(dead.negate())
+                        .and(node -> !roster.getMembersList().contains(node)))
                 .findFirst()
                 .map(node -> new Step.Change(plus(roster.getMembersList(), node), roster.getVotersList()));
     }
@@ -61,6 +76,25 @@ record Membership(int self, Roster roster, List<Integer> wanted, Predicate<Integ
         return wanted.contains(self)
                 ? Optional.empty()
                 : wanted.stream().filter(alive.and(current)).findFirst().map(Step.HandOver::new);
+    }
+
+    /**
+     * Every restart waits for every member, so a dead one leaves until it is back. Only an odd number of voters can lose one and still need as many for a commit, which is what the promises count on.
+     */
+    private Optional<Step> dropDeadVoter() {
+        List<Integer> voters = roster.getVotersList();
+        long others = voters.stream()
+                .filter(node -> node != self)
+                .filter(alive.and(current).and(dead.negate()))
+                .count();
+        if (voters.size() % 2 == 0 || others < voters.size() / 2) {
+            return Optional.empty();
+        }
+        return voters.stream()
+                .filter(node -> node != self)
+                .filter(dead)
+                .findFirst()
+                .map(this::without);
     }
 
     private boolean hasLiveMajority(List<Integer> voters) {

@@ -4,15 +4,27 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How long a silence between leader and follower may last. If the leaders of two terms both fell silent and then spoke
- * again, the cause is the group's load, and a further election would only add to it. A dead leader never speaks again,
- * so deaths do not lengthen the patience.
+ * How long a silence between leader and follower may last. It is short while messages have come on time, and twice that
+ * once one was late. If the leaders of two terms both fell silent and then spoke again, the cause is the group's load,
+ * and a further election would only add to it. A dead leader never speaks again, so deaths do not lengthen the patience.
  */
 final class Patience {
-    static final long USUAL_MILLIS = 800;
+    /** Two heartbeats. */
+    private static final long SHORT_MILLIS = 400;
 
-    /** A longer silence was a pause or a partition. */
+    static final long WARY_MILLIS = 800;
+
+    /** A longer silence was a pause or a partition, and says nothing of the load. */
     private static final long MOST_MILLIS = 3_000;
+
+    /** A heartbeat that is a tick late. */
+    private static final long LATE_GAP_MILLIS = 300;
+
+    /** Whatever held up a timer by more may have held up the leader too. */
+    private static final long LATE_TIMER_MILLIS = 50;
+
+    /** A process that has just started runs cold code, and so may its peers. */
+    private static final long COLD_MILLIS = 8_000;
 
     private static final long MEMORY_MILLIS = 20_000;
 
@@ -22,22 +34,46 @@ final class Patience {
     private Silence last = new Silence(0, 0);
     private long longestMillis;
     private boolean recurring;
+    private long waryUntilMillis;
+
+    Patience(long nowMillis) {
+        waryUntilMillis = nowMillis + COLD_MILLIS;
+    }
 
     /** The other end spoke in this term, which may be over. */
     void heard(int term, long nowMillis) {
         Long beforeMillis = heardMillisByTerm.put(term, nowMillis);
         if (beforeMillis == null) {
             heardMillisByTerm.values().removeIf(heard -> nowMillis - heard > MOST_MILLIS);
-        } else if (nowMillis - beforeMillis >= USUAL_MILLIS && nowMillis - beforeMillis <= MOST_MILLIS) {
+            return;
+        }
+        long gapMillis = nowMillis - beforeMillis;
+        if (gapMillis > LATE_GAP_MILLIS && gapMillis <= MOST_MILLIS) {
+            waryUntilMillis = nowMillis + MEMORY_MILLIS;
+        }
+        if (gapMillis >= WARY_MILLIS && gapMillis <= MOST_MILLIS) {
             boolean again = remembers(nowMillis);
             recurring = again && (recurring || term != last.term);
-            longestMillis = Math.max(again ? longestMillis : 0, nowMillis - beforeMillis);
+            longestMillis = Math.max(again ? longestMillis : 0, gapMillis);
             last = new Silence(term, nowMillis);
         }
     }
 
+    /** One of this replica's own timers has fired. */
+    void woke(long lateMillis, long nowMillis) {
+        if (lateMillis > MOST_MILLIS) {
+            heardMillisByTerm.clear();
+            waryUntilMillis = nowMillis + WARY_MILLIS;
+        } else if (lateMillis > LATE_TIMER_MILLIS) {
+            waryUntilMillis = Math.max(waryUntilMillis, nowMillis + WARY_MILLIS);
+        }
+    }
+
     long millis(long nowMillis) {
-        return recurring && remembers(nowMillis) ? Math.min(MOST_MILLIS, longestMillis * 3 / 2) : USUAL_MILLIS;
+        if (recurring && remembers(nowMillis)) {
+            return Math.min(MOST_MILLIS, longestMillis * 3 / 2);
+        }
+        return nowMillis < waryUntilMillis ? WARY_MILLIS : SHORT_MILLIS;
     }
 
     private boolean remembers(long nowMillis) {

@@ -58,6 +58,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final Wire wire;
     private final StepLoop steps;
     private final RaftTime time;
+    private final RoundTrip roundTrip;
+    private final Presence presence;
     private final Store store;
     private final Applier applier;
     private final Lineage lineage;
@@ -67,7 +69,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private Optional<String> damage;
     private List<Integer> wanted = List.of();
     private boolean appliedFloor;
-    private boolean caughtUp;
+    private boolean floorDurable;
+    private long tickDueMillis;
 
     private RaftLog(
             Group group, Disk disk, Clock clock, Loop loop, Wire wire, StateMachine machine, RandomGenerator random)
@@ -80,12 +83,15 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         damage = found.damage();
         steps = new StepLoop(loop, this::endStep);
         time = new RaftTime(clock);
+        tickDueMillis = time.realMillis();
+        roundTrip = new RoundTrip(clock);
+        presence = new Presence(time);
         store = new Store(disk, header, found, clock, steps);
         applier = new Applier(machine);
         lineage = new Lineage(group, store, found.lineage());
-        rollCall =
-                new RollCall(new Engine.Parts(group, store, applier, time, steps, this::send), found, lineage, random);
-        reads = new Reads(group.self, rollCall::engine, this::send, clock, random);
+        var parts = new Engine.Parts(group, store, applier, time, roundTrip, presence, steps, this::send);
+        rollCall = new RollCall(parts, found, lineage, random);
+        reads = new Reads(group.self, rollCall::engine, this::send, clock, roundTrip, random);
     }
 
     /**
@@ -118,6 +124,19 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
     }
 
+    /**
+     * The node closed a connection, or refused one. Say so again about twice a second while it goes on refusing. A wrong word costs time, and nothing else.
+     */
+    public void disconnected(int node) {
+        steps.run(() -> {
+            presence.disconnected(node);
+            Engine engine = rollCall.engine();
+            if (engine != null) {
+                engine.disconnected(node);
+            }
+        });
+    }
+
     /** Sets the voters to aim for. Tell every replica, since it is whichever leads that makes the changes. */
     public void reconcileMembers(List<Integer> voters) {
         wanted = List.copyOf(voters);
@@ -144,7 +163,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     public ReplicaStatus status() {
-        Phase phase = rollCall.engine() == null ? Phase.ASKING : caughtUp ? Phase.CURRENT : Phase.CATCHING_UP;
+        Phase phase = rollCall.engine() == null ? Phase.ASKING : caughtUp() ? Phase.CURRENT : Phase.CATCHING_UP;
         return new ReplicaStatus(
                 phase,
                 rollCall.mustAsk() && leader() == NOBODY ? rollCall.waitingFor() : List.of(),
@@ -183,9 +202,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         return engine != null && !steps.stopped() && engine.leads();
     }
 
+    /** A replica that should vote has not caught up until it does, since the group cannot spare another before then. */
     @Override
     public boolean caughtUp() {
-        return caughtUp;
+        Engine engine = rollCall.engine();
+        return floorDurable && engine != null && (engine.votes() || !wanted.contains(group.self));
     }
 
     @Override
@@ -233,6 +254,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (!lineage.admits(node, envelope, lastIndex == 0)) {
             return;
         }
+        presence.heard(node);
+        roundTrip.heard(node, envelope);
         rollCall.heard(node);
         switch (envelope.getKindCase()) {
             case ASK_WITH_NONCE -> rollCall.answer(node, envelope.getAskWithNonce());
@@ -250,16 +273,20 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private void tick() {
         Engine engine = rollCall.engine();
         boolean calm = engine != null && engine.follows() && !rollCall.mustAsk() && reads.idle();
-        steps.schedule(this::tick, time.millisToTick(calm));
+        long nowMillis = time.realMillis();
+        long lateMillis = nowMillis - tickDueMillis;
+        long gapMillis = time.millisToTick(calm);
+        tickDueMillis = nowMillis + gapMillis;
+        steps.schedule(this::tick, gapMillis);
         rollCall.tick();
         if (engine != null) {
-            engine.tick();
+            engine.tick(lateMillis);
             reads.askAgain();
             if (engine.leads()) {
                 // The question shows a newcomer where the group is, and the answer shows that it runs.
                 List<Integer> members = members();
                 wanted.stream().filter(node -> !members.contains(node)).forEach(rollCall::ask);
-                engine.reconcile(wanted, rollCall::alive);
+                engine.reconcile(wanted);
             }
         }
     }
@@ -282,7 +309,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     /** Only once the disk has it all, since an operator who sees this may go on to replace the next disk. */
     private void catchUp() {
-        caughtUp = true;
+        floorDurable = true;
         if (damage.isPresent()) {
             LOG.warn("{}: the damage in {} is repaired", group.name, disk);
             damage = Optional.empty();
@@ -295,6 +322,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void send(int node, Envelope envelope) {
-        wire.send(node, Envelopes.encode(lineage.stamp(envelope)));
+        wire.send(node, Envelopes.encode(envelope, head -> {
+            lineage.stamp(head);
+            roundTrip.stamp(node, head);
+        }));
     }
 }

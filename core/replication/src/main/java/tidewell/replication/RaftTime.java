@@ -24,6 +24,7 @@ final class RaftTime implements InstantSource {
     private final Clock clock;
     private long readMillis;
     private long runMillis = ORIGIN_MILLIS;
+    private long skippedMillis;
 
     RaftTime(Clock clock) {
         this.clock = clock;
@@ -35,6 +36,16 @@ final class RaftTime implements InstantSource {
         runMillis += Math.min(now - readMillis, MAX_STEP_MILLIS);
         readMillis = now;
         return runMillis;
+    }
+
+    /** Makes MicroRaft, whose own patience is fixed, take the leader for silent. */
+    void skip(long millis) {
+        skippedMillis += millis;
+    }
+
+    /** The clock itself, pauses included. */
+    long realMillis() {
+        return clock.nowMillis();
     }
 
     long tickNumber() {
@@ -49,6 +60,6 @@ final class RaftTime implements InstantSource {
 
     @Override
     public Instant instant() {
-        return Instant.ofEpochMilli(runMillis() * 1_000 / TICK_MILLIS);
+        return Instant.ofEpochMilli((runMillis() + skippedMillis) * 1_000 / TICK_MILLIS);
     }
 }

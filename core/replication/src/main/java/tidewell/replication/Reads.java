@@ -20,6 +20,7 @@ final class Reads {
     private final Supplier<@Nullable Engine> started;
     private final Post post;
     private final Clock clock;
+    private final RoundTrip roundTrip;
     private final RandomGenerator random;
     private final List<Read> waiting = new ArrayList<>();
 
@@ -36,11 +37,18 @@ final class Reads {
         }
     }
 
-    Reads(int self, Supplier<@Nullable Engine> started, Post post, Clock clock, RandomGenerator random) {
+    Reads(
+            int self,
+            Supplier<@Nullable Engine> started,
+            Post post,
+            Clock clock,
+            RoundTrip roundTrip,
+            RandomGenerator random) {
         this.self = self;
         this.started = started;
         this.post = post;
         this.clock = clock;
+        this.roundTrip = roundTrip;
         this.random = random;
     }
 
@@ -49,7 +57,7 @@ final class Reads {
         if (waiting.size() >= MAX_WAITING) {
             return false;
         }
-        var read = new Read(random.nextLong(), clock.nowMillis() + PATIENCE_MILLIS, then);
+        var read = new Read(random.nextLong(), clock.nowMillis() + PATIENCE_MILLIS + 2 * roundTrip.millis(), then);
         waiting.add(read);
         askLeader(read.nonce);
         return true;

@@ -17,8 +17,11 @@ import tidewell.replication.format.Standing;
  * it promised before, it promised to some other member, so it asks them all.
  */
 final class RestartRule {
-    /** The replica never votes in {@code term}, and supports only candidates whose log reaches {@code floor}. */
-    record Outcome(int term, Position floor) {}
+    /** The replica never votes in {@code term}, and supports only candidates whose log reaches {@code floor}.
+     *
+     * @param halfDamaged the other half has every committed entry, and cannot elect a leader alone
+     */
+    record Outcome(int term, Position floor, boolean halfDamaged) {}
 
     private final int self;
     private final RandomGenerator random;
@@ -100,12 +103,18 @@ final class RestartRule {
     Outcome outcome() {
         int term = answers.values().stream().mapToInt(Standing::getTerm).max().orElseThrow();
         Position floor = rosters()
-                .flatMap(roster -> roster.getVotersList().stream())
-                .flatMap(voter -> Stream.ofNullable(answers.get(voter)))
+                .flatMap(this::answersOfVoters)
                 .map(answer -> new Position(answer.getLastTerm(), answer.getLastIndex()))
                 .max(Comparator.naturalOrder())
                 .orElse(Position.START);
-        return new Outcome(term, floor);
+        boolean halfDamaged = rosters()
+                .anyMatch(roster ->
+                        answersOfVoters(roster).filter(Standing::getDamaged).count() * 2 == roster.getVotersCount());
+        return new Outcome(term, floor, halfDamaged);
+    }
+
+    private Stream<Standing> answersOfVoters(Roster roster) {
+        return roster.getVotersList().stream().flatMap(voter -> Stream.ofNullable(answers.get(voter)));
     }
 
     boolean noHistory() {

@@ -1,9 +1,7 @@
 package tidewell.replication;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidewell.replication.format.Envelope;
@@ -11,9 +9,6 @@ import tidewell.replication.format.Standing;
 
 /** Asks and answers under the {@link RestartRule}, and starts the {@link Engine} once the rule is passed. */
 final class RollCall {
-    /** A node that was heard this recently is taken to be running. */
-    private static final long ALIVE_MILLIS = 1_000;
-
     /** Running members call on a node several times in this. */
     private static final long LISTEN_MILLIS = 2_000;
 
@@ -22,7 +17,7 @@ final class RollCall {
     private final RandomGenerator random;
     private final RestartRule rule;
     private final boolean damaged;
-    private final Map<Integer, Long> heardMillis = new TreeMap<>();
+
     private Stored stored;
     private @Nullable Engine engine;
     private boolean vouched;
@@ -45,7 +40,9 @@ final class RollCall {
 
     Standing.Builder standing() {
         RaftLog.Group group = parts.group();
-        return (engine == null ? stored.standing(group.founders()) : engine.standing()).setJoined(group.joined());
+        return (engine == null ? stored.standing(group.founders()) : engine.standing())
+                .setJoined(group.joined())
+                .setDamaged(damaged && mustAsk());
     }
 
     void expect(List<Integer> voters) {
@@ -74,22 +71,15 @@ final class RollCall {
     }
 
     void heard(int node) {
-        heardMillis.put(node, parts.time().runMillis());
         rule.noticed(node);
     }
 
-    boolean alive(int node) {
-        return heardMillis.containsKey(node);
-    }
-
     void tick() {
-        long nowMillis = parts.time().runMillis();
-        heardMillis.values().removeIf(heard -> nowMillis - heard > ALIVE_MILLIS);
         if (mustAsk()) {
             if (vouched || rule.complete()) {
                 finishRound();
             }
-            rule.toAsk(heardMillis.keySet()).forEach(this::ask);
+            rule.toAsk(parts.presence().alive()).forEach(this::ask);
         }
     }
 
@@ -134,7 +124,7 @@ final class RollCall {
             engine.start(stored.committedIndex());
             stored = Stored.NOTHING;
         } else {
-            engine.elections().lowerFloor(outcome.floor());
+            engine.elections().heardAgain(outcome);
         }
         vouched = false;
         rule.begin(standing().build());

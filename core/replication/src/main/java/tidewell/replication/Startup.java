@@ -19,7 +19,7 @@ final class Startup {
     static RaftConfig config(RaftLog.Group group, Stored stored) {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
-                .setLeaderHeartbeatTimeoutSecs(Patience.USUAL_MILLIS / RaftTime.TICK_MILLIS)
+                .setLeaderHeartbeatTimeoutSecs(Patience.WARY_MILLIS / RaftTime.TICK_MILLIS)
                 .setLeaderElectionTimeoutMillis(CANDIDACY_MILLIS)
                 .setAppendEntriesRequestBatchSize(MAX_BATCH_ENTRIES)
                 .setCommitCountToTakeSnapshot(group.limits().entries())

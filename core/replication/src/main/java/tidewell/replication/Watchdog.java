@@ -15,37 +15,48 @@ import tidewell.replication.format.Envelope;
  * counted up to when the timer was due. What came later may still be unread.
  */
 final class Watchdog {
-    /** Parts two followers who lost their leader together, and who would split every vote. */
-    private static final long MAX_JITTER_MILLIS = 100;
+    /** Parts the followers who lost their leader together. Those who still meet settle it in {@link Elections}. */
+    private static final long MAX_JITTER_MILLIS = 20;
+
+    /** Longer than the longest round trip, since a link that turns slow at once leaves the leader that long unanswered. */
+    private static final long LEADER_PATIENCE_MILLIS = 1_100;
 
     private final RaftNodeImpl node;
     private final RaftState state;
     private final Elections elections;
     private final Followers followers;
     private final RaftTime time;
+    private final RoundTrip roundTrip;
     private final Loop loop;
     private final Random random;
-    private final Patience patience = new Patience();
+    private final Patience patience;
     private long leaderHeardMillis;
+    private boolean leaderDisconnected;
     private long tickedMillis;
 
-    Watchdog(RaftNodeImpl node, Elections elections, Followers followers, RaftTime time, Loop loop, Random random) {
+    Watchdog(RaftNodeImpl node, Elections elections, Followers followers, Engine.Parts parts, Random random) {
         this.node = node;
         this.state = node.state();
         this.elections = elections;
         this.followers = followers;
-        this.time = time;
-        this.loop = loop;
+        this.time = parts.time();
+        this.roundTrip = parts.roundTrip();
+        this.loop = parts.loop();
         this.random = random;
+        patience = new Patience(time.runMillis());
     }
 
-    /** MicroRaft refuses a candidate only within the usual patience. */
+    /** A follower backs no other candidate while it has patience left with its leader. */
     boolean admits(int from, Envelope incoming) {
-        return !incoming.hasPreVote()
-                || from == Peer.nodeOf(state.leader())
-                || !follows()
-                || time.runMillis() - leaderHeardMillis < Patience.USUAL_MILLIS
-                || patienceLeftMillis() <= 0;
+        if (!incoming.hasPreVote() || from == Peer.nodeOf(state.leader()) || !follows()) {
+            return true;
+        }
+        if (patienceLeftMillis() <= 0) {
+            giveUpOnLeader();
+            return true;
+        }
+        // MicroRaft refuses by itself for that long, and its refusal tells the candidate the term.
+        return !node.isLeaderHeartbeatTimeoutElapsed();
     }
 
     void received(Envelope incoming) {
@@ -55,18 +66,28 @@ final class Watchdog {
             patience.heard(incoming.getTerm(), nowMillis);
             if (request && incoming.getTerm() == state.term()) {
                 leaderHeardMillis = nowMillis;
+                leaderDisconnected = false;
             }
         }
     }
 
-    void tick() {
+    /** If only this replica lost its connection, the others refuse it, and the leader's next message wins it back. */
+    void disconnected(int member) {
+        if (follows() && member == Peer.nodeOf(state.leader())) {
+            leaderDisconnected = true;
+            standIfLeaderless();
+        }
+    }
+
+    void tick(long lateMillis) {
         long nowMillis = time.runMillis();
         long dueMillis = Math.min(nowMillis, tickedMillis + TICK_MILLIS);
         tickedMillis = nowMillis;
+        patience.woke(lateMillis, nowMillis);
         if (state.leaderState() == null) {
             watchLeader();
-        } else if (followers.unansweredMillis(dueMillis) >= patience.millis(nowMillis) - TICK_MILLIS) {
-            // The majority was last heard about a tick before the first request that it left unanswered.
+        } else if (followers.unansweredMillis(dueMillis)
+                >= Math.max(LEADER_PATIENCE_MILLIS, patience.millis(nowMillis) - TICK_MILLIS) + roundTrip.millis()) {
             node.toFollower(state.term());
         }
     }
@@ -80,21 +101,38 @@ final class Watchdog {
     private void watchLeader() {
         long leftMillis = follows() ? Math.max(0, patienceLeftMillis()) : 0;
         if (leftMillis < CALM_TICK_MILLIS) {
-            long heardMillis = leaderHeardMillis;
-            loop.schedule(() -> standUnlessHeardAfter(heardMillis), leftMillis + random.nextLong(1, MAX_JITTER_MILLIS));
+            long delayMillis = leftMillis + random.nextLong(1, MAX_JITTER_MILLIS);
+            long dueMillis = time.realMillis() + delayMillis;
+            loop.schedule(
+                    () -> {
+                        patience.woke(time.realMillis() - dueMillis, time.runMillis());
+                        standIfLeaderless();
+                    },
+                    delayMillis);
         }
     }
 
-    private void standUnlessHeardAfter(long heardMillis) {
+    private void standIfLeaderless() {
         // A sole voter elects itself without a message to drop, even if it is only replaying a roster of long ago.
         boolean soleAndBehind = state.leaderElectionQuorumSize() == 1 && !elections.reachesFloor();
-        if (state.leaderState() == null && !soleAndBehind && (leaderHeardMillis == heardMillis || !follows())) {
-            new HeartbeatTask(node).run();
+        if (state.leaderState() != null || soleAndBehind || (follows() && patienceLeftMillis() > 0)) {
+            return;
+        }
+        if (follows()) {
+            giveUpOnLeader();
+        }
+        new HeartbeatTask(node).run();
+    }
+
+    private void giveUpOnLeader() {
+        if (!node.isLeaderHeartbeatTimeoutElapsed()) {
+            time.skip(Patience.WARY_MILLIS);
         }
     }
 
+    /** An election takes three round trips, so on slow links it is worth waiting one more. */
     private long patienceLeftMillis() {
         long nowMillis = time.runMillis();
-        return leaderHeardMillis + patience.millis(nowMillis) - nowMillis;
+        return leaderDisconnected ? 0 : leaderHeardMillis + patience.millis(nowMillis) + roundTrip.millis() - nowMillis;
     }
 }

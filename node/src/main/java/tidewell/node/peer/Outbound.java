@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,6 +35,9 @@ final class Outbound {
     private static final int IDLE_AFTER_TICKS = 240;
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
+    /** The first two are told as well, since the node's last messages may be read after the first. */
+    private static final int REFUSALS_FOR_EACH_TOLD = 5;
+
     private final Peers peers;
     private final int node;
     private final Lane lane;
@@ -41,6 +46,7 @@ final class Outbound {
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicBoolean pumpDue = new AtomicBoolean();
     private boolean dialling;
+    private long refusals;
     private @Nullable Connection live;
 
     Outbound(Peers peers, int node, Lane lane) {
@@ -103,9 +109,19 @@ final class Outbound {
                 .dial(thread, address, channel -> channel.pipeline().addLast(new Connection(channel)))
                 .addListener(dialled -> {
                     if (!dialled.isSuccess()) {
+                        if (dialled.cause() instanceof ConnectException
+                                && !(dialled.cause() instanceof ConnectTimeoutException)) {
+                            refused();
+                        }
                         lost(dialled.cause().getMessage());
                     }
                 });
+    }
+
+    private void refused() {
+        if (lane == Lane.URGENT && (++refusals <= 2 || refusals % REFUSALS_FOR_EACH_TOLD == 2)) {
+            peers.disconnected(node);
+        }
     }
 
     private void lost(@Nullable String cause) {
@@ -130,6 +146,7 @@ final class Outbound {
         private int ticksToLive = peers.sockets.secure() ? HANDSHAKE_TICKS : DEAD_AFTER_TICKS;
         private int idleTicks;
         private boolean heard;
+        private boolean closedByUs;
         private @Nullable String cause = "it closed the connection";
 
         Connection(Channel channel) {
@@ -149,6 +166,7 @@ final class Outbound {
                 peers.checkIdentity(channel, node);
                 heard = true;
                 live = this;
+                refusals = 0;
                 if (lane == Lane.URGENT) {
                     peers.reached(node);
                 }
@@ -174,8 +192,10 @@ final class Outbound {
                 Sockets.send(channel, Unpooled.copyInt(0));
             }
             if (--ticksToLive < 0) {
+                closedByUs = true;
                 hangUp("it gives no sign of life");
             } else if (++idleTicks > IDLE_AFTER_TICKS && unsentBytes.get() == 0) {
+                closedByUs = true;
                 hangUp(null);
             } else {
                 later(this::tick, TICK_MILLIS);
@@ -196,6 +216,9 @@ final class Outbound {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
+            if (!closedByUs) {
+                refused();
+            }
             lost(cause);
         }
     }

@@ -5,10 +5,13 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +57,7 @@ public final class Peers {
     private final Map<Route, Outbound> lanes = new ConcurrentHashMap<>();
     private final Map<Integer, Absence> absences = new ConcurrentHashMap<>();
     private final Map<Part, Receiver> receivers = new ConcurrentHashMap<>();
+    private final List<IntConsumer> disconnectListeners = new CopyOnWriteArrayList<>();
     private @Nullable Channel listener;
 
     public Peers(String cluster, int self, Sockets sockets, Clock clock, Tally tally) {
@@ -81,6 +85,13 @@ public final class Peers {
 
     public void on(Part part, Receiver receiver) {
         receivers.put(part, receiver);
+    }
+
+    /**
+     * Tells of each node that closes or refuses a connection, as its machine does once the process is gone. While it goes on refusing, that is said again about twice a second. The listener runs on an I/O thread.
+     */
+    public void onDisconnect(IntConsumer listener) {
+        disconnectListeners.add(listener);
     }
 
     /** Says where to dial a node from now on. Messages to a node without an address are dropped. */
@@ -150,6 +161,10 @@ public final class Peers {
             absences.put(node, new Absence(absence.sinceMillis(), true));
             LOG.warn("node {} cannot be reached: {}", node, cause);
         }
+    }
+
+    void disconnected(int node) {
+        disconnectListeners.forEach(each -> each.accept(node));
     }
 
     void reached(int node) {

@@ -79,6 +79,13 @@ public final class HostedPool {
         return seq;
     }
 
+    /** See {@code RaftLog.disconnected}. */
+    public void disconnected(int node) {
+        if (placement.members().contains(node)) {
+            run(replica -> replica.log().disconnected(node));
+        }
+    }
+
     public void vouch() {
         run(replica -> replica.log().vouch());
     }

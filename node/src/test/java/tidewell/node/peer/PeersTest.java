@@ -89,6 +89,25 @@ class PeersTest {
     }
 
     @Test
+    void aNodeWhoseProcessIsGoneIsToldOfAgainAndAgain() throws Exception {
+        var sender = new End(0);
+        var other = new End(1);
+        var told = new LinkedBlockingQueue<Integer>();
+        sender.peers.onDisconnect(told::add);
+        sender.locate(1, other.port);
+        sender.reach(1, other);
+        assertThat(told).isEmpty();
+
+        opened.getLast().close();
+
+        assertThat(told.take()).as("with nothing to send").isOne();
+        Eventually.holds("its refusals are told", () -> {
+            sender.peers.send(1, VOTE);
+            return told.size() >= 3;
+        });
+    }
+
+    @Test
     void aLargeRopeArrivesWhole() throws Exception {
         var a = new End(0);
         var b = new End(1);

@@ -124,6 +124,11 @@ class EverySafeguardIsNeededTest {
                         "laggardStands",
                         Check.DURABLE),
                 restart(
+                        "counting a new voter only once it holds its promotion",
+                        new Mutant("replication.Followers", "return unawareOfItsVote ?", "return false ?"),
+                        "learnerIsPromoted",
+                        Check.DURABLE),
+                restart(
                         "the floor for itself",
                         new Mutant("replication.Elections", "return reachesFloor() &&", "return"),
                         "forgetfulStands",

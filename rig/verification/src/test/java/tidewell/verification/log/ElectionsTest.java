@@ -6,10 +6,12 @@ import static tidewell.verification.log.Stage.open;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.verification.world.Weather;
 
 /** All times are virtual, so they do not depend on the machine. */
 class ElectionsTest {
@@ -43,6 +45,102 @@ class ElectionsTest {
         assertThat(millis[197]).as("p99, which the fence wait must hide").isLessThan(1_500);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aClosedSocketStartsAnElectionAtOnce(int replicas) {
+        long[] millis = failovers(replicas, 0, stage -> stage.cluster.crash(0));
+
+        System.out.printf(
+                "failover of %d replicas after a crash: median %d, worst %d ms%n", replicas, millis[24], millis[49]);
+        assertThat(millis[24]).isLessThan(30);
+        assertThat(millis[49]).isLessThan(replicas == 3 ? 50 : 400);
+    }
+
+    @Test
+    void aPausedLeaderIsReplacedInUnderHalfASecondWhereAllHasBeenOnTime() {
+        long[] millis =
+                failovers(3, 10_000, stage -> stage.cluster.replica(0).life.pause(6_000));
+
+        System.out.printf("failover after a pause: median %d, worst %d ms%n", millis[24], millis[49]);
+        assertThat(millis[49]).isLessThan(460);
+    }
+
+    @Test
+    void aClosedSocketThatOnlyOneFollowerSeesUnseatsNobody() {
+        var stage = new Stage(3);
+        for (int round = 0; round < 20; round++) {
+            stage.cluster.onLoop(1 + round % 2, replica -> replica.log.disconnected(0));
+            stage.time.run(730);
+        }
+
+        assertThat(stage.cluster.chronicle.elections()).isOne();
+    }
+
+    @Test
+    void aStallOfTheWholeMachineCausesNoElectionHoweverLongAndWheneverItComes() {
+        for (long millis = 50; millis < 5_000; millis += millis / 4) {
+            var stage = new Stage(3, millis);
+            stage.time.run(10_000 + millis);
+            for (var replica : stage.cluster.running()) {
+                replica.life.pause(replica.node == 0 ? millis + 100 : millis);
+            }
+            stage.time.run(millis + 2_000);
+
+            assertThat(stage.cluster.chronicle.elections())
+                    .as("after %d ms", millis)
+                    .isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 500, 800, 990})
+    void linksThatTurnSlowAtOnceKeepTheirLeader(int roundTripMillis) {
+        for (int seed = 0; seed < 20; seed++) {
+            var stage = new Stage(3, seed);
+            stage.time.run(10_000 + 10 * seed);
+            stage.cluster.weather(Weather.slow(roundTripMillis));
+            stage.writeFor(10_000);
+
+            assertThat(stage.cluster.chronicle.elections()).isOne();
+            assertThat(stage.log(0).leads()).isTrue();
+            assertThat(stage.committed()).isGreaterThan(150);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 800, 990})
+    void onSlowLinksADeadLeaderIsReplacedAtTheFirstAttempt(int roundTripMillis) {
+        for (int seed = 0; seed < 20; seed++) {
+            var stage = new Stage(3, seed);
+            stage.cluster.weather(Weather.slow(roundTripMillis));
+            stage.writeFor(5_000);
+            stage.cluster.kill(0);
+
+            stage.await(() -> stage.cluster.leader().isPresent(), 1_000 + 6 * roundTripMillis);
+            assertThat(stage.cluster.leader().orElseThrow().log.term()).isEqualTo(2);
+        }
+    }
+
+    /** Sorted times from the fault until another replica leads. */
+    private static long[] failovers(int replicas, long calmMillis, Consumer<Stage> fault) {
+        return LongStream.range(0, 50)
+                .map(seed -> {
+                    var stage = new Stage(replicas, seed);
+                    stage.time.run(calmMillis + 7 * seed);
+                    long faultMillis = stage.time.nowMillis();
+                    fault.accept(stage);
+                    stage.await(
+                            () -> stage.cluster
+                                    .leader()
+                                    .filter(leader -> leader.node != 0)
+                                    .isPresent(),
+                            5_000);
+                    return stage.time.nowMillis() - faultMillis;
+                })
+                .sorted()
+                .toArray();
+    }
+
     @Test
     void shortPausesOfTheLeaderAndLongOnesOfAFollowerOrOfAllCauseNoElection() {
         var stage = new Stage(3);
@@ -65,7 +163,7 @@ class ElectionsTest {
         var cut = stage.cluster.cut(Set.of(0), oneWay);
         var reads = new ArrayList<Boolean>();
         stage.log(0).whenCurrent(reads::add);
-        stage.await(() -> !stage.log(0).leads(), 1_100);
+        stage.await(() -> !stage.log(0).leads(), 1_400);
         stage.writeFor(5_000);
 
         stage.cluster.mend(cut);

@@ -13,7 +13,8 @@ class LogSeedsTest {
         Seeds seeds = Seeds.run("log", LogWorld::run, 200);
 
         List.of(Check.values()).forEach(seeds::assertKept);
-        List.of("entries", "elections", "reads", "reads refused").forEach(seeds::assertSaw);
+        List.of("entries", "elections", "reads", "reads refused", "looks with a voter removed")
+                .forEach(seeds::assertSaw);
     }
 
     @Test

@@ -35,6 +35,12 @@ public final class LogWorld {
             cluster.running().forEach(replica -> replica.life.execute(replica.tenant::write));
             cluster.onLoop(timeline.anyOf(cluster.wanted()), replica -> read(cluster, replica, counts));
         });
+        timeline.every(
+                100,
+                () -> cluster.leader()
+                        .filter(leader ->
+                                leader.log.voters().size() < cluster.wanted().size())
+                        .ifPresent(_ -> counts.merge("looks with a voter removed", 1L, Long::sum)));
         var faults = new NodeFaults(cluster);
         faults.begin(timeline.spread(150, 2_000));
         timeline.run(FAULTS_MILLIS);

@@ -20,7 +20,8 @@ class RestartRuleTest {
                 RestartStories.laggardStands(),
                 RestartStories.forgetfulStands(),
                 RestartStories.deposedLeaderReturns(),
-                RestartStories.secondCandidateAsks());
+                RestartStories.secondCandidateAsks(),
+                RestartStories.learnerIsPromoted());
     }
 
     @ParameterizedTest(name = "story {index}")
@@ -106,6 +107,7 @@ class RestartRuleTest {
     void aWipedSoleFounderThatHeardNobodyIsKeptOutUntilItIsEmptiedAgain() {
         var stage = grownFromOne();
         var cut = stage.cluster.cut(Set.of(0), false);
+        stage.time.run(1);
         wipeFounder(stage);
         stage.await(stage.log(0)::leads, 3_000);
         stage.restart(0, () -> {});

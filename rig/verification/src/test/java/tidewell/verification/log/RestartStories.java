@@ -73,6 +73,31 @@ public final class RestartStories {
         return heal(stage);
     }
 
+    /**
+     * A group grows from two voters to three. Only the leader and the learner get an entry, only the leader has the
+     * promotion that follows it, and then the leader's disk turns old.
+     */
+    public static Run learnerIsPromoted() {
+        int learner = 2;
+        var stage = new Stage(2);
+        stage.cluster.filter(packet -> packet.from() != learner || !open(packet).hasAppended());
+        stage.cluster.want(List.of(LEADER, OTHER, learner));
+        stage.cluster.start(learner);
+        stage.time.run(1_000);
+        var backup = stage.cluster.volume(LEADER).image();
+
+        long indexOfEntry = stage.log(LEADER).status().lastIndex() + 1;
+        stage.cluster.filter(packet -> open(packet).getEntriesList().stream()
+                .allMatch(entry -> packet.to() == learner && entry.getIndex() <= indexOfEntry));
+        stage.cluster.replica(LEADER).tenant.write();
+        stage.await(() -> stage.log(LEADER).voters().contains(learner), 1_000);
+        stage.time.run(100);
+
+        stage.cluster.filter(_ -> true);
+        stage.restart(LEADER, () -> stage.cluster.volume(LEADER).replaceWith(backup));
+        return heal(stage);
+    }
+
     private static Run forgetAnEntry(Predicate<Packet> afterwards, boolean replayOldAnswers) {
         var stage = new Stage(3);
         List<Packet> oldAnswers = new ArrayList<>();

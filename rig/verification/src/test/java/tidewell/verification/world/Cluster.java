@@ -47,6 +47,8 @@ public final class Cluster<T extends Tenant> {
         }
     }
 
+    private static final long REFUSAL_GAP_MILLIS = 500;
+
     public final Timeline timeline;
     public final Chronicle chronicle;
 
@@ -55,6 +57,7 @@ public final class Cluster<T extends Tenant> {
     private final Tenant.Factory<T> tenants;
     private final Map<Integer, Volume> volumes = new TreeMap<>();
     private final Map<Integer, Replica<T>> running = new TreeMap<>();
+    private final Map<Integer, Integer> refusals = new TreeMap<>();
     private final Set<Integer> joined = new HashSet<>();
     private final List<Cut> cuts = new ArrayList<>();
     private List<Integer> wanted;
@@ -76,6 +79,7 @@ public final class Cluster<T extends Tenant> {
             return;
         }
         timeline.tell("node " + node + " starts");
+        refusals.merge(node, 1, Integer::sum);
         var life = new Life(timeline);
         T tenant = tenants.create(
                 node, life, (to, bytes) -> carry(life, node, to, peer -> peer.tenant.receive(node, bytes)));
@@ -94,7 +98,29 @@ public final class Cluster<T extends Tenant> {
         running.put(node, new Replica<>(node, life, log, tenant, witness));
     }
 
-    /** Writes that were not synced stay in the cache. */
+    /** Only the process dies. Its machine closes its connections and refuses new ones, until it starts again. */
+    public void crash(int node) {
+        if (running.containsKey(node)) {
+            kill(node);
+            refuse(node, refusals.merge(node, 1, Integer::sum));
+        }
+    }
+
+    private void refuse(int node, int spell) {
+        if (!running.containsKey(node) && refusals.getOrDefault(node, 0) == spell) {
+            for (int peer : running.keySet()) {
+                if (cuts.stream().noneMatch(cut -> cut.blocks(node, peer) || cut.blocks(peer, node))) {
+                    weather.carry(
+                            timeline,
+                            timeline.nowMicros(),
+                            () -> onLoop(peer, replica -> replica.log.disconnected(node)));
+                }
+            }
+            timeline.after(REFUSAL_GAP_MILLIS, () -> refuse(node, spell));
+        }
+    }
+
+    /** The others get no sign of it. Writes that were not synced stay in the cache. */
     public void kill(int node) {
         Replica<T> replica = running.remove(node);
         if (replica != null) {

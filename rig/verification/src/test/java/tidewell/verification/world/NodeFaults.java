@@ -34,6 +34,7 @@ public final class NodeFaults {
         List<Runnable> all = List.of(
                 () -> crash(victim()),
                 this::blackout,
+                this::falseRefusals,
                 this::pause,
                 this::partition,
                 this::storm,
@@ -71,7 +72,7 @@ public final class NodeFaults {
 
     private void crash(int node) {
         if (timeline.chance(0.5)) {
-            cluster.kill(node);
+            cluster.crash(node);
         } else {
             cluster.cutPower(node);
         }
@@ -83,6 +84,19 @@ public final class NodeFaults {
             cluster.cutPower(replica.node);
             forAWhile(() -> cluster.start(replica.node));
         }
+    }
+
+    /** As from a firewall that rejects. It makes rosters change far more often than crashes do. */
+    private void falseRefusals() {
+        int node = victim();
+        timeline.tell("node " + node + " seems to refuse connections");
+        Cluster.Cut cut = cluster.cut(Set.of(node), timeline.chance(0.4));
+        Runnable refuse = () -> nodes().stream()
+                .filter(peer -> peer != node)
+                .forEach(peer -> cluster.onLoop(peer, replica -> replica.log.disconnected(node)));
+        refuse.run();
+        timeline.after(500, refuse);
+        forAWhile(() -> cluster.mend(cut));
     }
 
     private void pause() {
@@ -137,6 +151,9 @@ public final class NodeFaults {
                 cluster.find(other).filter(replica -> replica.log.caughtUp()).isPresent());
         if (forgetful.contains(node) || forgetful.size() < (replicas - 1) / 2) {
             forgetful.add(node);
+            if (timeline.chance(0.5)) {
+                cluster.crash(node);
+            }
             cluster.cutPower(node);
             timeline.tell("node " + node + " gets " + what);
             harm.run();

@@ -11,6 +11,10 @@ public record Weather(long leastMicros, long mostMicros, double loss, double rep
 
     private static final long MAX_STRAGGLE_MICROS = 8_000_000;
 
+    public static Weather slow(long roundTripMillis) {
+        return new Weather(500 * roundTripMillis, 500 * roundTripMillis + 200, 0, 0, 0);
+    }
+
     public static Weather storm(Timeline timeline) {
         var random = timeline.random();
         return new Weather(

@@ -1,0 +1,51 @@
+package tidewell.replication;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Which of the group's nodes are running, and which are known not to be. Most silent ones are neither. */
+final class Presence {
+    /** A node that was heard this recently is taken to be running. */
+    private static final long ALIVE_MILLIS = 1_000;
+
+    /** One closed connection may be the network's doing. New ones that fail for this long are not. */
+    private static final long REFUSING_MILLIS = 400;
+
+    private record Refusals(long firstMillis, long lastMillis) {}
+
+    private final RaftTime time;
+    private final Map<Integer, Long> heardMillis = new TreeMap<>();
+    private final Map<Integer, Refusals> refusals = new HashMap<>();
+
+    Presence(RaftTime time) {
+        this.time = time;
+    }
+
+    void heard(int node) {
+        heardMillis.put(node, time.runMillis());
+        refusals.remove(node);
+    }
+
+    void disconnected(int node) {
+        long nowMillis = time.runMillis();
+        refusals.merge(
+                node, new Refusals(nowMillis, nowMillis), (before, _) -> new Refusals(before.firstMillis, nowMillis));
+    }
+
+    boolean alive(int node) {
+        Long heard = heardMillis.get(node);
+        return heard != null && time.runMillis() - heard <= ALIVE_MILLIS;
+    }
+
+    List<Integer> alive() {
+        return heardMillis.keySet().stream().filter(this::alive).toList();
+    }
+
+    /** Its machine answers, and says that no process is there. */
+    boolean refuses(int node) {
+        Refusals seen = refusals.get(node);
+        return seen != null && seen.lastMillis - seen.firstMillis >= REFUSING_MILLIS;
+    }
+}

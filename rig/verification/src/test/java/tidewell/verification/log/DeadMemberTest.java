@@ -1,0 +1,125 @@
+package tidewell.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A dead member leaves the roster until it is back, so that the others can restart without it. */
+class DeadMemberTest {
+    enum Disk {
+        KEPT,
+        OLD,
+        EMPTY,
+        DAMAGED
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 1, KEPT",
+        "0, 2, OLD",
+        "0, 1, EMPTY",
+        "2, 0, KEPT",
+        "2, 0, OLD",
+        "2, 0, EMPTY",
+        "2, 1, EMPTY",
+        "2, 0, DAMAGED"
+    })
+    void withOneDeadASecondRestartsAndNeedsNobody(int dead, int second, Disk disk) {
+        var stage = new Stage(3);
+        var backup = stage.cluster.volume(second).image();
+        stage.commit(3);
+        stage.cluster.crash(dead);
+        stage.writeFor(1_500);
+        assertThat(stage.log(second).members()).hasSize(2).doesNotContain(dead);
+
+        stage.restart(second, () -> {
+            var volume = stage.cluster.volume(second);
+            switch (disk) {
+                case KEPT -> {}
+                case OLD -> volume.replaceWith(backup);
+                case EMPTY -> volume.replaceWith(Map.of());
+                case DAMAGED -> volume.flipByte("0000000001.log", 150);
+            }
+        });
+        stage.await(stage.log(second)::caughtUp, 3_000);
+        stage.commit(3);
+
+        stage.cluster.start(dead);
+        stage.await(stage.cluster::settled, 1_000);
+        stage.assertWell();
+    }
+
+    @Test
+    void bothSurvivorsCanLosePowerTogether() {
+        var stage = new Stage(3);
+        stage.cluster.crash(2);
+        stage.writeFor(1_000);
+
+        stage.cluster.cutPower(0);
+        stage.restart(1, () -> stage.cluster.start(0));
+
+        stage.commit(1);
+    }
+
+    @Test
+    void aMemberThatIsOnlySilentStaysForHalfAMinute() {
+        var stage = new Stage(3);
+        var cut = stage.cluster.cut(Set.of(2), false);
+
+        stage.time.run(29_000);
+        assertThat(stage.log(0).voters()).contains(2);
+        stage.time.run(2_000);
+        assertThat(stage.log(0).members()).containsExactly(0, 1);
+
+        stage.cluster.mend(cut);
+        stage.await(stage.cluster::settled, 1_000);
+        assertThat(stage.cluster.chronicle.elections()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void aCommitNeverTakesFewerDisksThanWithAllThere(int replicas) {
+        var stage = new Stage(replicas);
+        for (int node = replicas - 1; node > 0; node--) {
+            stage.cluster.crash(node);
+            stage.writeFor(2_000);
+
+            assertThat(stage.log(0).voters().size() / 2).isEqualTo(replicas / 2);
+        }
+        assertThat(stage.time.findings()).isEmpty();
+    }
+
+    @Test
+    void aReplicaThatReturnsHasNotCaughtUpUntilItVotes() {
+        var stage = new Stage(3);
+        stage.cluster.crash(2);
+        stage.writeFor(1_000);
+        stage.cluster.start(2);
+
+        stage.await(stage.log(2)::caughtUp, 1_000);
+        stage.cluster.crash(0);
+
+        stage.commit(1);
+    }
+
+    @Test
+    void aLearnerThatDiesLeavesAgain() {
+        var stage = new Stage(3);
+        stage.cluster.crash(2);
+        stage.writeFor(1_000);
+        stage.cluster.volume(2).full(true);
+        stage.cluster.start(2);
+        stage.await(() -> stage.log(1).members().contains(2), 1_000);
+
+        stage.cluster.crash(2);
+        stage.writeFor(1_000);
+        stage.restart(1, () -> {});
+
+        stage.commit(1);
+    }
+}
