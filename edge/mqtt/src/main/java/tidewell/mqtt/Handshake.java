@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import tidewell.protocol.Background;
 import tidewell.web.identity.Identity;
 
 /** A connection until its CONNECT is answered, when a {@link Session} takes its place. */
@@ -36,7 +37,8 @@ final class Handshake extends SimpleChannelInboundHandler<MqttMessage> {
                 close(context.channel());
             }
         };
-        var _ = context.executor().schedule(giveUp, CONNECT_WITHIN_SECONDS, TimeUnit.SECONDS);
+        var _ = context.executor()
+                .schedule(Background.task("MQTT handshake", giveUp), CONNECT_WITHIN_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override

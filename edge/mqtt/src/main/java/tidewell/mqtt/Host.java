@@ -20,6 +20,9 @@ public interface Host {
     /** A message was not sent, since its deadline had passed. */
     default void droppedLate() {}
 
+    /** A message that broke the unit protocol was dropped, and the bridge that passed it on stays connected. */
+    default void droppedFromBridge(Channel channel, String reason) {}
+
     /** The connection is being closed for something that its client did. */
     void rejected(Channel channel, String reason);
 }

@@ -24,6 +24,6 @@ public interface Outlet {
      */
     boolean sendSoon(Downlink message);
 
-    /** Closes the connection of a client whose payload breaks the unit protocol. */
+    /** Closes the connection of a client whose payload breaks the unit protocol, unless it is a bridge. */
     void reject(String reason);
 }

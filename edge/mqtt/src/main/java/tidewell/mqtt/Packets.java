@@ -1,6 +1,7 @@
 package tidewell.mqtt;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * plain PUBLISH to a topic that has come before. Such a packet goes straight to the session, and any other to
  * Netty's decoder.
  */
-final class Packets extends ByteToMessageDecoder {
+final class Packets extends ByteToMessageDecoder implements Buffers.Holder {
     /** The first byte of a PUBLISH at QoS 0, with neither DUP nor RETAIN. */
     static final byte PLAIN_PUBLISH = 0x30;
 
@@ -23,10 +24,55 @@ final class Packets extends ByteToMessageDecoder {
     private static final int MORE = 0x80;
     private static final int DIGIT_BITS = 7;
 
+    /** Netty's decoder makes an object of each filter or property. This allows a filter for every pool. */
+    private static final int MAX_DECODED_BYTES = 128 << 10;
+
+    private static final int PUBLISH = 3;
+    private static final int QOS = 0x06;
+
+    private final Server server;
+    private final Channel channel;
+    private volatile int heldBytes;
     private int maxPacketBytes = Allowance.MAX_CONNECT_BYTES;
     private @Nullable Session session;
     private boolean deaf;
     private boolean decoded;
+
+    Packets(Server server, Channel channel) {
+        this.server = server;
+        this.channel = channel;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+        super.channelRead(context, bytes);
+        if (actualReadableBytes() > 0 && channel.isOpen()) {
+            heldBytes = internalBuffer().capacity();
+            server.buffers.update(this);
+        }
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        release();
+    }
+
+    private void release() {
+        if (heldBytes > 0) {
+            heldBytes = 0;
+            server.buffers.release(this);
+        }
+    }
+
+    @Override
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    @Override
+    public void evict() {
+        server.evict(channel, "it has left a packet unfinished");
+    }
 
     /** Whoever reads behind Netty's decoder calls this for each message. */
     void decoded() {
@@ -72,11 +118,17 @@ final class Packets extends ByteToMessageDecoder {
         if (in.readableBytes() < packetBytes) {
             return;
         }
+        release();
         if (session != null
                 && in.getByte(start) == PLAIN_PUBLISH
                 && session.tookRepeat(in, start + headerBytes, bodyBytes)) {
             in.skipBytes(packetBytes);
             return;
+        }
+        if (bodyBytes > MAX_DECODED_BYTES
+                && decodedBytes(in.getUnsignedByte(start), in.slice(start + headerBytes, bodyBytes))
+                        > MAX_DECODED_BYTES) {
+            throw new TooLongFrameException("only a payload may have more than " + MAX_DECODED_BYTES + " bytes");
         }
         if (in.getByte(start) == SUBSCRIBE) {
             checkOptions(in.slice(start + headerBytes, bodyBytes));
@@ -89,15 +141,26 @@ final class Packets extends ByteToMessageDecoder {
         }
     }
 
-    /** Netty drops the reserved bits unread (MQTT-3.8.3-5). A read past the body's end is a malformed packet too. */
-    private static void checkOptions(ByteBuf body) {
-        body.skipBytes(Short.BYTES);
+    private static int decodedBytes(int firstByte, ByteBuf body) {
+        if (firstByte >> 4 != PUBLISH) {
+            return body.readableBytes();
+        }
+        return readPropertyBytes(body.skipBytes(body.readUnsignedShort() + ((firstByte & QOS) == 0 ? 0 : Short.BYTES)));
+    }
+
+    private static int readPropertyBytes(ByteBuf body) {
         int propertyBytes = 0;
         for (int shift = 0, digit = MORE; digit >= MORE; shift += DIGIT_BITS) {
             digit = body.readUnsignedByte();
             propertyBytes |= (digit & ~MORE) << shift;
         }
-        body.skipBytes(propertyBytes);
+        return propertyBytes;
+    }
+
+    /** Netty drops the reserved bits unread (MQTT-3.8.3-5). A read past the body's end is a malformed packet too. */
+    private static void checkOptions(ByteBuf body) {
+        body.skipBytes(Short.BYTES);
+        body.skipBytes(readPropertyBytes(body));
         while (body.isReadable()) {
             if ((body.skipBytes(body.readUnsignedShort()).readByte() & RESERVED_OPTIONS) != 0) {
                 throw new CorruptedFrameException("a subscription has a reserved option set");

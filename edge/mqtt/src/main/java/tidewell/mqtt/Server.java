@@ -1,6 +1,7 @@
 package tidewell.mqtt;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
@@ -14,16 +15,24 @@ public final class Server {
     /** A client with more unsent bytes than the higher mark is congested until it is down to the lower. */
     private static final WriteBufferWaterMark CONGESTION = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
+    private static final int HEAP_PER_BUFFER_BYTE = 16;
+
     /** A client id is its identity's own, so that no client can push another's session out. */
     record ClientId(Identity identity, String id) {}
 
     final Host host;
     final LongSupplier clockMillis;
     final Map<ClientId, Session> sessions = new ConcurrentHashMap<>();
+    final Buffers buffers;
     private final Deadlines deadlines;
 
     /** The clock must be monotonic. */
     public Server(Host host, LongSupplier clockMillis) {
+        this(host, clockMillis, Runtime.getRuntime().maxMemory() / HEAP_PER_BUFFER_BYTE);
+    }
+
+    Server(Host host, LongSupplier clockMillis, long maxBufferBytes) {
+        buffers = new Buffers(maxBufferBytes, clockMillis);
         this.host = host;
         this.clockMillis = clockMillis;
         deadlines = new Deadlines(host, clockMillis);
@@ -32,9 +41,23 @@ public final class Server {
     /** Serves a new connection, behind whatever TLS its pipeline has. */
     public void attach(Channel channel) {
         channel.config().setWriteBufferWaterMark(CONGESTION);
-        var packets = new Packets();
+        var packets = new Packets(this, channel);
         var decoder = new MqttDecoder(Allowance.CLOUD.maxPacketBytes());
-        channel.pipeline().addLast(packets, MqttEncoder.INSTANCE, deadlines, decoder, new Handshake(this, packets));
+        channel.pipeline()
+                .addLast(
+                        new Unsent(this, channel),
+                        packets,
+                        MqttEncoder.INSTANCE,
+                        deadlines,
+                        decoder,
+                        new Handshake(this, packets));
+    }
+
+    /** Past the TLS handler, whose goodbye would keep the memory until the client reads it. */
+    void evict(Channel channel, String reason) {
+        host.rejected(channel, reason + ", and the node's memory for clients is used up");
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        var _ = first == null ? channel.close() : first.close();
     }
 
     public int clients() {

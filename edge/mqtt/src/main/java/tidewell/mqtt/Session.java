@@ -1,6 +1,5 @@
 package tidewell.mqtt;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -22,15 +21,19 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Background;
 import tidewell.protocol.unit.Downlink;
-import tidewell.protocol.unit.Hello;
 import tidewell.web.RateLimit;
 import tidewell.web.identity.Identity;
+import tidewell.web.identity.Role;
 
-/** A connected client. Whatever it does wrong costs it this connection, and nobody else anything. */
+/** A connected client. Whatever it does wrong costs it at most this connection, and nobody else anything. */
 final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     /** The silence may have been this process's own, so the socket gets this long to show what has waited in it. */
     static final long LAST_LOOK_MILLIS = 250;
+
+    /** A payload this small costs little, whatever is in it. */
+    private static final int UNCUT_BYTES = 1 << 10;
 
     private record Route(byte[] variableHeader, Inlet inlet, boolean hello) {
         boolean heads(ByteBuf in, int start, int bodyBytes) {
@@ -52,6 +55,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     private @Nullable Future<?> aliveCheck;
     private long heardMillis;
     private boolean over;
+    private boolean bridge;
 
     Session(
             Server server,
@@ -89,7 +93,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         aliveCheck = writer.channel()
                 .eventLoop()
                 .schedule(
-                        () -> checkAlive(leftMillis <= 0),
+                        Background.task("MQTT keep-alive", () -> checkAlive(leftMillis <= 0)),
                         leftMillis <= 0 ? LAST_LOOK_MILLIS : leftMillis,
                         TimeUnit.MILLISECONDS);
     }
@@ -153,12 +157,17 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         var payload = UnsafeByteOperations.unsafeWrap(bytes);
         try {
             if (route.hello()) {
-                route.inlet().hello(Hello.parseFrom(payload));
-            } else {
+                Pieces.HELLO.of(payload).forEach(route.inlet()::hello);
+            } else if (bytes.length <= UNCUT_BYTES) {
                 route.inlet().reports(payload, heardMillis);
+            } else {
+                Pieces.REPORTS.of(payload).forEach(piece -> route.inlet().reports(piece, heardMillis));
             }
-        } catch (InvalidProtocolBufferException malformed) {
-            reject(Disconnect.PAYLOAD_FORMAT_INVALID, "the payload is not a Hello of unit.proto");
+        } catch (IOException malformed) {
+            rejectMessage(
+                    Disconnect.PAYLOAD_FORMAT_INVALID,
+                    "the payload is not a " + (route.hello() ? "Hello" : "Reports") + " of unit.proto: "
+                            + malformed.getMessage());
         }
     }
 
@@ -166,11 +175,12 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     private @Nullable Route newRoute(String name) {
         Topic topic = Topic.parse(name).orElse(null);
         if (topic == null) {
-            reject(Disconnect.TOPIC_NAME_INVALID, "publish to " + Topic.EXPECTED);
+            rejectMessage(Disconnect.TOPIC_NAME_INVALID, "publish to " + Topic.EXPECTED);
             return null;
         }
         if (inletsByPool.size() == allowance.maxPools() && !inletsByPool.containsKey(topic.pool())) {
-            reject(Disconnect.QUOTA_EXCEEDED, "a connection may name at most " + allowance.maxPools() + " pools");
+            rejectMessage(
+                    Disconnect.QUOTA_EXCEEDED, "a connection may name at most " + allowance.maxPools() + " pools");
             return null;
         }
         Inlet inlet = inletsByPool.computeIfAbsent(topic.pool(), pool -> server.host.open(new PoolOutlet(pool)));
@@ -179,6 +189,11 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** Publishing for a pool subscribes a client to its downlink, as section 4.5 allows. Nothing else adds to that. */
     private void subscribe(MqttSubscribeMessage message) {
+        // Section 3.8.3.1 has these two options for bridges.
+        bridge |= client.identity().role() != Role.UNIT
+                && message.payload().topicSubscriptions().stream()
+                        .anyMatch(wanted ->
+                                wanted.option().isNoLocal() && wanted.option().isRetainAsPublished());
         var answer =
                 MqttMessageBuilders.subAck().packetId(message.variableHeader().messageId());
         message.payload()
@@ -196,6 +211,15 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
                 .forEach(filter -> answer.addReasonCode(
                         (Topic.coversDown(filter) ? UnsubAck.SUCCESS : UnsubAck.NO_SUBSCRIPTION_EXISTED).byteValue()));
         writer.reply(answer.build());
+    }
+
+    /** A bridge passes on whatever its devices publish, so the fault is one device's, and the others keep their link. */
+    private void rejectMessage(Disconnect code, String reason) {
+        if (bridge) {
+            server.host.droppedFromBridge(writer.channel(), client.identity() + ": " + reason);
+        } else {
+            reject(code, reason);
+        }
     }
 
     private void reject(Disconnect code, String reason) {
@@ -283,7 +307,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
         @Override
         public void reject(String reason) {
-            writer.onItsThread(() -> Session.this.reject(Disconnect.PAYLOAD_FORMAT_INVALID, reason));
+            writer.onItsThread(() -> rejectMessage(Disconnect.PAYLOAD_FORMAT_INVALID, reason));
         }
     }
 }

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
+import tidewell.protocol.Background;
 import tidewell.protocol.unit.Downlink;
 
 /**
@@ -95,7 +96,7 @@ record Writer(Channel channel, long maxPacketBytes) {
     /** The task is dropped if the connection has ended, since its thread may have too. */
     void onItsThread(Runnable task) {
         if (channel.isOpen()) {
-            channel.eventLoop().execute(task);
+            channel.eventLoop().execute(Background.task("MQTT connection", task));
         }
     }
 }

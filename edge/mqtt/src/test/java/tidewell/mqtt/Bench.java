@@ -1,5 +1,7 @@
 package tidewell.mqtt;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import tidewell.protocol.unit.Hello;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
@@ -30,8 +33,12 @@ final class Bench implements Host, Inlet {
     private long nowMillis = -5_000;
 
     Bench() {
+        this(bench -> new Server(bench, bench::nowMillis));
+    }
+
+    Bench(Function<Bench, Server> server) {
         channel.freezeTime();
-        new Server(this, () -> nowMillis).attach(channel);
+        server.apply(this).attach(channel);
         channel.pipeline().fireChannelActive();
     }
 
@@ -117,8 +124,8 @@ final class Bench implements Host, Inlet {
     }
 
     @Override
-    public void hello(Hello hello) {
-        heard.add("hello " + hello.getUnitsList());
+    public void hello(ByteString payload) {
+        heard.add("hello " + assertDoesNotThrow(() -> Hello.parseFrom(payload)).getUnitsList());
     }
 
     @Override

@@ -231,7 +231,8 @@ class StandardTest {
 
     @Test
     void theSizeLimitCountsTheWholePacket() {
-        String payload = "00".repeat(Allowance.UNIT.maxPacketBytes() - 3 - REPORTS.length() / 2 - 1);
+        String payload = ("1a1b" + "00".repeat(27)).repeat(564);
+        assertThat(packet("30", REPORTS + "00" + payload)).hasSize(2 * Allowance.UNIT.maxPacketBytes());
         var bench = Bench.connected("");
         bench.send(packet("30", REPORTS + "00" + payload));
         bench.send(packet("30", REPORTS + "00" + payload + "00"));

@@ -8,7 +8,6 @@ import tidewell.mqtt.Outlet;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Downlink;
-import tidewell.protocol.unit.Hello;
 
 /** One client's connection, as one pool sees it. */
 public final class Link implements UnitLink, Inlet {
@@ -16,9 +15,11 @@ public final class Link implements UnitLink, Inlet {
     private final String pool;
     private final Uplink uplink;
     private final Tally tally;
+    private final FairShare inboxes;
     private final AtomicInteger inboxBytes = new AtomicInteger();
 
-    Link(Outlet outlet, Uplink uplink, Tally tally) {
+    Link(Outlet outlet, Uplink uplink, Tally tally, FairShare inboxes) {
+        this.inboxes = inboxes;
         this.outlet = outlet;
         // Thousands of links then share one copy, which stays in the cache.
         this.pool = outlet.pool().intern();
@@ -30,14 +31,19 @@ public final class Link implements UnitLink, Inlet {
         return pool;
     }
 
+    /** The room in the inboxes of all this node's pools. */
+    public FairShare inboxes() {
+        return inboxes;
+    }
+
     /** How much of what it sent still waits for the pool. The pool's inbox keeps this count. */
     public AtomicInteger inboxBytes() {
         return inboxBytes;
     }
 
     @Override
-    public void hello(Hello hello) {
-        uplink.hello(this, hello);
+    public void hello(ByteString payload) {
+        uplink.hello(this, payload);
     }
 
     @Override

@@ -22,6 +22,7 @@ import tidewell.web.identity.Identity;
 /** The port that units and makers' clouds connect to. */
 public final class MqttServer implements Host {
     private static final int SPARE_DESCRIPTORS = 3_000;
+    private static final int HEAP_PER_INBOX_BYTE = 8;
     private static final int ADMITTED_PER_SECOND = 10_000;
     private static final int ADMITTED_PER_SECOND_WITH_TLS = 500;
 
@@ -30,6 +31,7 @@ public final class MqttServer implements Host {
     private final Tally tally;
     private final QuietLog log;
     private final Server server;
+    private final FairShare inboxes = new FairShare(Runtime.getRuntime().maxMemory() / HEAP_PER_INBOX_BYTE);
     private @Nullable Channel listener;
     private volatile @Nullable Uplink uplink;
 
@@ -75,12 +77,18 @@ public final class MqttServer implements Host {
 
     @Override
     public Inlet open(Outlet outlet) {
-        return new Link(outlet, Objects.requireNonNull(uplink), tally);
+        return new Link(outlet, Objects.requireNonNull(uplink), tally, inboxes);
     }
 
     @Override
     public void droppedLate() {
         tally.add(Tally.Count.DOWNLINKS_SHED);
+    }
+
+    @Override
+    public void droppedFromBridge(Channel channel, String reason) {
+        tally.add(Tally.Count.REPORT_MESSAGES_SHED);
+        log.warn("dropped a message from the MQTT bridge at " + channel.remoteAddress() + ": " + reason);
     }
 
     @Override

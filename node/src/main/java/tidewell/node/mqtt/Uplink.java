@@ -1,11 +1,10 @@
 package tidewell.node.mqtt;
 
 import com.google.protobuf.ByteString;
-import tidewell.protocol.unit.Hello;
 
 /** Takes what clients send. It is called on an I/O thread, so it only hands things on. */
 public interface Uplink {
-    void hello(Link link, Hello hello);
+    void hello(Link link, ByteString payload);
 
     /** {@code readMillis} was read from the clock after the payload was read from the socket, as the fence needs. */
     void reports(Link link, ByteString payload, long readMillis);

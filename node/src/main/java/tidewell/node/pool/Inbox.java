@@ -1,18 +1,22 @@
 package tidewell.node.pool;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidewell.node.mqtt.FairShare;
 import tidewell.node.mqtt.Link;
 import tidewell.protocol.Loop;
 import tidewell.protocol.unit.Hello;
 
 /**
- * What units have sent to a pool, in order. The pool empties it at each tick, just before it relays reports and plans
+ * What units have sent to a pool, in each link's order. Links take turns, so a flood delays only itself. The pool empties it at each tick, just before it relays reports and plans
  * on them, so reports cost its thread no wake-up until a whole slice waits. A target waits for one slice at most.
  */
 final class Inbox {
@@ -23,12 +27,26 @@ final class Inbox {
     private static final int SLICE_BYTES = 64 << 10;
     private static final int ITEM_OVERHEAD_BYTES = 96;
 
+    /** A byte of a Hello costs this many of reports: each name is looked up and answered. */
+    private static final int HELLO_EFFORT = 4;
+
     /** One thing that happened on a link. */
     sealed interface Item {
         Link link();
     }
 
-    record Greeted(Link link, Hello hello) implements Item {}
+    /** It waits encoded, at a fraction of the memory. */
+    record Greeted(Link link, ByteString payload) implements Item {
+        /** Empty if it is malformed, or if the link could not take the answer. */
+        Optional<Hello> hello() {
+            try {
+                return link.congested() ? Optional.empty() : Optional.of(Hello.parseFrom(payload));
+            } catch (InvalidProtocolBufferException _) {
+                link.reject("the payload is not a Hello of unit.proto");
+                return Optional.empty();
+            }
+        }
+    }
 
     record Reported(Link link, ByteString payload, long readMillis) implements Item {}
 
@@ -36,8 +54,8 @@ final class Inbox {
 
     private final Loop loop;
     private final Consumer<Item> pool;
-    private final Queue<Item> items = new ConcurrentLinkedQueue<>();
-    private final AtomicLong bytes = new AtomicLong();
+    private final SequencedMap<Link, Queue<Item>> turns = new LinkedHashMap<>();
+    private final FairShare room = new FairShare(MAX_BYTES);
     private final AtomicBoolean drainDue = new AtomicBoolean();
 
     Inbox(Loop loop, Consumer<Item> pool) {
@@ -47,13 +65,15 @@ final class Inbox {
 
     /** False if it was dropped. A closing never is: there is one for each link, and the pool must forget the link. */
     boolean offer(Item item) {
-        boolean full = bytes.get() > MAX_BYTES || item.link().inboxBytes().get() > MAX_LINK_BYTES;
+        int linkBytes = item.link().inboxBytes().get();
+        boolean full = linkBytes > MAX_LINK_BYTES
+                || !room.admits(linkBytes)
+                || !item.link().inboxes().admits(linkBytes);
         if (full && !(item instanceof Closed)) {
             return false;
         }
-        count(item, weight(item));
-        items.add(item);
-        if (bytes.get() >= SLICE_BYTES) {
+        add(item);
+        if (room.bytes() >= SLICE_BYTES) {
             drainSoon();
         }
         return true;
@@ -66,7 +86,7 @@ final class Inbox {
             if (item == null) {
                 return;
             }
-            taken += weight(item);
+            taken += weight(item) * (item instanceof Greeted ? HELLO_EFFORT : 1);
             pool.accept(item);
         }
         drainSoon();
@@ -89,23 +109,34 @@ final class Inbox {
         }
     }
 
-    private @Nullable Item take() {
-        Item item = items.poll();
-        if (item != null) {
-            count(item, -weight(item));
+    private synchronized void add(Item item) {
+        count(item, weight(item));
+        turns.computeIfAbsent(item.link(), _ -> new ArrayDeque<>(1)).add(item);
+    }
+
+    private synchronized @Nullable Item take() {
+        var turn = turns.pollFirstEntry();
+        if (turn == null) {
+            return null;
         }
+        Item item = turn.getValue().remove();
+        if (!turn.getValue().isEmpty()) {
+            turns.putLast(turn.getKey(), turn.getValue());
+        }
+        count(item, -weight(item));
         return item;
     }
 
     private void count(Item item, int weight) {
-        bytes.addAndGet(weight);
-        item.link().inboxBytes().addAndGet(weight);
+        int before = item.link().inboxBytes().getAndAdd(weight);
+        room.count(before, before + weight);
+        item.link().inboxes().count(before, before + weight);
     }
 
     private static int weight(Item item) {
         return ITEM_OVERHEAD_BYTES
                 + switch (item) {
-                    case Greeted greeted -> greeted.hello().getSerializedSize();
+                    case Greeted greeted -> greeted.payload().size();
                     case Reported reported -> reported.payload().size();
                     case Closed _ -> 0;
                 };

@@ -60,7 +60,7 @@ record Replica(RaftLog log, PoolReplica dispatch, PoolLedger ledger) {
 
     void take(Inbox.Item item) {
         switch (item) {
-            case Inbox.Greeted(var link, var hello) -> dispatch.hello(link, hello);
+            case Inbox.Greeted greeted -> greeted.hello().ifPresent(hello -> dispatch.hello(greeted.link(), hello));
             case Inbox.Reported(var link, var payload, long readMillis) -> dispatch.reports(link, payload, readMillis);
             case Inbox.Closed(var link) -> dispatch.closed(link);
         }

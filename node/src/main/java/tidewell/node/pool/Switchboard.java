@@ -8,7 +8,6 @@ import tidewell.node.mqtt.Link;
 import tidewell.node.mqtt.Uplink;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.unit.Downlink;
-import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Welcome;
 
 /** Puts a unit through to its pool, or tells it which nodes hold the pool if this one does not. */
@@ -24,8 +23,8 @@ public final class Switchboard implements Uplink {
     }
 
     @Override
-    public void hello(Link link, Hello hello) {
-        if (!pass(new Inbox.Greeted(link, hello))) {
+    public void hello(Link link, ByteString payload) {
+        if (!pass(new Inbox.Greeted(link, payload))) {
             redirect(link);
         }
     }

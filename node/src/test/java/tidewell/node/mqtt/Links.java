@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import tidewell.mqtt.Outlet;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.unit.Downlink;
-import tidewell.protocol.unit.Hello;
 import tidewell.web.identity.Identity;
 
 /** Links for the tests of other packages, which lead nowhere. */
@@ -12,8 +11,12 @@ public final class Links implements Outlet, Uplink {
     private Links() {}
 
     public static Link unconnected() {
+        return unconnected(new FairShare(Long.MAX_VALUE));
+    }
+
+    public static Link unconnected(FairShare inboxes) {
         var nowhere = new Links();
-        return new Link(nowhere, nowhere, new Tally());
+        return new Link(nowhere, nowhere, new Tally(), inboxes);
     }
 
     @Override
@@ -50,7 +53,7 @@ public final class Links implements Outlet, Uplink {
     public void reject(String reason) {}
 
     @Override
-    public void hello(Link link, Hello hello) {}
+    public void hello(Link link, ByteString payload) {}
 
     @Override
     public void reports(Link link, ByteString payload, long readMillis) {}

@@ -2,6 +2,7 @@ package tidewell.node.mqtt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static tidewell.node.RawClient.connecting;
 import static tidewell.node.RawClient.publishing;
 
@@ -68,7 +69,8 @@ class MqttServerTest implements Uplink {
     }
 
     @Override
-    public void hello(Link link, Hello hello) {
+    public void hello(Link link, ByteString payload) {
+        Hello hello = assertDoesNotThrow(() -> Hello.parseFrom(payload));
         link.send(welcome(link.pool() + "/" + String.join(",", hello.getUnitsList())));
     }
 
@@ -92,7 +94,21 @@ class MqttServerTest implements Uplink {
             assertThat(client.terms.getAssignedClientIdentifier()).isPresent();
             assertGreeted(client);
 
-            var batch = Reports.newBuilder().setCloud("x".repeat(1 << 20)).build();
+            var batch = Reports.newBuilder().setCloud("m1").build();
+            var large = batch.toBuilder();
+            for (int slot = 0; slot < 100_000; slot++) {
+                large.addReportsBuilder().setSlot(slot).setBootId(7);
+            }
+            client.publish(REPORTS, large.build());
+            var joined = Reports.newBuilder();
+            while (joined.getReportsCount() < large.getReportsCount()) {
+                var piece = Reports.parseFrom(reports.take().payload());
+                assertThat(piece.getCloud()).isEqualTo("m1");
+                assertThat(piece.getReportsCount()).isBetween(1, 1_024);
+                joined.mergeFrom(piece);
+            }
+            assertThat(joined.build()).isEqualTo(large.build());
+
             long beforeMillis = clock.nowMillis();
             client.publish(REPORTS, batch);
             Report report = reports.take();

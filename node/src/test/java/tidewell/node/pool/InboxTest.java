@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import tidewell.node.mqtt.FairShare;
 import tidewell.node.mqtt.Link;
 import tidewell.node.mqtt.Links;
 import tidewell.protocol.Loop;
@@ -60,13 +61,35 @@ class InboxTest implements Loop {
         int accepted = fill(link);
         assertThat(inbox.offer(new Inbox.Reported(Links.unconnected(), ByteString.EMPTY, 0)))
                 .isTrue();
-        for (int others = 0; others < 10; others++) {
+        for (int others = 0; others < 20; others++) {
             accepted += fill(Links.unconnected());
         }
         assertThat(accepted).isEqualTo(Inbox.MAX_BYTES >> 20);
         assertThat(inbox.offer(new Inbox.Closed(link))).isTrue();
         inbox.discard();
         assertThat(link.inboxBytes()).hasValue(0);
+    }
+
+    @Test
+    void aQuietLinkIsNotKeptWaitingOrOutByFloods() {
+        for (int floods = 0; floods < 5; floods++) {
+            fill(Links.unconnected());
+        }
+        var quiet = new Inbox.Reported(link, ByteString.EMPTY, 0);
+        assertThat(inbox.offer(quiet)).isTrue();
+        for (int slices = 0; slices < 6; slices++) {
+            inbox.drain();
+        }
+        assertThat(taken).contains(quiet);
+    }
+
+    @Test
+    void allPoolsOfANodeShareOneLimit() {
+        var inboxes = new FairShare(4 << 20);
+        for (int pools = 0; pools < 10; pools++) {
+            new Inbox(this, taken::add).offer(new Inbox.Reported(Links.unconnected(inboxes), MEGABYTE, 0));
+        }
+        assertThat(inboxes.bytes() >> 20).isEqualTo(4);
     }
 
     private int fill(Link from) {

@@ -134,8 +134,12 @@ final class Ports implements AutoCloseable {
 
     private record Visit(StandIn nodes, int node, Outlet outlet) implements Inlet {
         @Override
-        public void hello(Hello hello) {
-            nodes.hello(node, outlet.pool(), hello, outlet::send);
+        public void hello(ByteString payload) {
+            try {
+                nodes.hello(node, outlet.pool(), Hello.parseFrom(payload), outlet::send);
+            } catch (InvalidProtocolBufferException _) {
+                outlet.reject("the payload is not a Hello of unit.proto");
+            }
         }
 
         @Override
