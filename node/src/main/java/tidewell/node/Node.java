@@ -156,7 +156,7 @@ public final class Node implements AutoCloseable {
         new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
         metrics.mount(router, selfCheck);
         Description.mount(router);
-        CatalogApi.mount(router, catalog);
+        CatalogApi.mount(router, catalog, clock);
         own(new DashboardSite(parts.pools(), premises.notices(), catalog, calls, clock, config::httpAddress)
                 .mount(router));
         SettlementRoutes.mount(

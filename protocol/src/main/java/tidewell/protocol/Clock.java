@@ -8,6 +8,10 @@ public interface Clock {
     /** UTC, for the record only: it may step, so no decision of dispatch rests on it. */
     long wallMicros();
 
+    default long wallSeconds() {
+        return Math.floorDiv(wallMicros(), 1_000_000);
+    }
+
     default Trust wallTrust() {
         return Trust.ALONE;
     }

@@ -16,6 +16,7 @@ final class Requests {
         var contents = draft.base();
         switch (request.getKindCase()) {
             case POOLS -> new PoolEditor(draft, tally, defaultReplicas, census).apply(request.getPools());
+            case SCHEDULE -> new ScheduleEditor(draft, tally, request.getSchedule()).apply();
             case UNITS -> new UnitEditor(draft, tally, request.getUnits()).apply();
             case NODES -> new NodeEditor(draft, tally).apply(request.getNodes());
             case FIND_UNIT ->

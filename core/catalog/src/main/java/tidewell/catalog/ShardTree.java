@@ -50,6 +50,7 @@ record ShardTree(PoolRow pool) {
                 .setName(group(shard))
                 .setSoldW(Math.max(1, pool.getSettings().getSoldW() / shard.getModulus()))
                 .clearShards()
+                .clearSchedule()
                 .setShard(shard)
                 .build();
     }

@@ -182,6 +182,36 @@ paths:
           description: What changed, or in a dry run would change.
           content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/schedule:
+    get:
+      operationId: listSchedule
+      tags: [fleet]
+      x-access: read_filtered
+      summary: Lists what pools have sold, from the quarter-hour in progress on
+      responses:
+        "200":
+          description: A row for each stretch in which nothing changes.
+          content: {application/json: {schema: {type: object, properties: {schedule: {type: array, items: {$ref: "#/components/schemas/Scheduled"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: editSchedule
+      tags: [fleet]
+      x-access: administer
+      summary: Loads what pools have sold, all rows or none
+      description: The columns are those of Scheduled. Without until, a row is one quarter-hour. The past is never changed.
+      parameters:
+        - {name: zone, in: query, description: "For times without an offset, such as Europe/Berlin.", schema: {type: string}}
+        - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/file"
+      requestBody:
+        required: true
+        content:
+          text/csv: {schema: {type: string}}
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/units:
     get:
       operationId: listUnits
@@ -907,6 +937,15 @@ components:
         counts: {type: object, additionalProperties: {type: integer}}
         changes: {type: array, items: {type: string}, description: "The first hundred."}
         warnings: {type: array, items: {type: string}}
+    Scheduled:
+      type: object
+      required: [pool, from, until, up_kw, down_kw]
+      properties:
+        pool: {type: string}
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        up_kw: {type: number}
+        down_kw: {type: number}
     Pool:
       type: object
       required: [pool, sold_kw, period_ms, deadline_ms, band_pct, band_floor_pct, offtake_positive, keep_target_ms,

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
@@ -29,7 +30,9 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
+import tidewell.input.Moments;
 import tidewell.input.TextFiles;
+import tidewell.protocol.Clock;
 import tidewell.protocol.Stamp;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
@@ -53,23 +56,27 @@ public final class CatalogApi {
     private static final long MAX_LEAP = Stamp.epoch(Long.MAX_VALUE) / 2;
 
     private static final long MAX_WAIT_SECONDS = 110;
-    private static final List<String> CHANGE_KEYS = List.of("dry_run", "move", "odd_ratings", "file", "leap");
+    private static final List<String> CHANGE_KEYS = List.of("dry_run", "move", "odd_ratings", "file", "leap", "zone");
     private static final Pattern HOST =
             Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]{1,40}");
     private static final Map<String, State> ACTIONS =
             Map.of("drain", State.DRAINING, "remove", State.LEAVING, "rest", State.RESTING, "resume", State.ACTIVE);
 
     private final Catalog catalog;
+    private final Clock clock;
     private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
 
-    private CatalogApi(Catalog catalog) {
+    private CatalogApi(Catalog catalog, Clock clock) {
+        this.clock = clock;
         this.catalog = catalog;
     }
 
-    public static void mount(Router router, Catalog catalog) {
-        var api = new CatalogApi(catalog);
+    public static void mount(Router router, Catalog catalog, Clock clock) {
+        var api = new CatalogApi(catalog, clock);
         router.get("/v1/pools", Access.READ_FILTERED, api::listPools)
                 .post("/v1/pools", Access.ADMINISTER, api::editPools)
+                .get("/v1/schedule", Access.READ_FILTERED, api::listSchedule)
+                .post("/v1/schedule", Access.ADMINISTER, api::editSchedule)
                 .get("/v1/pools/{pool}/units", Access.READ, api::listUnits)
                 .post("/v1/units", Access.ADMINISTER, api::editUnits)
                 .get("/v1/units/{unit}", Access.READ, api::findUnit)
@@ -92,12 +99,14 @@ public final class CatalogApi {
     }
 
     private Response listPools(Request request) {
-        var pools = catalog.directory().poolRows().stream()
+        return Response.json(
+                Map.of("pools", readable(request).map(CatalogApi::json).toList()));
+    }
+
+    private Stream<PoolRow> readable(Request request) {
+        return catalog.directory().poolRows().stream()
                 .filter(Directory::isPool)
-                .filter(pool -> request.identity().mayRead(pool.getSettings().getName()))
-                .map(CatalogApi::json)
-                .toList();
-        return Response.json(Map.of("pools", pools));
+                .filter(pool -> request.identity().mayRead(pool.getSettings().getName()));
     }
 
     private static Map<String, Object> json(PoolRow pool) {
@@ -122,6 +131,20 @@ public final class CatalogApi {
             throw new InputException("leap must be a whole number from 0 to " + MAX_LEAP + ".");
         }
         return change(request, question().setPools(sheet.edits().setLeap(leap)), sheet.unread());
+    }
+
+    private Response listSchedule(Request request) {
+        return Response.json(new ScheduleSheet.Listing(readable(request)
+                .flatMap(pool -> ScheduleSheet.list(pool.getSettings(), clock.wallSeconds()).stream())
+                .toList()));
+    }
+
+    private Response editSchedule(Request request) throws InterruptedException {
+        var sheet = ScheduleSheet.read(
+                source(request),
+                text(request, MAX_POOLS_BYTES),
+                request.query("zone").map(Moments::zone));
+        return change(request, question().setSchedule(sheet.edits().setNowS(clock.wallSeconds())), sheet.unread());
     }
 
     private Response editUnits(Request request) throws InterruptedException {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.Numbers;
+import tidewell.input.TableWriter;
 
 /** Prints rows for a terminal, in aligned columns. */
 final class Columns {
@@ -28,6 +29,16 @@ final class Columns {
                     .stripTrailing());
         }
         out.flush();
+    }
+
+    /** As a table that can be applied again. */
+    static void printCsv(PrintWriter out, List<String> header, List<List<String>> body) {
+        var table = new TableWriter(out, header);
+        for (var row : body) {
+            row.forEach(table::text);
+            table.endRow();
+        }
+        table.flush();
     }
 
     static String text(@Nullable Object value) {

@@ -12,7 +12,6 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tidewell.input.InputException;
 import tidewell.input.Subcommand;
-import tidewell.input.TableWriter;
 import tidewell.input.TextFiles;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
@@ -54,12 +53,7 @@ public final class PoolsCommand implements Subcommand {
         if (csv) {
             var columns = Stream.concat(Stream.of("pool"), Sheets.POOL_COLUMNS.stream())
                     .toList();
-            var table = new TableWriter(out, columns);
-            for (var row : listing.rows(columns)) {
-                row.forEach(table::text);
-                table.endRow();
-            }
-            table.flush();
+            Columns.printCsv(out, columns, listing.rows(columns));
         } else {
             var columns = List.of(
                     "pool", "sold_kw", "units", "direct_units", "moving_units", "period_ms", "deadline_ms", "nodes");

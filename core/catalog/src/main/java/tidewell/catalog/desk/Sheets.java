@@ -85,7 +85,7 @@ final class Sheets {
         return new Sheet<>(edits, unread);
     }
 
-    private static void refuseEmpty(String source, int rows) {
+    static void refuseEmpty(String source, int rows) {
         if (rows == 0) {
             throw new InputException(source + ": it has a header and no rows. Add one.");
         }
@@ -155,7 +155,7 @@ final class Sheets {
         return edit;
     }
 
-    private static <T> void given(Table row, String column, Function<String, T> read, Consumer<T> set) {
+    static <T> void given(Table row, String column, Function<String, T> read, Consumer<T> set) {
         if (row.has(column)) {
             set.accept(read.apply(column));
         }

@@ -85,7 +85,8 @@ final class Upload {
     }
 
     private void send(String route, String source, byte[] table, boolean move) {
-        String path = "%s?dry_run=%b&move=%b&file=%s".formatted(route, dryRun, move, NodeClient.encode(source))
+        String path = "%s%sdry_run=%b&move=%b&file=%s"
+                        .formatted(route, route.contains("?") ? "&" : "?", dryRun, move, NodeClient.encode(source))
                 + (oddRatings ? "&odd_ratings=true" : "");
         try (var client = node.client()) {
             client.call("POST", path, Response.CSV, table, Changes.class)

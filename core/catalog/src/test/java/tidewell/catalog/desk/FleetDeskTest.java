@@ -5,90 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import picocli.CommandLine;
-import picocli.CommandLine.Model.CommandSpec;
-import tidewell.catalog.Cluster;
-import tidewell.input.InputException;
 import tidewell.web.NodeOptions;
 import tidewell.web.Response;
-import tidewell.web.Router;
-import tidewell.web.WebServer;
 
-/** The commands, over HTTP, against a node that is not in the catalog's group. */
-class FleetDeskTest {
+class FleetDeskTest extends DeskFixture {
     private static final String HEADER = "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\n";
     private static final String FLEET =
             HEADER + "u1,north,m1,cloud,5,5,10\nu2,north,m2,direct,7.5,6,13.5\nu3,south,m1,cloud,200,200,400\n";
-
-    @TempDir
-    Path root;
-
-    private WebServer server;
-    private Thread time;
-
-    @BeforeEach
-    void start() throws IOException {
-        var cluster = new Cluster(root, 4, 1);
-        var router = new Router();
-        CatalogApi.mount(router, cluster.node(3).catalog());
-        server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
-                .serve(router);
-        time = Thread.ofPlatform().start(() -> {
-            while (!Thread.interrupted()) {
-                cluster.run(20);
-                LockSupport.parkNanos(1_000_000);
-            }
-        });
-        run("pools", "apply", file("pool,sold_kw\nnorth,1000\nsouth,500\n"));
-    }
-
-    @AfterEach
-    void stop() throws InterruptedException {
-        server.close();
-        time.interrupt();
-        time.join();
-    }
-
-    private String file(String text) throws IOException {
-        return Files.writeString(root.resolve("table.csv"), text).toString();
-    }
-
-    /** What it prints, or its refusal. */
-    private String run(String... words) {
-        var out = new StringWriter();
-        var command = new CommandLine(CommandSpec.create())
-                .addSubcommand(new PoolsCommand())
-                .addSubcommand(new UnitsCommand())
-                .addSubcommand(new NodesCommand());
-        command.setOut(new PrintWriter(out))
-                .setErr(new PrintWriter(out))
-                .setExecutionExceptionHandler((problem, _, _) -> {
-                    assertThat(problem).isInstanceOf(InputException.class);
-                    out.append("refused: ").append(problem.getMessage());
-                    return 2;
-                });
-        command.execute(Stream.concat(Stream.of(words), Stream.of("--node", "127.0.0.1:" + server.port()))
-                .toArray(String[]::new));
-        return out.toString();
-    }
 
     @Test
     void aDryRunSaysWhatWouldChangeAndARepeatChangesNothing() throws IOException {

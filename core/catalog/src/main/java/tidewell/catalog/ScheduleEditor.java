@@ -1,0 +1,135 @@
+package tidewell.catalog;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.ScheduleEdit;
+import tidewell.catalog.wire.ScheduleEdits;
+import tidewell.input.Numbers;
+import tidewell.protocol.StepFunction;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
+import tidewell.protocol.log.Steps;
+
+/** Changes what pools have sold for the time to come. The past stays as it was, since statements rest on it. */
+final class ScheduleEditor {
+    /** Each segment of the record carries the schedule, so it reaches no further either way than it must. */
+    private static final Duration FURTHEST_AHEAD = Duration.ofDays(35);
+
+    private static final Duration PAST_KEPT = Duration.ofDays(1);
+    private static final int MAX_STEPS = 1_000;
+
+    /** One of the schedule's step functions, as a column of the table. */
+    private record Column(String name, Predicate<ScheduleEdit> given, ToLongFunction<ScheduleEdit> watts) {}
+
+    private static final Column UP = new Column("up_kw", ScheduleEdit::hasUpW, ScheduleEdit::getUpW);
+    private static final Column DOWN = new Column("down_kw", ScheduleEdit::hasDownW, ScheduleEdit::getDownW);
+
+    private final Draft draft;
+    private final Tally tally;
+    private final ScheduleEdits request;
+
+    ScheduleEditor(Draft draft, Tally tally, ScheduleEdits request) {
+        this.draft = draft;
+        this.tally = tally;
+        this.request = request;
+    }
+
+    void apply() {
+        long past = request.getEditsList().stream()
+                .filter(edit -> edit.getUntilS() <= request.getNowS())
+                .count();
+        if (past > 0) {
+            tally.warn("rows that lie in the past, which stays as it was: " + past);
+        }
+        request.getEditsList().stream()
+                .sorted(Comparator.comparingLong(ScheduleEdit::getFromS))
+                .collect(groupingBy(ScheduleEdit::getPool, TreeMap::new, toList()))
+                .forEach(this::change);
+    }
+
+    private void change(String pool, List<ScheduleEdit> edits) {
+        PoolSettings old = draft.base()
+                .directory()
+                .poolRow(pool)
+                .filter(Directory::isPool)
+                .map(PoolRow::getSettings)
+                .orElseThrow(() -> Tally.refusal(
+                        edits.getFirst().getLine(), "there is no pool " + pool + ". See `tidewell pools list`."));
+        Schedule schedule = old.getSchedule().toBuilder()
+                .setUp(changed(old, old.getSchedule().getUp(), UP, edits))
+                .setDown(changed(old, old.getSchedule().getDown(), DOWN, edits))
+                .build();
+        if (schedule.getUp().equals(old.getSchedule().getUp())
+                && schedule.getDown().equals(old.getSchedule().getDown())) {
+            tally.unchanged();
+            return;
+        }
+        draft.pool(pool).setSettings(old.toBuilder().setSchedule(schedule)).setDefinitionVersion(draft.version());
+        long untilSecond =
+                edits.stream().mapToLong(ScheduleEdit::getUntilS).max().orElseThrow();
+        tally.changed(
+                "changed",
+                () -> "schedule %s from %s until %s"
+                        .formatted(
+                                pool,
+                                Instant.ofEpochSecond(Math.max(
+                                        request.getNowS(), edits.getFirst().getFromS())),
+                                Instant.ofEpochSecond(untilSecond)));
+    }
+
+    private Steps changed(PoolSettings pool, Steps old, Column column, List<ScheduleEdit> byStart) {
+        var function = new StepFunction(old);
+        List<ScheduleEdit> edits = byStart.stream().filter(column.given()).toList();
+        for (int i = 0; i < edits.size(); i++) {
+            ScheduleEdit edit = edits.get(i);
+            check(pool, column, edit);
+            if (i > 0 && edits.get(i - 1).getUntilS() > edit.getFromS()) {
+                throw Tally.refusal(
+                        edit.getLine(),
+                        "%s overlaps line %d. Add the two up in one row, or remove one."
+                                .formatted(column.name(), edits.get(i - 1).getLine()));
+            }
+            long nowSecond = request.getNowS();
+            if (edit.getUntilS() > nowSecond) {
+                function.set(
+                        Math.max(nowSecond, edit.getFromS()),
+                        edit.getUntilS(),
+                        column.watts().applyAsLong(edit));
+            } else {
+                // An award that is over still shows that the pool now works by awards.
+                function.set(nowSecond, nowSecond, StepFunction.wattsAt(old, nowSecond));
+            }
+        }
+        function.forgetBefore(request.getNowS() - PAST_KEPT.toSeconds());
+        Steps steps = function.toSteps();
+        if (steps.getFromSCount() > MAX_STEPS) {
+            throw Tally.refusal(
+                    0,
+                    "%s of pool %s would change over %d times. Load the later days later."
+                            .formatted(column.name(), pool.getName(), MAX_STEPS));
+        }
+        return steps;
+    }
+
+    private void check(PoolSettings pool, Column column, ScheduleEdit edit) {
+        if (Math.abs(column.watts().applyAsLong(edit)) > pool.getSoldW()) {
+            throw Tally.refusal(
+                    edit.getLine(),
+                    "%s is more than the sold_kw of pool %s (%s). Check its unit, or raise sold_kw first."
+                            .formatted(column.name(), pool.getName(), Numbers.plain(pool.getSoldW() / 1e3)));
+        }
+        if (edit.getUntilS() > request.getNowS() + FURTHEST_AHEAD.toSeconds()) {
+            throw Tally.refusal(
+                    edit.getLine(), "it ends over " + FURTHEST_AHEAD.toDays() + " days from now. Check the date.");
+        }
+    }
+}

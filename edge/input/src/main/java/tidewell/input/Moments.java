@@ -1,0 +1,89 @@
+package tidewell.input;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a date and time as people and spreadsheets write them, and refuses whatever could mean two moments. */
+public final class Moments {
+    private static final Pattern MOMENT = Pattern.compile("(?<date>\\d+[-./]\\d+[-./]\\d+)"
+            + "(?:[T ]+(?<hour>\\d\\d?):(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,]0+)?)?)?"
+            + " *(?<offset>Z|UTC|[+-]\\d\\d(?::?\\d\\d)?)?");
+    private static final String EXAMPLE = "Write it like 2027-03-28T14:15+02:00.";
+
+    private Moments() {}
+
+    /** {@code zone} is for a time that has no offset. */
+    public static Instant read(Table row, String column, Optional<ZoneId> zone) {
+        String text = row.text(column);
+        try {
+            return parse(text.toUpperCase(Locale.ROOT), zone);
+        } catch (DateTimeException | NumberFormatException _) {
+            throw row.error(column, TextFiles.quote(text) + " is not a date and time. " + EXAMPLE);
+        } catch (InputException ambiguous) {
+            throw row.error(column, TextFiles.quote(text) + " " + ambiguous.getMessage());
+        }
+    }
+
+    public static ZoneId zone(String name) {
+        try {
+            return ZoneId.of(name);
+        } catch (DateTimeException unknown) {
+            throw new InputException(
+                    "zone is " + TextFiles.quote(name) + ": give one such as Europe/Berlin or UTC.", unknown);
+        }
+    }
+
+    private static Instant parse(String text, Optional<ZoneId> zone) {
+        Matcher parts = MOMENT.matcher(text);
+        if (!parts.matches()) {
+            throw new DateTimeException(text);
+        }
+        LocalDate date = date(parts.group("date"));
+        int hour = orZero(parts.group("hour"));
+        int minute = orZero(parts.group("minute"));
+        int second = orZero(parts.group("second"));
+        // Markets end their day at 24:00.
+        LocalDateTime local = hour == 24 && minute == 0 && second == 0
+                ? date.plusDays(1).atStartOfDay()
+                : date.atTime(LocalTime.of(hour, minute, second));
+        String offset = parts.group("offset");
+        if (offset != null) {
+            return local.toInstant(ZoneOffset.of(offset.replace("UTC", "Z")));
+        }
+        ZoneId where = zone.orElseThrow(
+                () -> new InputException("has no offset. Add one, or name the zone, such as Europe/Berlin."));
+        List<ZoneOffset> offsets = where.getRules().getValidOffsets(local);
+        if (offsets.size() != 1) {
+            throw new InputException((offsets.isEmpty() ? "is skipped" : "comes twice") + " in " + where
+                    + " when the clocks change. " + EXAMPLE);
+        }
+        return local.toInstant(offsets.getFirst());
+    }
+
+    private static LocalDate date(String text) {
+        List<String> parts = List.of(text.split("[-./]", -1));
+        List<Integer> numbers = parts.stream().map(Integer::valueOf).toList();
+        if (parts.getFirst().length() == 4) {
+            return LocalDate.of(numbers.get(0), numbers.get(1), numbers.get(2));
+        }
+        if (text.contains(".") && parts.getLast().length() == 4) {
+            return LocalDate.of(numbers.get(2), numbers.get(1), numbers.get(0));
+        }
+        throw new InputException("does not show the order of its day, month and year. " + EXAMPLE);
+    }
+
+    private static int orZero(@Nullable String digits) {
+        return digits == null ? 0 : Integer.parseInt(digits);
+    }
+}

@@ -1,0 +1,41 @@
+package tidewell.protocol;
+
+import java.util.stream.Stream;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
+
+/** The power that a pool has sold for some time, each way. Both are positive or zero. */
+public record Award(long upWatts, long downWatts) {
+    public static final int QUARTER_SECONDS = 900;
+
+    /** Until its first award begins, a pool has sold {@code sold_w} each way. From then on only awards count. */
+    public static Award at(PoolSettings pool, long second) {
+        Schedule schedule = pool.getSchedule();
+        boolean begun = Stream.of(schedule.getUp(), schedule.getDown())
+                .anyMatch(steps -> steps.getFromSCount() > 0 && steps.getFromS(0) <= second);
+        return begun
+                ? new Award(
+                        StepFunction.wattsAt(schedule.getUp(), second),
+                        StepFunction.wattsAt(schedule.getDown(), second))
+                : new Award(pool.getSoldW(), pool.getSoldW());
+    }
+
+    /** The most each way from one moment to a later one. Ahead of now, awards change only on the quarter-hour. */
+    public static Award most(PoolSettings pool, long fromSecond, long toSecond) {
+        Award most = at(pool, fromSecond);
+        for (long quarter = fromSecond / QUARTER_SECONDS + 1; quarter * QUARTER_SECONDS <= toSecond; quarter++) {
+            Award then = at(pool, quarter * QUARTER_SECONDS);
+            most = new Award(Math.max(most.upWatts, then.upWatts), Math.max(most.downWatts, then.downWatts));
+        }
+        return most;
+    }
+
+    public boolean isNothing() {
+        return upWatts == 0 && downWatts == 0;
+    }
+
+    /** As much of a target as lies within this award. */
+    public long limit(long targetWatts) {
+        return Math.clamp(targetWatts, -downWatts, upWatts);
+    }
+}

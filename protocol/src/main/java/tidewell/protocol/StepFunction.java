@@ -1,0 +1,49 @@
+package tidewell.protocol;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import tidewell.protocol.log.Steps;
+
+/** Power that changes in steps over time, and is zero before the first. Times are seconds of UTC. */
+public final class StepFunction {
+    private final TreeMap<Long, Long> wattsFrom = new TreeMap<>();
+
+    public StepFunction(Steps steps) {
+        for (int i = 0; i < steps.getFromSCount(); i++) {
+            wattsFrom.put(steps.getFromS(i), steps.getWatts(i));
+        }
+    }
+
+    public static long wattsAt(Steps steps, long second) {
+        int found = Collections.binarySearch(steps.getFromSList(), second);
+        int step = found >= 0 ? found : -found - 2;
+        return step < 0 ? 0 : steps.getWatts(step);
+    }
+
+    public void set(long fromSecond, long untilSecond, long watts) {
+        Map.Entry<Long, Long> after = wattsFrom.floorEntry(untilSecond);
+        wattsFrom.put(untilSecond, after == null ? 0 : after.getValue());
+        wattsFrom.subMap(fromSecond, untilSecond).clear();
+        wattsFrom.put(fromSecond, watts);
+    }
+
+    /** Keeps the step that is in force then, and all later ones. */
+    public void forgetBefore(long second) {
+        Long inForce = wattsFrom.floorKey(second);
+        if (inForce != null) {
+            wattsFrom.headMap(inForce).clear();
+        }
+    }
+
+    /** Without the steps that change nothing, but for the first, which says when the function began. */
+    public Steps toSteps() {
+        var steps = Steps.newBuilder();
+        wattsFrom.forEach((second, watts) -> {
+            if (steps.getWattsCount() == 0 || steps.getWatts(steps.getWattsCount() - 1) != watts) {
+                steps.addFromS(second).addWatts(watts);
+            }
+        });
+        return steps.build();
+    }
+}
