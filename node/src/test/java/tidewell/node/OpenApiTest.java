@@ -68,7 +68,7 @@ class OpenApiTest {
     @Test
     void everyReadAnswersAsDescribed() throws Exception {
         for (String path : description.path("paths").propertyNames()) {
-            if (description.path("paths").path(path).has("get") && !path.equals("/v1/notices")) {
+            if (description.path("paths").path(path).has("get") && !path.matches("/v1/(notices|verdicts)")) {
                 Eventually.holds(
                         path + " answers",
                         () -> call("get", path, "seal=true", JSON, "").statusCode() == 200);

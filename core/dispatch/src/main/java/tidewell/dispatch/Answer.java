@@ -2,8 +2,16 @@ package tidewell.dispatch;
 
 /** What the operator is told of one attempt at a target. */
 public sealed interface Answer {
-    /** The target is on a majority's disks. */
-    record Accepted(long epoch) implements Answer {}
+    /**
+     * The target is on a majority's disks.
+     *
+     * @param outdated the pool does not follow it: a newer one has replaced it, or it has been given up
+     */
+    record Accepted(long epoch, boolean outdated) implements Answer {
+        public Accepted(long epoch) {
+            this(epoch, false);
+        }
+    }
 
     /** This attempt was never proposed, so it never takes effect. */
     record Refused(Cause cause, String reason) implements Answer {}

@@ -4,17 +4,20 @@ import java.util.function.Consumer;
 
 /** An operator's attempt at a target, which is answered exactly once and in bounded time. */
 final class Attempt {
-    /** Longer than a fence wait, so that a target which arrives during a failover is held rather than refused. */
-    static final int PATIENCE_MILLIS = 2_000;
+    /** Two round trips between the most distant nodes, and a revision that is in the way. */
+    static final int PATIENCE_MILLIS = 2_400;
 
     private final Offer offer;
     private final long arrivedMillis;
+    private final long transitMillis;
     private final Consumer<Answer> reply;
     private boolean answered;
 
-    Attempt(Offer offer, long arrivedMillis, Consumer<Answer> reply) {
+    /** @param transitMillis the most that it can have spent on its way from another replica, beyond the offer's age */
+    Attempt(Offer offer, long arrivedMillis, long transitMillis, Consumer<Answer> reply) {
         this.offer = offer;
         this.arrivedMillis = arrivedMillis;
+        this.transitMillis = transitMillis;
         this.reply = reply;
     }
 
@@ -26,12 +29,17 @@ final class Attempt {
         return offer.targetWatts();
     }
 
+    /** The earliest that it can have been due. */
     long dueMillis() {
         return arrivedMillis - ageOnArrivalMillis();
     }
 
+    long latestDueMillis() {
+        return dueMillis() + transitMillis;
+    }
+
     long ageOnArrivalMillis() {
-        return Math.clamp(offer.ageMillis(), 0, Integer.MAX_VALUE);
+        return Math.clamp(offer.ageMillis(), 0, Integer.MAX_VALUE) + transitMillis;
     }
 
     boolean waitedTooLong(long nowMillis) {

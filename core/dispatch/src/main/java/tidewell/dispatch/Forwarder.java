@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import tidewell.dispatch.wire.Forward;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.dispatch.wire.Reply;
@@ -12,18 +13,17 @@ import tidewell.protocol.log.ClockEcho;
 final class Forwarder {
     private static final int MAX_FORWARDED = 256;
 
-    /** A follower forwards only to a coordinator that it has heard within 800 ms. The rest is for the way. */
-    private static final int OLDEST_ECHO_MILLIS = 1_200;
-
     private record Forwarded(Attempt attempt, int coordinator) {}
 
     private final Surroundings world;
+    private final Dating dating;
     private final Map<Long, Forwarded> forwarded = new LinkedHashMap<>();
 
     /** Starts at random, so that a reply meant for an earlier process matches nothing. */
     private long nextId;
 
-    Forwarder(Surroundings world) {
+    Forwarder(Surroundings world, Dating dating) {
+        this.dating = dating;
         this.world = world;
         nextId = world.processId() * 0x9E3779B97F4A7C15L;
     }
@@ -34,35 +34,30 @@ final class Forwarder {
             return;
         }
         forwarded.put(nextId, new Forwarded(attempt, coordinator));
+        ClockEcho clock = world.readClock();
         var forward = Forward.newBuilder()
+                .setClock(clock)
                 .setId(nextId++)
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
-                .setAgeMs(world.nowMillis() - attempt.dueMillis());
+                .setAgeMs(clock.getClockMs() - attempt.dueMillis());
         echo.ifPresent(forward::setEcho);
         world.send(coordinator, PeerMessage.newBuilder().setForward(forward));
     }
 
-    /**
-     * The coordinator's side: a forwarded target as an attempt whose answer goes back over the wire. One that waited
-     * out a pause or a cut is older than it says, and would be judged by a deadline that is too late. It is turned
-     * back.
-     */
+    /** The coordinator's side: a forwarded target as an attempt whose answer goes back over the wire. */
     Optional<Attempt> received(int follower, Forward forward) {
-        var offer = new Offer(forward.getSeq(), forward.getTargetW(), forward.getAgeMs());
-        var attempt = new Attempt(offer, world.nowMillis(), answer -> {
-            var reply = encode(answer).setId(forward.getId());
-            world.send(follower, PeerMessage.newBuilder().setReply(reply));
-        });
-        if (forward.hasEcho() && !isFresh(forward.getEcho())) {
-            attempt.refuse(Answer.Cause.UNAVAILABLE, "the target was held up on its way to the coordinator: try again");
+        Consumer<Answer> reply = answer -> world.send(
+                follower, PeerMessage.newBuilder().setReply(encode(answer).setId(forward.getId())));
+        long nowMillis = world.nowMillis();
+        long transitMillis = nowMillis - dating.earliestSentMillis(forward);
+        if (transitMillis > Integer.MAX_VALUE) {
+            reply.accept(new Answer.Refused(
+                    Answer.Cause.UNAVAILABLE, "the coordinator cannot tell how old the target is yet: try again"));
             return Optional.empty();
         }
-        return Optional.of(attempt);
-    }
-
-    private boolean isFresh(ClockEcho echo) {
-        return echo.getProcessId() == world.processId() && world.nowMillis() - echo.getClockMs() <= OLDEST_ECHO_MILLIS;
+        var offer = new Offer(forward.getSeq(), forward.getTargetW(), forward.getAgeMs());
+        return Optional.of(new Attempt(offer, nowMillis, Math.max(0, transitMillis), reply));
     }
 
     void replied(Reply reply) {
@@ -88,8 +83,8 @@ final class Forwarder {
     private static Reply.Builder encode(Answer answer) {
         var reply = Reply.newBuilder();
         return switch (answer) {
-            case Answer.Accepted(long epoch) ->
-                reply.setOutcome(Reply.Outcome.ACCEPTED).setEpoch(epoch);
+            case Answer.Accepted(long epoch, boolean outdated) ->
+                reply.setOutcome(Reply.Outcome.ACCEPTED).setEpoch(epoch).setOutdated(outdated);
             case Answer.Unknown(String reason) ->
                 reply.setOutcome(Reply.Outcome.UNKNOWN).setReason(reason);
             case Answer.Refused(Answer.Cause cause, String reason) ->
@@ -99,7 +94,7 @@ final class Forwarder {
 
     private static Answer decode(Reply reply) {
         return switch (reply.getOutcome()) {
-            case ACCEPTED -> new Answer.Accepted(reply.getEpoch());
+            case ACCEPTED -> new Answer.Accepted(reply.getEpoch(), reply.getOutdated());
             case INVALID -> new Answer.Refused(Answer.Cause.INVALID, reply.getReason());
             case CONFLICT -> new Answer.Refused(Answer.Cause.CONFLICT, reply.getReason());
             // The wire may repeat a message, and a copy that came at a better moment may have been proposed.

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import tidewell.dispatch.wire.AcceptedTarget;
-import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.log.Notice;
 
 /** The coordinator's waiting room: decides which attempts are new targets, and answers all the others. */
 final class Intake {
@@ -16,19 +16,25 @@ final class Intake {
     /** A target past this many times the sold power is a mistake of units, not a request. */
     private static final int MAX_TIMES_SOLD = 10;
 
+    private final Parts parts;
     private final PoolState state;
-    private final ReplicatedLog log;
+    private final Probation probation = new Probation();
     private final List<Attempt> waiting = new ArrayList<>();
 
-    Intake(PoolState state, ReplicatedLog log) {
-        this.state = state;
-        this.log = log;
+    Intake(Parts parts) {
+        this.parts = parts;
+        this.state = parts.state();
     }
 
     void add(Attempt attempt) {
         long soldWatts = state.settings().getSoldW();
         if (attempt.seq() < 0) {
             attempt.refuse(Answer.Cause.INVALID, "seq is negative: count up from 0 or 1");
+        } else if (attempt.seq() > PoolState.MAX_SEQ) {
+            attempt.refuse(
+                    Answer.Cause.INVALID,
+                    "seq is over %d, which leaves no room to count on: go on from the last one"
+                            .formatted(PoolState.MAX_SEQ));
         } else if (Math.abs((double) attempt.targetWatts()) > (double) MAX_TIMES_SOLD * soldWatts) {
             attempt.refuse(
                     Answer.Cause.INVALID,
@@ -50,7 +56,7 @@ final class Intake {
     Optional<Attempt> next() {
         while (!waiting.isEmpty()) {
             Attempt attempt = waiting.removeFirst();
-            if (state.last().getEpoch() == 0 || attempt.seq() > state.last().getSeq()) {
+            if (attempt.seq() > state.newestSeq().orElse(-1) || startsAgain(attempt)) {
                 return Optional.of(attempt);
             }
             answerOld(attempt);
@@ -58,28 +64,62 @@ final class Intake {
         return Optional.empty();
     }
 
+    /** A new target is committed. */
+    void accepted() {
+        probation.reset();
+    }
+
+    private boolean startsAgain(Attempt attempt) {
+        long newestAgeMillis = parts.target().leastAgeMillis(parts.world().nowMillis());
+        return repeated(attempt).isEmpty() && probation.passes(state.settings(), attempt, newestAgeMillis);
+    }
+
+    private Optional<AcceptedTarget> repeated(Attempt attempt) {
+        return state.accepted(attempt.seq()).filter(earlier -> earlier.getTargetW() == attempt.targetWatts());
+    }
+
     boolean hasNewerThan(Attempt attempt) {
         return !waiting.isEmpty() && waiting.getLast().seq() > attempt.seq();
     }
 
     private void answerOld(Attempt attempt) {
-        Optional<AcceptedTarget> earlier = state.accepted(attempt.seq());
+        Optional<AcceptedTarget> earlier = repeated(attempt);
         if (earlier.isEmpty()) {
-            attempt.refuse(
-                    Answer.Cause.CONFLICT,
-                    "seq %d is outdated: the pool is at seq %d"
-                            .formatted(attempt.seq(), state.last().getSeq()));
-        } else if (earlier.get().getTargetW() != attempt.targetWatts()) {
-            attempt.refuse(
-                    Answer.Cause.CONFLICT,
-                    "seq %d was accepted with another value: use a new seq".formatted(attempt.seq()));
-        } else {
-            // Even a true "accepted" must not come from a node that has been cut off.
-            log.whenCurrent(current -> attempt.answer(
-                    current
-                            ? new Answer.Accepted(earlier.get().getEpoch())
-                            : new Answer.Unknown("this node cannot reach the pool's majority: try another")));
+            String fault = state.accepted(attempt.seq()).isEmpty() ? "is outdated" : "was accepted with another value";
+            attempt.refuse(Answer.Cause.CONFLICT, "seq %d %s. %s".formatted(attempt.seq(), fault, wayOn()));
+            return;
         }
+        // Even a true "accepted" must not come from a node that has been cut off.
+        parts.log().whenCurrent(current -> {
+            if (current) {
+                confirm(attempt, earlier.get().getEpoch());
+            } else {
+                attempt.answer(new Answer.Unknown("this node cannot reach the pool's majority: try another"));
+            }
+        });
+    }
+
+    /** A client that reads no more than "accepted", and takes the target for a new one, is told by a notice. */
+    private void confirm(Attempt attempt, long epoch) {
+        long nowMillis = parts.world().nowMillis();
+        boolean newest = attempt.seq() == state.last().getSeq();
+        boolean followed = newest && parts.target().isFollowed(nowMillis);
+        attempt.answer(new Answer.Accepted(epoch, !followed));
+        boolean takenForNew = nowMillis - attempt.dueMillis() < state.settings().getPeriodMs();
+        if (!followed && takenForNew && (newest || !state.isRecent(epoch))) {
+            String cause = "seq %d was sent before, and is no longer followed. %s".formatted(attempt.seq(), wayOn());
+            Notices notices = parts.notices();
+            notices.remind(notices.draft(epoch, Notice.Kind.UNCONFIRMED, attempt.targetWatts(), cause)
+                    .setRepeat(notices.nextRepeat(epoch)));
+        }
+    }
+
+    private String wayOn() {
+        return "The pool is at seq %d: go on above that, or keep counting, and it follows you after %d s and %d targets"
+                .formatted(
+                        state.last().getSeq(),
+                        Probation.silenceMillis(state.settings()) / 1_000,
+                        Probation.TARGETS_IN_A_ROW);
     }
 
     void refuse(Predicate<Attempt> which, String reason) {

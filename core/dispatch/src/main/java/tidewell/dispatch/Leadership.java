@@ -101,12 +101,12 @@ final class Leadership {
             return;
         }
         PoolState state = parts.state();
-        long ageMillis = nowMillis - parts.target().dueMillis(state.last()).orElse(nowMillis - Integer.MAX_VALUE);
+        long ageMillis = nowMillis - parts.target().dueMillis().orElse(nowMillis - Integer.MAX_VALUE);
         if (ageMillis > 2L * state.settings().getPeriodMs()) {
             handOverIfAsked();
         }
         leading.coordinator().tick();
-        parts.notices().retry(state.last().getEpoch(), leading.clerk()::log);
+        parts.notices().retry(leading.clerk()::log);
         if (!leading.coordinator().hushed(nowMillis)) {
             leading.clerk().tick(wanted, nowMillis);
         }

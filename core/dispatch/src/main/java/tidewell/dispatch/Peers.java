@@ -27,6 +27,7 @@ final class Peers {
     private final Surroundings world;
     private final ReplicatedLog log;
     private final Map<Integer, Heard> heard = new TreeMap<>();
+    private final Map<Integer, RoundTrips> roundTrips = new TreeMap<>();
     private List<List<Integer>> holdersByShard = List.of();
 
     Peers(Surroundings world, ReplicatedLog log) {
@@ -51,12 +52,18 @@ final class Peers {
             ClockEcho echo = summary.getEcho();
             long inTouchMillis = echo.getProcessId() == world.processId() ? echo.getClockMs() : NEVER;
             heard.put(peer, new Heard(clock, world.nowMillis(), inTouchMillis));
+            if (inTouchMillis != NEVER) {
+                roundTrips
+                        .computeIfAbsent(peer, _ -> new RoundTrips())
+                        .add(world.nowMillis() - inTouchMillis - summary.getEchoHeldMs());
+            }
         }
     }
 
     /** The newest reading of each replica's clock. All were made before any entry that is proposed after this call. */
     List<ClockEcho> echoes() {
         heard.keySet().retainAll(log.members());
+        roundTrips.keySet().retainAll(log.members());
         return Stream.concat(
                         Stream.of(world.readClock()), heard.values().stream().map(Heard::clock))
                 .toList();
@@ -64,6 +71,26 @@ final class Peers {
 
     Optional<ClockEcho> echoOf(int node) {
         return Optional.ofNullable(heard.get(node)).map(Heard::clock);
+    }
+
+    /** Gives a peer its clock back, with how long ago that reading came. */
+    void echo(int peer, Summary.Builder summary) {
+        Heard last = heard.get(peer);
+        if (last != null) {
+            long heldMillis = summary.getClock().getClockMs() - last.atMillis();
+            summary.setEcho(last.clock()).setEchoHeldMs(Math.clamp(heldMillis, 0, Integer.MAX_VALUE));
+        }
+    }
+
+    /** How long it takes to hear back from a majority of the replicas, this one among them. 0 while there is none. */
+    int roundTripMillis() {
+        return roundTrips.entrySet().stream()
+                .filter(peer -> inReach(peer.getKey()))
+                .mapToInt(peer -> peer.getValue().leastMillis())
+                .sorted()
+                .limit(log.members().size() / 2)
+                .max()
+                .orElse(0);
     }
 
     boolean inReach(int node) {

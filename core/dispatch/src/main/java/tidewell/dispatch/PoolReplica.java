@@ -16,7 +16,6 @@ import tidewell.protocol.Ledger;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.StateMachine;
 import tidewell.protocol.log.Allocation;
-import tidewell.protocol.log.ClockEcho;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.PoolSettings;
@@ -29,12 +28,6 @@ import tidewell.protocol.unit.Report;
  * it coordinates too. It has no socket, thread or clock of its own, and every call is on the pool's loop.
  */
 public final class PoolReplica implements StateMachine {
-    /**
-     * A command leaves no later than this after the last proof of a majority. A starved node could otherwise begin a
-     * revision long after the pool had lost it.
-     */
-    private static final int SEND_WITHIN_MILLIS = 850;
-
     /** The planner walks all units for its figures, so those who ask within this time share them. */
     private static final int FIGURES_EVERY_MILLIS = 950;
 
@@ -42,7 +35,8 @@ public final class PoolReplica implements StateMachine {
     private static final int FIGURES_UNITS_PER_MILLI = 60;
 
     /** What exists only between start and stop. */
-    private record Running(ReplicatedLog log, Peers peers, Reception reception, Leadership leadership) {}
+    private record Running(
+            ReplicatedLog log, Peers peers, Reception reception, Leadership leadership, Commander commander) {}
 
     private final Surroundings world;
     private final Planner planner;
@@ -54,7 +48,8 @@ public final class PoolReplica implements StateMachine {
     private final FenceWait fence;
     private final TargetInForce target;
     private final Notices notices;
-    private final Watch watch;
+    private final Dating dating;
+    private final Judge judge;
     private final Forwarder forwarder;
     private final Tutor tutor;
     private Enrolment wanted = Enrolment.getDefaultInstance();
@@ -71,10 +66,11 @@ public final class PoolReplica implements StateMachine {
         feed = new ReportFeed(state, planner, this::takeRecords);
         shards = new Shards(state, ledger);
         fence = new FenceWait(world.nowMillis());
-        target = new TargetInForce(planner);
-        notices = new Notices(world);
-        watch = new Watch(state, planner, notices);
-        forwarder = new Forwarder(world);
+        dating = new Dating(world);
+        target = new TargetInForce(state, planner, dating);
+        notices = new Notices(world, state);
+        judge = new Judge(state, planner, target, notices, dating, world.nowMillis());
+        forwarder = new Forwarder(world, dating);
         tutor = new Tutor(world, state, planner);
     }
 
@@ -82,7 +78,12 @@ public final class PoolReplica implements StateMachine {
         var peers = new Peers(world, log);
         peers.layout(layout);
         var parts = new Parts(world, log, state, planner, ledger, peers, target, notices);
-        running = new Running(log, peers, new Reception(parts, shards, feed), new Leadership(parts, fence, watch));
+        running = new Running(
+                log,
+                peers,
+                new Reception(parts, shards, feed),
+                new Leadership(parts, fence, judge.watch()),
+                new Commander(parts, shards));
         tickIn(0);
     }
 
@@ -128,7 +129,7 @@ public final class PoolReplica implements StateMachine {
     // ---- From the operator ----
 
     public void offer(Offer offer, Consumer<Answer> reply) {
-        var attempt = new Attempt(offer, world.nowMillis(), reply);
+        var attempt = new Attempt(offer, world.nowMillis(), 0, reply);
         int leader = running == null ? ReplicatedLog.NOBODY : running.log().leader();
         if (running != null && leader != world.node() && running.peers().inReach(leader)) {
             forwarder.forward(attempt, leader, running.peers().echoOf(leader));
@@ -153,7 +154,7 @@ public final class PoolReplica implements StateMachine {
         }
         running.log()
                 .whenCurrent(current ->
-                        then.accept(current ? OptionalLong.of(state.last().getSeq()) : OptionalLong.empty()));
+                        then.accept(current ? OptionalLong.of(state.newestSeq().orElse(0)) : OptionalLong.empty()));
     }
 
     /** Empty until the log has defined the pool. Its figures may be a second old, or one for each 60,000 units. */
@@ -178,9 +179,11 @@ public final class PoolReplica implements StateMachine {
                 last.getRevision(),
                 last.getSeq(),
                 last.getTargetW(),
-                nowMillis - target.dueMillis(last).orElse(nowMillis - wallAgeMillis),
+                nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis),
                 feed.unitsWithUnstoredRecords(),
-                figures(nowMillis)));
+                figures(nowMillis),
+                notices.trouble(),
+                target.hasRunOut(nowMillis)));
     }
 
     private Figures figures(long nowMillis) {
@@ -235,7 +238,7 @@ public final class PoolReplica implements StateMachine {
             case SUMMARY -> summarized(running, node, message.getSummary());
             case FORWARD -> forwarder.received(node, message.getForward()).ifPresent(this::coordinate);
             case REPLY -> forwarder.replied(message.getReply());
-            case NOTICE -> notices.raise(message.getNotice());
+            case NOTICE -> notices.raise(message.getNotice().toBuilder());
             case LESSONS_FROM_SLOT -> tutor.teach(node, message.getLessonsFromSlot());
             case LESSONS -> tutor.learn(message.getLessons());
             case KIND_NOT_SET -> {} // From a newer release.
@@ -244,7 +247,8 @@ public final class PoolReplica implements StateMachine {
 
     private void summarized(Running now, int node, Summary summary) {
         now.peers().heard(node, summary);
-        watch.heard(summary.getVerdicts());
+        dating.heard(summary);
+        judge.heard(summary, world.nowMillis());
         now.reception().summarized(node, summary);
     }
 
@@ -257,9 +261,7 @@ public final class PoolReplica implements StateMachine {
         if (entry.hasAllocation() && entry.getToken() == appendedTerm) {
             Allocation allocation = entry.getAllocation();
             fence.received(allocation, nowMillis);
-            if (allocation.getRevision() == 0) {
-                watch.appended(allocation, ownEcho(allocation), nowMillis);
-            }
+            judge.watch().appended(allocation, nowMillis);
         }
     }
 
@@ -267,22 +269,46 @@ public final class PoolReplica implements StateMachine {
     public void apply(long appendedTerm, ByteString bytes) {
         Optional<Uncommitted.Arrival> arrival = uncommitted.take(bytes);
         Entry entry = arrival.map(Uncommitted.Arrival::entry).orElseGet(() -> Messages.trusted(Entry.parser(), bytes));
-        if (entry.getToken() != appendedTerm) {
-            return;
+        if (entry.getToken() == appendedTerm) {
+            replay(entry);
+            boolean commanded = actOn(entry, arrival);
+            ledger.record(entry, bytes);
+            if (running != null) {
+                running.leadership().committed(entry, commanded);
+            }
         }
-        boolean inTime = false;
+    }
+
+    /** Rebuilds the same state on every replica, however old the entry. Nothing leaves the process. */
+    private void replay(Entry entry) {
         switch (entry.getKindCase()) {
             case ENROLMENT -> enrol(entry.getEnrolment());
-            case ALLOCATION -> inTime = allocate(entry, arrival);
+            case ALLOCATION -> state.apply(entry.getAllocation());
             case DELIVERIES -> state.apply(entry.getDeliveries());
-            case NOTICE -> notices.logged(entry.getNotice());
-            case LEDGER -> {}
+            case NOTICE, LEDGER -> {}
             case KIND_NOT_SET -> throw new IllegalStateException("the log has an entry of a newer release: upgrade");
         }
-        ledger.record(entry, bytes);
-        if (running != null) {
-            running.leadership().committed(entry, inTime);
+    }
+
+    /** Does what depends on when the entry came. Says whether it had commands that could still be applied. */
+    private boolean actOn(Entry entry, Optional<Uncommitted.Arrival> arrival) {
+        if (entry.hasNotice()) {
+            notices.logged(
+                    entry.getNotice(),
+                    arrival.isPresent() && running != null && running.log().caughtUp());
         }
+        if (!entry.hasAllocation()) {
+            return false;
+        }
+        long nowMillis = world.nowMillis();
+        target.committed(
+                entry.getAllocation(),
+                arrival.map(Uncommitted.Arrival::atMillis).orElse(nowMillis));
+        if (running == null) {
+            planner.commandsMissed(nowMillis);
+            return false;
+        }
+        return running.commander().committed(entry);
     }
 
     private void enrol(Enrolment enrolment) {
@@ -291,42 +317,6 @@ public final class PoolReplica implements StateMachine {
         feed.grow(state.roster().size());
         figures = null;
         planner.enrol(enrolment.getSettings(), enrolment.getUnitsList());
-    }
-
-    /** An echo of another process is on another clock. */
-    private Optional<ClockEcho> ownEcho(Allocation allocation) {
-        return allocation.getEchoesList().stream()
-                .filter(reading -> reading.getProcessId() == world.processId())
-                .findAny();
-    }
-
-    /** Says whether its commands could still be applied. */
-    private boolean allocate(Entry entry, Optional<Uncommitted.Arrival> arrival) {
-        Allocation allocation = entry.getAllocation();
-        long nowMillis = world.nowMillis();
-        state.apply(allocation);
-        // An echo that is older than the fence window gives only dead commands.
-        Optional<ClockEcho> echo =
-                ownEcho(allocation).filter(reading -> nowMillis < reading.getClockMs() + allocation.getFenceMs());
-        echo.ifPresent(reading -> command(entry, reading.getClockMs()));
-        arrival.ifPresent(came -> target.committed(allocation, came.atMillis()));
-        if (echo.isPresent()) {
-            planner.commanded(state.lastStamp(), allocation.getSetpoints(), nowMillis);
-        } else {
-            planner.commandsMissed(nowMillis);
-        }
-        return echo.isPresent();
-    }
-
-    /** The commit is itself a proof of a majority, at some time after the echo. */
-    private void command(Entry entry, long echoMillis) {
-        long provedMillis = running == null
-                ? echoMillis
-                : Math.max(echoMillis, running.peers().majorityInTouchMillis());
-        long sendByMillis = provedMillis + SEND_WITHIN_MILLIS;
-        if (world.nowMillis() < sendByMillis) {
-            shards.command(ledger.tokenBase() + entry.getToken(), entry.getAllocation(), echoMillis, sendByMillis);
-        }
     }
 
     @Override
@@ -343,6 +333,9 @@ public final class PoolReplica implements StateMachine {
         fence.restored(world.nowMillis());
         planner.commandsMissed(world.nowMillis());
         ledger.restore(state.restore(chunks, this::enrol));
+        if (state.last().getEpoch() > 0) {
+            target.committed(state.last(), world.nowMillis());
+        }
     }
 
     // ---- Time ----
@@ -353,26 +346,28 @@ public final class PoolReplica implements StateMachine {
     }
 
     private void tick(long plannedMillis) {
-        if (!(running instanceof Running(ReplicatedLog log, Peers peers, Reception reception, Leadership leadership))) {
+        if (!(running
+                instanceof
+                Running(ReplicatedLog log, Peers peers, Reception reception, Leadership leadership, var _))) {
             return;
         }
         shards.announceIfRestored();
         leadership.follow();
         boolean leading = leadership.isHeld();
-        tickIn(Cadence.gapMillis(world.nowMillis(), target.dueMillis(state.last()), leading));
+        tickIn(Cadence.gapMillis(world.nowMillis(), target.dueMillis(), leading));
         takeHeldReports.run();
         long nowMillis = world.nowMillis();
         int leader = log.leader();
         boolean led = leader != world.node() && leader != ReplicatedLog.NOBODY;
-        watch.tick(nowMillis, plannedMillis, leading, led, peers.majorityInReach());
-        reception.tick(leading ? Optional.of(watch.verdicts()) : Optional.empty());
+        Role role = !peers.majorityInReach() ? Role.CUT_OFF : leading ? Role.COORDINATOR : Role.FOLLOWER;
+        target.tick(nowMillis);
+        judge.tick(nowMillis, plannedMillis, role, log.caughtUp());
+        reception.tick(leading ? Optional.of(judge.verdicts(nowMillis)) : Optional.empty());
         forwarder.expire(leader);
         leadership.tick(wanted, nowMillis);
         if (led && peers.inReach(leader)) {
             tutor.ask(leader, nowMillis);
-            notices.retry(
-                    state.last().getEpoch(),
-                    notice -> world.send(leader, PeerMessage.newBuilder().setNotice(notice)));
+            notices.retry(notice -> world.send(leader, PeerMessage.newBuilder().setNotice(notice)));
         }
     }
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,6 +21,9 @@ import tidewell.protocol.log.PoolSettings;
 final class PoolState {
     /** How far back a retry still finds its epoch: over an hour of targets. */
     private static final int MAX_RECENT_TARGETS = 2_048;
+
+    /** A higher seq leaves no room to count on. An earlier release took such ones. */
+    static final long MAX_SEQ = Long.MAX_VALUE - (1L << 40);
 
     private static final int SNAPSHOT_FORMAT = 1;
 
@@ -39,9 +43,14 @@ final class PoolState {
             throw new IllegalStateException("epoch %d revision %d is out of order in the log"
                     .formatted(allocation.getEpoch(), allocation.getRevision()));
         }
+        boolean newTarget = allocation.getRevision() == 0 && allocation.getKeptMs() == 0;
+        if (newTarget && allocation.getSeq() <= last.getSeq()) {
+            // The operator has started counting again, so the former count's seqs will mean other targets.
+            recentBySeq.clear();
+        }
         last = allocation.toBuilder().clearSetpoints().clearEchoes().build();
         largestFenceMillis = Math.max(largestFenceMillis, allocation.getFenceMs());
-        if (allocation.getRevision() == 0) {
+        if (newTarget) {
             remember(AcceptedTarget.newBuilder()
                     .setSeq(allocation.getSeq())
                     .setEpoch(allocation.getEpoch())
@@ -82,6 +91,26 @@ final class PoolState {
 
     Optional<AcceptedTarget> accepted(long seq) {
         return Optional.ofNullable(recentBySeq.get(seq));
+    }
+
+    /** The seq that a new target must be above, if there is one. */
+    OptionalLong newestSeq() {
+        return last.getEpoch() > 0 && last.getSeq() <= MAX_SEQ ? OptionalLong.of(last.getSeq()) : OptionalLong.empty();
+    }
+
+    OptionalLong seqOf(long epoch) {
+        return epoch == last.getEpoch()
+                ? OptionalLong.of(last.getSeq())
+                : recentBySeq.reversed().values().stream()
+                        .filter(target -> target.getEpoch() == epoch)
+                        .mapToLong(AcceptedTarget::getSeq)
+                        .findFirst();
+    }
+
+    /** Whether this epoch was in force within the last deadline, if the operator keeps to its period. */
+    boolean isRecent(long epoch) {
+        return last.getEpoch() - epoch
+                <= settings().getDeadlineMs() / Math.max(1, settings().getPeriodMs());
     }
 
     int largestFenceMillis() {

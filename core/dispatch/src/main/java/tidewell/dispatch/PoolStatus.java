@@ -1,7 +1,9 @@
 package tidewell.dispatch;
 
 import java.util.List;
+import java.util.Optional;
 import tidewell.planner.Figures;
+import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 
 /**
@@ -9,6 +11,8 @@ import tidewell.protocol.log.PoolSettings;
  *
  * @param ready this replica has caught up, and hears a coordinator
  * @param unstoredUnits units whose newest report holds records that are not yet in the log
+ * @param trouble the shortfall or doubt that stands now, or that was told in the last few seconds
+ * @param operatorSilent the last target has run out, so the pool is ramping to zero or at rest
  */
 public record PoolStatus(
         PoolSettings settings,
@@ -23,4 +27,6 @@ public record PoolStatus(
         long targetWatts,
         long targetAgeMillis,
         int unstoredUnits,
-        Figures figures) {}
+        Figures figures,
+        Optional<Notice> trouble,
+        boolean operatorSilent) {}

@@ -177,13 +177,13 @@ final class Shards {
     }
 
     /** Sends a committed revision to the units linked here. {@code echoMillis} must be this process's own reading. */
-    void command(long token, Allocation allocation, long echoMillis, long sendByMillis) {
+    void command(long token, Allocation allocation, long echoMillis, int windowMillis, long sendByMillis) {
         Setpoints setpoints = allocation.getSetpoints();
         List<Client> addressed = new ArrayList<>();
         for (int i = 0; i < setpoints.getSlotsCount(); i++) {
             int slot = setpoints.getSlots(i);
             Client client = clientBySlot[slot];
-            long applyByMillis = clocks.applyByMillis(slot, echoMillis, allocation.getFenceMs());
+            long applyByMillis = clocks.applyByMillis(slot, echoMillis, windowMillis);
             if (client == null || applyByMillis == ClockPairs.EXPIRED) {
                 continue;
             }
@@ -200,6 +200,7 @@ final class Shards {
                     .setApplyByMs(applyByMillis)
                     .setSetpointW(setpoints.getWatts(i))
                     .setHoldMs(setpoints.getHoldMs(i))
+                    .setPaceMs(setpoints.getPaceMsCount() == 0 ? 0 : setpoints.getPaceMs(i))
                     .setStoredEpoch(Stamp.epoch(state.storedThrough(slot)))
                     .setStoredRevision(Stamp.revision(state.storedThrough(slot))));
             if (client.gathering.getCommandsCount() == MAX_COMMANDS_PER_MESSAGE) {

@@ -70,7 +70,7 @@ final class Summaries {
                     .setClock(clock)
                     .addAllClosedSlots(closedSlots)
                     .addAllServedShards(peers.shardsServedWithout(peer));
-            peers.echoOf(peer).ifPresent(summary::setEcho);
+            peers.echo(peer, summary);
             Offers offers = offersWith(peer);
             // A link's last reports must come before the news of its closing, or they would undo it.
             boolean mayKeep =

@@ -1,38 +1,86 @@
 package tidewell.dispatch;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.PoolSettings;
 
-/** When the newest accepted target was due, on this process's clock, and what the planner has been aimed at. */
+/** The newest accepted target: when it was due, how much of it is still followed, and where the planner is aimed. */
 final class TargetInForce {
+    private static final int RAMP_STEP_MILLIS = 1_000;
+
+    private final PoolState state;
     private final Planner planner;
-    private long timedEpoch;
-    private long dueMillis;
+    private final Dating dating;
+    private Allocation newest = Allocation.getDefaultInstance();
+    private @Nullable Due due;
     private long aimedEpoch;
     private long aimedWatts;
 
-    TargetInForce(Planner planner) {
+    TargetInForce(PoolState state, Planner planner, Dating dating) {
+        this.state = state;
         this.planner = planner;
+        this.dating = dating;
     }
 
-    /** An entry can reach a replica long after it was proposed, so the earliest estimate of the due time is kept. */
-    void committed(Allocation allocation, long appendedMillis) {
-        long estimateMillis = appendedMillis - allocation.getAgeMs();
-        if (allocation.getEpoch() == timedEpoch) {
-            dueMillis = Math.min(dueMillis, estimateMillis);
-            return;
-        }
-        timedEpoch = allocation.getEpoch();
-        dueMillis = estimateMillis;
-        if (!allocation.getOutdated()) {
-            aim(timedEpoch, allocation.getTargetW(), dueMillis);
+    /** @param arrivedMillis when it reached this process, from a peer, the disk or a snapshot */
+    void committed(Allocation allocation, long arrivedMillis) {
+        Due dated = dating.of(allocation, arrivedMillis);
+        boolean known = due != null && due.isDated() && allocation.getEpoch() == newest.getEpoch();
+        due = due != null && allocation.getEpoch() == newest.getEpoch() ? due.narrowedBy(dated) : dated;
+        newest = allocation.toBuilder().clearSetpoints().build();
+        if (!known) {
+            follow(due);
         }
     }
 
-    /** Empty for a target that was only read back from disk: it may be days old, so it is not followed. */
-    OptionalLong dueMillis(Allocation last) {
-        return last.getEpoch() > 0 && last.getEpoch() == timedEpoch ? OptionalLong.of(dueMillis) : OptionalLong.empty();
+    /** A process that has just started learns its peers' clocks only after it has read their entries. */
+    void tick(long nowMillis) {
+        if (due != null && !due.isDated()) {
+            due = due.narrowedBy(dating.of(newest, nowMillis));
+            follow(due);
+        }
+    }
+
+    private void follow(Due since) {
+        if (since.isDated() && !newest.getOutdated()) {
+            double share = shareToFollow(state.settings(), newest.getKeptMs());
+            aim(newest.getEpoch(), Math.round(newest.getTargetW() * share), since.latestMillis());
+        }
+    }
+
+    /** The earliest that it can have been due. Empty for one that may be days old, which is not followed. */
+    OptionalLong dueMillis() {
+        return due != null && due.isDated() ? OptionalLong.of(due.earliestMillis()) : OptionalLong.empty();
+    }
+
+    /** How old the operator's target is at least. */
+    long leastAgeMillis(long nowMillis) {
+        return due == null ? 0 : nowMillis - due.latestMillis() + newest.getKeptMs();
+    }
+
+    /** No new target has come in time, so this one is given up. */
+    boolean hasRunOut(long nowMillis) {
+        long loggedAgeMillis = (long) newest.getAgeMs() + newest.getKeptMs();
+        return due != null
+                && Math.max(leastAgeMillis(nowMillis), loggedAgeMillis)
+                        > state.settings().getKeepTargetMs();
+    }
+
+    /** The coordinator is steering to all of it. */
+    boolean isFollowed(long nowMillis) {
+        return dueMillis().isPresent() && !newest.getOutdated() && !hasRunOut(nowMillis);
+    }
+
+    /** All of a target while the operator may only be late, and then less by steps, down to nothing. */
+    static double shareToFollow(PoolSettings pool, long ageMillis) {
+        long silentMillis = ageMillis - pool.getKeepTargetMs();
+        if (silentMillis <= 0) {
+            return 1;
+        }
+        double rampedMillis = (double) Math.ceilDiv(silentMillis, RAMP_STEP_MILLIS) * RAMP_STEP_MILLIS;
+        return Math.max(0, 1 - rampedMillis / Math.max(1, pool.getRampDownMs()));
     }
 
     /** Says whether the aim changed. */

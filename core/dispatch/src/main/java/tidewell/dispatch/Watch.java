@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -13,143 +12,181 @@ import tidewell.planner.Outlook;
 import tidewell.planner.Planner;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
-import tidewell.protocol.log.ClockEcho;
 import tidewell.protocol.log.Notice;
 
 /**
- * Makes sure that no target is missed in silence. Every replica watches each target from the moment it reaches its
- * log, so a notice still goes out when the coordinator or the majority is lost.
+ * Gives each target its verdict by its deadline. Every replica watches each target from the moment it reaches its log,
+ * so a notice still goes out when the coordinator or the majority is lost.
  */
 final class Watch {
-    /** The last call comes this long before the deadline: a tick, and the notice's way to the operator. */
-    private static final int LAST_CALL_LEAD_MILLIS = 350;
-
-    private static final int MAX_WATCHED = 1_024;
-    private static final String OUT_OF_TOUCH = "this node has lost touch with the pool's majority";
-
-    /** A coordinator that hears this replica echoes a reading of its clock that is no older than this. */
-    private static final int ECHO_AGE_MILLIS = 250;
+    /** Twice the targets that the settings allow within one deadline. */
+    private static final int MAX_WATCHED = 4_096;
 
     private static final int MAX_LOGGED_OPEN = 64;
+    /** A process that has just started has this long to learn the clock that dates an entry. */
+    private static final int DATING_MILLIS = 250;
 
-    /**
-     * The entry may have been long on its way, as in catching up. It was then due as early as {@code earliestMillis}.
-     */
-    private record Watched(Allocation first, long dueMillis, long earliestMillis) {
-        /**
-         * One that came behind the beat was due a period before the next at the latest, however long it was held up.
-         */
-        Watched datedBy(long latestMillis) {
-            return first.getOffBeatMs() == 0
-                    ? this
-                    : new Watched(first, Math.min(dueMillis, latestMillis), Math.min(earliestMillis, latestMillis));
+    private static final String OUT_OF_TOUCH = "this node has lost touch with the pool's majority";
+
+    private static final class Watched {
+        final Allocation first;
+        final long arrivedMillis;
+        Due due;
+        /** How much older than it said the target may have been when it reached the first node. */
+        long doubtMillis;
+
+        Watched(Allocation first, long arrivedMillis, Due due) {
+            this.first = first.toBuilder().clearSetpoints().build();
+            this.arrivedMillis = arrivedMillis;
+            this.due = due;
+            doubtMillis = first.getOffBeatMs();
         }
     }
 
     private final PoolState state;
     private final Planner planner;
     private final Notices notices;
-    private final Tardiness tardiness = new Tardiness();
+    private final Dating dating;
     private final NavigableMap<Long, Watched> watched = new TreeMap<>();
-
     /** Epochs whose deadline passed while this replica stood still. Another has most likely judged them. */
     private final NavigableSet<Long> sleptThrough = new TreeSet<>();
-
     /** The newest epochs that have reached this process as entries, and not from its disk or in a snapshot. */
     private final NavigableSet<Long> seen = new TreeSet<>();
 
     private Verdicts lastHeard = Verdicts.getDefaultInstance();
 
-    Watch(PoolState state, Planner planner, Notices notices) {
+    Watch(PoolState state, Planner planner, Notices notices, Dating dating) {
         this.state = state;
         this.planner = planner;
         this.notices = notices;
+        this.dating = dating;
     }
 
-    /** {@code echo} is this process's own, which was read before the entry was proposed. */
-    void appended(Allocation first, Optional<ClockEcho> echo, long nowMillis) {
-        // However old a target may be, it gets a last call.
-        int oldestMillis = first.getDeadlineMs() - LAST_CALL_LEAD_MILLIS;
-        long dueMillis = nowMillis - Math.min((long) first.getAgeMs() + first.getOffBeatMs(), oldestMillis);
-        long onTheWayMillis = echo.map(read -> Math.max(0, nowMillis - read.getClockMs() - ECHO_AGE_MILLIS))
-                .orElse((long) oldestMillis);
-        long beatBeforeMillis = nowMillis - first.getAgeMs() - state.settings().getPeriodMs();
-        watched.computeIfPresent(
-                first.getEpoch() - 1,
-                (_, before) -> before.datedBy(Math.max(beatBeforeMillis, nowMillis - oldestMillis)));
-        if (!seen.add(first.getEpoch())) {
-            notices.forget(first.getEpoch());
+    void appended(Allocation allocation, long nowMillis) {
+        dropSettledBacklog(allocation);
+        long epoch = allocation.getEpoch();
+        if (allocation.getRevision() > 0) {
+            return;
         }
-        sleptThrough.remove(first.getEpoch());
-        watched.put(
-                first.getEpoch(),
-                new Watched(first.toBuilder().clearSetpoints().build(), dueMillis, dueMillis - onTheWayMillis));
+        if (!seen.add(epoch)) {
+            notices.forget(epoch);
+        }
+        sleptThrough.remove(epoch);
+        watched.remove(epoch);
+        if (allocation.getKeptMs() == 0) {
+            var target = new Watched(allocation, nowMillis, dating.of(allocation, nowMillis));
+            doubtTheOneBefore(target);
+            watched.put(epoch, target);
+        }
         if (watched.size() > MAX_WATCHED) {
-            watched.pollFirstEntry();
+            sleptThrough.add(watched.pollFirstEntry().getKey());
         }
         if (seen.size() > MAX_WATCHED) {
             seen.pollFirst();
         }
     }
 
-    /**
-     * @param plannedMillis when this tick should have run
-     * @param led another replica coordinates, which knows better when its targets were due
-     */
-    void tick(long nowMillis, long plannedMillis, boolean leading, boolean led, boolean inTouch) {
-        tardiness.ticked(nowMillis - plannedMillis);
-        long leadMillis = LAST_CALL_LEAD_MILLIS + tardiness.allowanceMillis();
-        watched.values().removeIf(target -> {
-            long dueMillis = led ? target.dueMillis() : target.earliestMillis();
-            boolean lastCall = dueMillis + target.first().getDeadlineMs() - nowMillis <= leadMillis;
-            return judge(target, nowMillis, lastCall, leading && inTouch, inTouch);
-        });
+    /** A replica that catches up gets old targets that it cannot date. Later entries say what became of them. */
+    private void dropSettledBacklog(Allocation later) {
+        if (later.getOpenEpochsCount() < MAX_LOGGED_OPEN) {
+            watched.headMap(later.getEpoch())
+                    .values()
+                    .removeIf(target ->
+                            !target.due.isDated() && !later.getOpenEpochsList().contains(target.first.getEpoch()));
+        }
+    }
+
+    /** One that came behind the beat was due a period before the next at the latest, however long it was held up. */
+    private void doubtTheOneBefore(Watched next) {
+        Watched before = watched.get(next.first.getEpoch() - 1);
+        if (before != null && before.doubtMillis > 0 && next.due.isDated()) {
+            long beatMillis = next.due.earliestMillis() - state.settings().getPeriodMs();
+            before.doubtMillis = Math.max(before.doubtMillis, before.due.earliestMillis() - beatMillis);
+        }
+    }
+
+    /** @param leadMillis how long before a deadline its notice must be raised */
+    void tick(long nowMillis, long leadMillis, Role role) {
+        watched.values().removeIf(target -> judge(target, nowMillis, isLastCall(target, nowMillis, leadMillis), role));
+    }
+
+    /** The pool is about to leave this target, so whatever is not shown by now never will be. */
+    void close(long epoch, long nowMillis) {
+        Watched target = watched.remove(epoch);
+        if (target != null) {
+            judge(target, nowMillis, true, Role.COORDINATOR);
+        }
+    }
+
+    private boolean isLastCall(Watched target, long nowMillis, long leadMillis) {
+        target.due = target.due.narrowedBy(dating.of(target.first, target.arrivedMillis));
+        boolean dated = target.due.isDated() || nowMillis >= target.arrivedMillis + DATING_MILLIS;
+        long dueMillis = dated ? target.due.earliestMillis() : target.due.latestMillis();
+        return dueMillis - target.doubtMillis + target.first.getDeadlineMs() - nowMillis <= leadMillis;
     }
 
     /** Says whether the verdict is final. A follower leaves it to the coordinator until the last call. */
-    private boolean judge(Watched target, long nowMillis, boolean lastCall, boolean coordinating, boolean inTouch) {
-        Allocation first = target.first();
-        long epoch = first.getEpoch();
-        boolean committed = epoch <= state.last().getEpoch();
+    private boolean judge(Watched target, long nowMillis, boolean lastCall, Role role) {
+        Allocation first = target.first;
+        boolean committed = first.getEpoch() <= state.last().getEpoch();
         if (first.getOutdated()) {
             if (committed || lastCall) {
-                notices.raise(
-                        epoch, Notice.Kind.SHORT, first.getTargetW(), "a newer target came before this one's turn");
+                String cause = "a newer target came before this one's turn";
+                warn(first, new Outlook.Shortfall(first.getTargetW(), cause), Role.FOLLOWER);
             }
             return committed || lastCall;
         }
-        if (nowMillis > target.dueMillis() + first.getDeadlineMs()) {
-            sleptThrough.add(epoch);
+        if (nowMillis > target.due.latestMillis() + first.getDeadlineMs()) {
+            sleptThrough.add(first.getEpoch());
             return true;
         }
-        if (!lastCall && !(coordinating && committed)) {
+        if (!lastCall && !(role == Role.COORDINATOR && committed)) {
             return false;
         }
         Outlook outlook = committed
-                ? planner.outlook(epoch, nowMillis, lastCall)
+                ? planner.outlook(first.getEpoch(), nowMillis, lastCall)
                 : new Outlook.Unconfirmed(first.getTargetW(), OUT_OF_TOUCH);
-        if (!inTouch && outlook instanceof Outlook.Shortfall lack) {
-            // The units that this replica cannot hear may well be delivering under another coordinator.
-            outlook = new Outlook.Unconfirmed(lack.missingWatts(), OUT_OF_TOUCH);
-        }
-        return speak(first, outlook, lastCall);
+        return speak(first, outlook, lastCall, role);
     }
 
-    private boolean speak(Allocation first, Outlook outlook, boolean lastCall) {
-        long epoch = first.getEpoch();
-        if (outlook instanceof Outlook.Shortfall(long watts, String cause)) {
-            notices.raise(epoch, Notice.Kind.SHORT, watts, cause);
+    private boolean speak(Allocation first, Outlook outlook, boolean lastCall, Role role) {
+        if (outlook instanceof Outlook.Shortfall || outlook instanceof Outlook.Unconfirmed) {
+            warn(first, outlook, role);
+            return lastCall || outlook instanceof Outlook.Shortfall;
+        }
+        if (!fullyAllocated(first)) {
+            String cause = "the setpoints of answering units do not sum to the target";
+            warn(first, new Outlook.Unconfirmed(first.getTargetW() - first.getAllocatedW(), cause), role);
+        }
+        if (outlook instanceof Outlook.Met) {
+            notices.raise(notices.draft(first.getEpoch(), Notice.Kind.MET, 0, "the meters show the target to be met")
+                    .setSeq(first.getSeq()));
             return true;
         }
-        if (outlook instanceof Outlook.Unconfirmed(long watts, String cause)) {
-            unconfirmed(epoch, watts, cause);
-        } else if (!fullyAllocated(first)) {
-            long restWatts = first.getTargetW() - first.getAllocatedW();
-            unconfirmed(epoch, restWatts, "the setpoints of answering units do not sum to the target");
-        } else if (lastCall && outlook instanceof Outlook.Open) {
-            unconfirmed(epoch, first.getTargetW(), "the meters have not shown the target to be met");
+        if (lastCall) {
+            warn(first, outlook, role);
         }
-        return lastCall || outlook instanceof Outlook.Met;
+        return lastCall;
+    }
+
+    private void warn(Allocation first, Outlook outlook, Role role) {
+        notices.raise(warning(notices, first, outlook, role));
+    }
+
+    /** The notice for a target that the meters do not show to be met. */
+    static Notice.Builder warning(Notices notices, Allocation target, Outlook outlook, Role role) {
+        long epoch = target.getEpoch();
+        var doubt = Notice.Kind.UNCONFIRMED;
+        Notice.Builder notice = switch (outlook) {
+            case Outlook.Shortfall(long watts, String cause) ->
+                role == Role.CUT_OFF
+                        ? notices.draft(epoch, doubt, watts, OUT_OF_TOUCH)
+                        : notices.draft(epoch, Notice.Kind.SHORT, watts, cause);
+            case Outlook.Unconfirmed(long watts, String cause) -> notices.draft(epoch, doubt, watts, cause);
+            case Outlook.Open _, Outlook.Met _ ->
+                notices.draft(epoch, doubt, target.getTargetW(), "the meters have not shown the target to be met");
+        };
+        return notice.setSeq(target.getSeq());
     }
 
     /** A target that revision 0 did not give to answering units gets a notice, however it turns out. */
@@ -161,7 +198,8 @@ final class Watch {
     /** A new coordinator answers for the targets that the log leaves open, unless it knows what became of them. */
     void takeOver() {
         Allocation last = state.last();
-        Stream.concat(last.getOpenEpochsList().stream(), Stream.of(last.getEpoch()))
+        Stream<Long> newest = last.getRevision() == 0 && last.getEpoch() > 0 ? Stream.of(last.getEpoch()) : Stream.of();
+        Stream.concat(last.getOpenEpochsList().stream(), newest)
                 .filter(epoch -> !seen.contains(epoch) && !isSettled(epoch))
                 .forEach(sleptThrough::add);
     }
@@ -169,7 +207,8 @@ final class Watch {
     /** Called when this replica has just proved that it leads: nobody else will speak for these epochs now. */
     void ownUp() {
         var committed = sleptThrough.headSet(state.last().getEpoch(), true);
-        committed.forEach(epoch -> unconfirmed(epoch, 0, "no node was able to judge this target in time"));
+        committed.forEach(epoch -> notices.raise(
+                notices.draft(epoch, Notice.Kind.UNCONFIRMED, 0, "no node was able to judge this target in time")));
         committed.clear();
     }
 
@@ -187,16 +226,17 @@ final class Watch {
                 .flatMap(epochs -> epochs);
     }
 
-    Verdicts verdicts() {
+    Verdicts.Builder verdicts() {
         return Verdicts.newBuilder()
                 .setLastEpoch(state.last().getEpoch())
                 .addAllOpenEpochs(openEpochs().toList())
-                .build();
+                .addAllMet(notices.latelyMet());
     }
 
     void heard(Verdicts verdicts) {
         if (verdicts.getLastEpoch() > 0) {
             lastHeard = verdicts;
+            verdicts.getMetList().forEach(met -> notices.raise(met.toBuilder()));
             watched.keySet().removeIf(this::isSettled);
             sleptThrough.removeIf(this::isSettled);
         }
@@ -205,9 +245,5 @@ final class Watch {
     private boolean isSettled(long epoch) {
         return epoch <= lastHeard.getLastEpoch()
                 && !lastHeard.getOpenEpochsList().contains(epoch);
-    }
-
-    private void unconfirmed(long epoch, long watts, String cause) {
-        notices.raise(epoch, Notice.Kind.UNCONFIRMED, watts, cause);
     }
 }

@@ -28,7 +28,7 @@ class AcceptingTargetsTest {
         bench.committing = false;
         List<Answer> first = bench.node(0).offer(1, 5_000, 0);
         List<Answer> second = bench.node(0).offer(2, 6_000, 0);
-        bench.run(2_200);
+        bench.run(2_500);
 
         assertThat(first).singleElement().isInstanceOf(Answer.Unknown.class);
         assertThat(second).singleElement().isInstanceOf(Answer.Refused.class);
@@ -39,7 +39,7 @@ class AcceptingTargetsTest {
     void aRetryOnAnyNodeGetsTheSameEpoch() {
         assertThat(bench.answer(1, 10, 5_000)).isEqualTo(new Answer.Accepted(1));
         assertThat(bench.answer(0, 11, 6_000)).isEqualTo(new Answer.Accepted(2));
-        assertThat(bench.answer(2, 10, 5_000)).isEqualTo(new Answer.Accepted(1));
+        assertThat(bench.answer(2, 10, 5_000)).isEqualTo(new Answer.Accepted(1, true));
         assertThat(bench.allocations()).hasSize(2);
     }
 
@@ -68,14 +68,31 @@ class AcceptingTargetsTest {
     }
 
     @Test
-    void aForwardedTargetThatWaitedOutTheCoordinatorsPauseIsNotTaken() {
+    void aForwardedTargetThatWaitedOutTheCoordinatorsPauseHasAllItsAge() {
         bench.node(0).paused = true;
         bench.node(1).offer(1, 5_000, 0);
-        bench.run(1_500);
+        bench.run(600);
         bench.node(0).paused = false;
         bench.run(300);
-        assertThat(bench.allocations()).isEmpty();
-        assertThat(bench.answer(1, 1, 5_000)).isEqualTo(new Answer.Accepted(1));
+        assertThat(bench.allocations().getFirst().getAgeMs()).isBetween(600, 620);
+
+        bench.node(0).paused = true;
+        bench.node(1).offer(2, 5_000, 0);
+        bench.run(3_100);
+        bench.node(0).paused = false;
+        bench.run(300);
+        assertThat(bench.allocations()).extracting(Allocation::getSeq).containsOnly(1L);
+    }
+
+    @Test
+    void aTargetIsHeldThroughTheLongestFenceWait() {
+        var slow = new Bench(
+                Bench.POOL.toBuilder().setFenceMs(3_000).setDeadlineMs(8_000).build());
+        slow.answer(0, 1, 5_000);
+        slow.elect(1);
+        slow.run(100);
+
+        assertThat(slow.answer(1, 2, 6_000)).isEqualTo(new Answer.Accepted(2));
     }
 
     @Test
@@ -88,7 +105,7 @@ class AcceptingTargetsTest {
     @Test
     void aRestartedCoordinatorRefusesALateRetryThatItCannotTime() {
         bench.answer(0, 1, 5_000);
-        bench.restart(1);
+        List.of(0, 1, 2).forEach(bench::restart);
         bench.elect(1);
         bench.run(3_000);
         assertRefused(bench.node(1).offer(2, 6_000, 1_800).getFirst(), Answer.Cause.INVALID);
@@ -102,7 +119,7 @@ class AcceptingTargetsTest {
         bench.node(0).offer(3, 6_000, 0);
         bench.run(200);
 
-        assertThat(answers).containsExactly(new Answer.Accepted(2));
+        assertThat(answers).containsExactly(new Answer.Accepted(2, true));
         assertThat(bench.allocations())
                 .extracting(step -> step.getSetpoints().getSlotsCount())
                 .containsExactly(1, 0, 1);

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Loop;
+import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.Allocation;
@@ -32,11 +33,20 @@ final class Bench {
     final VirtualTime time = new VirtualTime(0);
     boolean committing = true;
     long tokenBase;
+    /** How long a message between replicas takes. */
+    int delayMillis = 1;
+
+    private final PoolSettings pool;
     private long processes;
     private long term = 1;
     private int leader;
 
     Bench() {
+        this(POOL);
+    }
+
+    Bench(PoolSettings pool) {
+        this.pool = pool;
         IntStream.range(0, 3).forEach(id -> nodes.add(new Node(id)));
         nodes.forEach(Node::start);
         run(300);
@@ -106,6 +116,7 @@ final class Bench {
         final int id;
         final ScriptedPlanner planner = new ScriptedPlanner();
         final List<Notice> notices = new ArrayList<>();
+        final List<Notice> verdicts = new ArrayList<>();
         final PoolReplica replica;
         final List<ByteString> received = new ArrayList<>();
         boolean paused;
@@ -118,7 +129,7 @@ final class Bench {
         Node(int id) {
             this.id = id;
             replica = new PoolReplica(
-                    new Surroundings(id, originMillis, this, this, this::send, notices::add),
+                    new Surroundings(id, originMillis, this, this, this::send, this::tell),
                     planner,
                     new NoLedger(() -> tokenBase));
         }
@@ -129,7 +140,7 @@ final class Bench {
                     IntStream.range(0, 3)
                             .mapToObj(n -> new Layout.Holder(n, "host" + n + ":1883"))
                             .toList()));
-            replica.define(1, POOL, UNITS);
+            replica.define(1, pool, UNITS);
             replica.start(this);
         }
 
@@ -139,11 +150,22 @@ final class Bench {
             return answers;
         }
 
+        PoolStatus status() {
+            return replica.status().orElseThrow();
+        }
+
+        private void tell(Notice notice) {
+            verdicts.add(notice);
+            if (!NoticeKinds.isGoodNews(notice.getKind())) {
+                notices.add(notice);
+            }
+        }
+
         private void send(int to, ByteString message) {
             Node peer = node(to);
             if (!cutOff && !peer.cutOff) {
                 peer.received.add(message);
-                peer.schedule(() -> peer.replica.receive(id, message), 1);
+                peer.schedule(() -> peer.replica.receive(id, message), delayMillis);
             }
         }
 

@@ -40,6 +40,34 @@ class NoticesTest {
         assertThat(bench.nodes).allMatch(node -> node.notices.isEmpty());
     }
 
+    @Test
+    void aFollowerThatGotTheEntryLateCountsItsWayAndSpeaksInTime() {
+        bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());
+        bench.run(2_000);
+        bench.node(1).cutOff = true;
+        bench.answer(0, 1, 50_000);
+        bench.run(600);
+        bench.node(1).cutOff = false;
+        bench.run(2_850);
+        bench.node(0).paused = true;
+        bench.run(100);
+        assertThat(bench.node(1).notices).isEmpty();
+
+        bench.run(250);
+        assertThat(bench.node(1).notices).extracting(Notice::getEpoch).containsExactly(1L);
+    }
+
+    @Test
+    void aTargetsWayToTheCoordinatorCountsOnSlowLinks() {
+        bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());
+        bench.delayMillis = 400;
+        bench.run(2_000);
+        bench.node(1).offer(1, 50_000, 0);
+        bench.run(3_800);
+
+        assertThat(bench.node(0).notices).extracting(Notice::getEpoch).containsExactly(1L);
+    }
+
     private void stall(long millis) {
         bench.nodes.forEach(node -> node.paused = true);
         bench.run(millis);
@@ -160,7 +188,7 @@ class NoticesTest {
     @Test
     void theFirstTargetAfterARestartIsJudgedEarly() {
         bench.answer(0, 1, 50_000);
-        bench.restart(1).planner.outlook = new Outlook.Open();
+        List.of(0, 1, 2).forEach(id -> bench.restart(id).planner.outlook = new Outlook.Open());
         bench.elect(1);
         bench.run(3_000);
         bench.answer(1, 2, 60_000);

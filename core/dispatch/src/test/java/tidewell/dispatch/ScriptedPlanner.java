@@ -3,11 +3,13 @@ package tidewell.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.planner.Standing;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
@@ -15,9 +17,15 @@ import tidewell.protocol.unit.Report;
 
 /** Gives each target to unit 0, and says of it whatever the test wants. */
 final class ScriptedPlanner implements Planner {
+    static final int PROOF_AGE_MILLIS = 500;
+
     final List<Report> heard = new ArrayList<>();
     final List<Integer> closed = new ArrayList<>();
     Outlook outlook = new Outlook.Met();
+    /** Null while power is proved to be inside the corridor. */
+    @Nullable
+    Outlook lapse;
+
     float[] known = {0, 0};
     int cloudsHeard;
     int fenceMillis;
@@ -85,6 +93,12 @@ final class ScriptedPlanner implements Planner {
     public Aggregate aggregate(long nowMillis) {
         var none = new Aggregate.Side(0, 0, 0);
         return new Aggregate(none, none, 0, List.of(), 0);
+    }
+
+    @Override
+    public Standing standing(long nowMillis) {
+        return new Standing(
+                lapse == null ? nowMillis - PROOF_AGE_MILLIS : Standing.NEVER, lapse == null ? outlook : lapse);
     }
 
     @Override

@@ -61,6 +61,9 @@ public interface Planner {
     /** The sums by which a coordinator shares a target among shards. They may be half a second old. */
     Aggregate aggregate(long nowMillis);
 
+    /** Asked about once a second for as long as a target is in force, however old it is. */
+    Standing standing(long nowMillis);
+
     /** Asked about once a second, for the people who watch the pool. */
     Figures figures(long nowMillis);
 }

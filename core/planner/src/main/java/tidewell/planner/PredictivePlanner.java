@@ -252,6 +252,24 @@ final class PredictivePlanner implements Planner {
     }
 
     @Override
+    public Standing standing(long nowMillis) {
+        if (targets.isEmpty()) {
+            return new Standing(Standing.NEVER, new Outlook.Unconfirmed(0, "this node has not followed the target"));
+        }
+        double nowSeconds = seconds(nowMillis);
+        survey(nowSeconds, OUTLOOK_SURVEY_SECONDS);
+        if (nowSeconds > reckonedSeconds + Math.max(OUTLOOK_SURVEY_SECONDS, survey.gapSeconds())) {
+            catchUp(nowSeconds);
+            bounds.reckon(table, nowSeconds, listenedSeconds(nowSeconds));
+            reckonedSeconds = nowSeconds;
+        }
+        double insideSeconds = Verdict.insideSeconds(targets, bounds, nowSeconds);
+        return new Standing(
+                Double.isFinite(insideSeconds) ? originMillis + (long) (insideSeconds * 1e3) : Standing.NEVER,
+                Verdict.ofLapse(targets, survey));
+    }
+
+    @Override
     public Figures figures(long nowMillis) {
         double nowSeconds = seconds(nowMillis);
         batch.read();

@@ -3,6 +3,7 @@ package tidewell.dashboard;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
@@ -59,7 +60,9 @@ final class FakeCluster implements Site {
                 targetWatts,
                 0,
                 0,
-                figures);
+                figures,
+                Optional.empty(),
+                false);
         return new Seen(status, ageMillis);
     }
 

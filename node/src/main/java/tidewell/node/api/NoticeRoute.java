@@ -14,8 +14,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Placement;
 import tidewell.input.Words;
+import tidewell.node.pool.Bulletin;
 import tidewell.node.pool.NoticeBoard;
 import tidewell.node.pool.NoticeBoard.Posted;
 import tidewell.protocol.log.Notice;
@@ -28,7 +31,7 @@ import tidewell.web.Router;
 import tidewell.web.identity.Identity;
 
 /**
- * {@code GET /v1/notices}, as server-sent events. An event's id names this process and a place on its board. A listener
+ * {@code GET /v1/notices} and {@code /v1/verdicts}, as server-sent events. An event's id names this process and a place on its board. A listener
  * that brings another process's id gets the whole board, since the two orders cannot be compared: it sees repeats, and
  * misses nothing.
  */
@@ -38,12 +41,19 @@ public final class NoticeRoute {
     private static final Duration FRESH_LISTENER_GETS = Duration.ofSeconds(10);
     private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
-    private record Event(String pool, long epoch, String kind, double kw, String cause, int node, Instant raised) {}
+    private record Event(
+            String pool,
+            long epoch,
+            @Nullable Long seq,
+            String kind,
+            int repeat,
+            double kw,
+            String cause,
+            int node,
+            Instant raised) {}
 
     private final NoticeBoard board;
     private final Function<String, Optional<Placement>> directory;
-    private final String idPrefix =
-            HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + "-";
     private final Map<Identity, Semaphore> streams = new ConcurrentHashMap<>();
 
     public NoticeRoute(NoticeBoard board, Function<String, Optional<Placement>> directory) {
@@ -51,41 +61,54 @@ public final class NoticeRoute {
         this.directory = directory;
     }
 
-    public void mount(Router router) {
-        router.get(
-                "/v1/notices",
-                Access.LISTEN,
-                request -> Response.stream("text/event-stream", out -> listen(request, out)));
+    /** A bulletin, and what begins the ids of its events in this process. */
+    private record Source(Bulletin bulletin, String idPrefix) {
+        long place(String lastEventId) {
+            String number = lastEventId.startsWith(idPrefix) ? lastEventId.substring(idPrefix.length()) : "";
+            return number.matches("\\d{1,18}") ? Math.min(Long.parseLong(number), bulletin.count()) : 0;
+        }
     }
 
-    private void listen(Request request, OutputStream out) throws IOException, InterruptedException {
+    public void mount(Router router) {
+        mount(router, "/v1/notices", board.warnings());
+        mount(router, "/v1/verdicts", board.verdicts());
+    }
+
+    private void mount(Router router, String path, Bulletin bulletin) {
+        var source = new Source(
+                bulletin, HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + "-");
+        router.get(
+                path,
+                Access.LISTEN,
+                request -> Response.stream("text/event-stream", out -> listen(source, request, out)));
+    }
+
+    private void listen(Source source, Request request, OutputStream out) throws IOException, InterruptedException {
         Semaphore open = streams.computeIfAbsent(request.identity(), _ -> new Semaphore(MAX_STREAMS_PER_IDENTITY));
         if (!open.tryAcquire()) {
             throw HttpException.unavailable(
                     request.identity() + " already follows " + MAX_STREAMS_PER_IDENTITY + " streams here: close one");
         }
         try {
-            long seen = request.header("Last-Event-ID")
-                    .map(this::place)
-                    .orElseGet(() -> board.numberBefore(FRESH_LISTENER_GETS));
+            Optional<String> resume = request.header("Last-Event-ID");
+            long seen =
+                    resume.map(source::place).orElseGet(() -> source.bulletin().numberBefore(FRESH_LISTENER_GETS));
+            Predicate<Posted> wanted =
+                    posted -> request.identity().mayRead(posted.pool()) && (posted.isNews() || resume.isPresent());
             // An id with no data moves the listener's place, so that it has one before its first notice.
-            write(out, "retry: 250\nid: " + idPrefix + seen + "\n\n");
+            write(out, "retry: 250\nid: " + source.idPrefix() + seen + "\n\n");
             while (true) {
                 out.flush();
-                seen = writeNews(request.identity(), seen, out);
+                seen = writeNews(source, wanted, seen, out);
             }
         } finally {
             open.release();
         }
     }
 
-    private long place(String lastEventId) {
-        String number = lastEventId.startsWith(idPrefix) ? lastEventId.substring(idPrefix.length()) : "";
-        return number.matches("\\d{1,18}") ? Math.min(Long.parseLong(number), board.count()) : 0;
-    }
-
-    private long writeNews(Identity listener, long seen, OutputStream out) throws IOException, InterruptedException {
-        List<Posted> news = board.after(seen, HEARTBEAT);
+    private long writeNews(Source source, Predicate<Posted> wanted, long seen, OutputStream out)
+            throws IOException, InterruptedException {
+        List<Posted> news = source.bulletin().after(seen, HEARTBEAT);
         write(out, ":\n\n");
         if (news.isEmpty()) {
             return seen;
@@ -95,11 +118,11 @@ public final class NoticeRoute {
             write(out, "event: gap\ndata: {\"missed\":" + missed + "}\n\n");
         }
         for (Posted posted : news) {
-            if (listener.mayRead(posted.pool())) {
+            if (wanted.test(posted)) {
                 write(
                         out,
-                        "id: " + idPrefix + posted.number() + "\ndata: " + Json.MAPPER.writeValueAsString(event(posted))
-                                + "\n\n");
+                        "id: " + source.idPrefix() + posted.number() + "\ndata: "
+                                + Json.MAPPER.writeValueAsString(event(posted)) + "\n\n");
             }
         }
         return news.getLast().number();
@@ -114,7 +137,9 @@ public final class NoticeRoute {
         return new Event(
                 posted.pool(),
                 notice.getEpoch(),
+                notice.hasSeq() ? notice.getSeq() : null,
                 Words.of(notice.getKind()),
+                notice.getRepeat(),
                 sign.toKilowatts(notice.getWatts()),
                 notice.getCause(),
                 notice.getNode(),

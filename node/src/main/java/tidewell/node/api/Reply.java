@@ -9,19 +9,22 @@ import tidewell.web.Response;
 /**
  * An {@link Answer} as JSON, for the operator and for a node that forwarded the target.
  *
+ * @param outdated true or absent
  * @param cause of a refusal: invalid, conflict or unavailable
  */
 record Reply(
         String answer,
         @Nullable Long epoch,
+        @Nullable Boolean outdated,
         @Nullable String cause,
         @Nullable String reason) {
     static Reply of(Answer answer) {
         return switch (answer) {
-            case Answer.Accepted(long epoch) -> new Reply("accepted", epoch, null, null);
+            case Answer.Accepted(long epoch, boolean outdated) ->
+                new Reply("accepted", epoch, outdated ? true : null, null, null);
             case Answer.Refused(Answer.Cause cause, String reason) ->
-                new Reply("refused", null, Words.of(cause), reason);
-            case Answer.Unknown(String reason) -> new Reply("unknown", null, null, reason);
+                new Reply("refused", null, null, Words.of(cause), reason);
+            case Answer.Unknown(String reason) -> new Reply("unknown", null, null, null, reason);
         };
     }
 
@@ -41,7 +44,7 @@ record Reply(
 
     Answer toAnswer() {
         if (epoch != null) {
-            return new Answer.Accepted(epoch);
+            return new Answer.Accepted(epoch, outdated != null);
         }
         String why = Objects.requireNonNullElse(reason, "");
         for (Answer.Cause known : Answer.Cause.values()) {

@@ -2,6 +2,7 @@ package tidewell.node.api;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,13 @@ public final class Targets {
 
     private record Forwarded(String pool, Offer offer) {}
 
+    /** @param due on the receiver's clock */
+    private record Dated(String pool, long seq, long targetWatts, ReplicaClocks.Reading due) {}
+
+    /** Half the longest round trip between nodes, for a target whose receiver's clock is not known yet. */
+    private static final long LONGEST_WAY_MILLIS = 500;
+
+    private static final Calls.Kind<Dated, Reply> DATED = new Calls.Kind<>("dated target", Dated.class, Reply.class);
     private static final Calls.Kind<Forwarded, Reply> FORWARD =
             new Calls.Kind<>("target", Forwarded.class, Reply.class);
 
@@ -43,6 +51,7 @@ public final class Targets {
     private final HostedPools pools;
     private final Calls calls;
     private final Clock clock;
+    private final ReplicaClocks clocks;
     private final StallWatch stalls;
     private final Consumer<Answered> observer;
     private final Map<String, RateLimit> rates = new ConcurrentHashMap<>();
@@ -53,6 +62,8 @@ public final class Targets {
         this.clock = clock;
         this.stalls = stalls;
         this.observer = observer;
+        clocks = new ReplicaClocks(calls, clock);
+        calls.answer(DATED, dated -> offerHere(dated).thenApply(Reply::of));
         calls.answer(
                 FORWARD,
                 forwarded -> offerHere(forwarded.pool(), forwarded.offer(), 0).thenApply(Reply::of));
@@ -75,12 +86,9 @@ public final class Targets {
         } else if (holds(placement)) {
             answer = offerHere(pool, offer, clock.nowMillis() - arrivedMillis).join();
         } else {
-            answer = Forwarding.ask(calls.nearestFirst(placement.replicas()), node -> {
-                long waitedMillis = clock.nowMillis() - arrivedMillis;
-                // All replicas share one patience, however many are asked in turn.
-                return forward(
-                        node, new Forwarded(pool, offer.olderBy(waitedMillis)), left(FORWARD_PATIENCE, waitedMillis));
-            });
+            placement.replicas().stream().filter(node -> node != calls.self()).forEach(clocks::refresh);
+            answer = Forwarding.ask(
+                    calls.nearestFirst(placement.replicas()), node -> forward(node, pool, offer, arrivedMillis));
         }
         observer.accept(new Answered(pool, answer, clock.nowMillis() - arrivedMillis));
         return answer;
@@ -97,6 +105,13 @@ public final class Targets {
         synchronized (rate) {
             return rate.allows(clock.nowMillis());
         }
+    }
+
+    private CompletableFuture<Answer> offerHere(Dated target) {
+        OptionalLong ageMillis = clocks.ageMillis(target.due());
+        return ageMillis.isEmpty()
+                ? CompletableFuture.completedFuture(unavailable("node " + calls.self() + " has just restarted"))
+                : offerHere(target.pool(), new Offer(target.seq(), target.targetWatts(), ageMillis.getAsLong()), 0);
     }
 
     private CompletableFuture<Answer> offerHere(String pool, Offer offer, long waitedMillis) {
@@ -117,8 +132,14 @@ public final class Targets {
         return Duration.ofMillis(Math.max(LEAST_PATIENCE_MILLIS, patience.toMillis() - waitedMillis));
     }
 
-    private CompletableFuture<Answer> forward(int node, Forwarded target, Duration patience) {
-        return calls.ask(node, FORWARD, target, patience)
+    private CompletableFuture<Answer> forward(int node, String pool, Offer offer, long arrivedMillis) {
+        long waitedMillis = clock.nowMillis() - arrivedMillis;
+        // All replicas share one patience, however many are asked in turn.
+        Duration patience = left(FORWARD_PATIENCE, waitedMillis);
+        var undated = new Forwarded(pool, offer.olderBy(waitedMillis + LONGEST_WAY_MILLIS));
+        return clocks.onClockOf(node, arrivedMillis - offer.ageMillis())
+                .map(due -> calls.ask(node, DATED, new Dated(pool, offer.seq(), offer.targetWatts(), due), patience))
+                .orElseGet(() -> calls.ask(node, FORWARD, undated, patience))
                 .thenApply(Reply::toAnswer)
                 .exceptionally(_ -> new Answer.Unknown("node " + node + " was sent the target and has not answered"));
     }

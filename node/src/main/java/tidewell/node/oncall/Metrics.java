@@ -12,6 +12,7 @@ import tidewell.dispatch.Answer;
 import tidewell.input.Words;
 import tidewell.node.api.Targets;
 import tidewell.node.runtime.Tally;
+import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
 import tidewell.web.Access;
 import tidewell.web.Response;
@@ -84,7 +85,7 @@ public final class Metrics {
             gauges.ofPool(status.node(), pool);
             // A counter that first appears at 1 shows no increase, and an alert would miss the first notice.
             for (Notice.Kind kind : Notice.Kind.values()) {
-                if (kind != Notice.Kind.UNRECOGNIZED) {
+                if (kind != Notice.Kind.UNRECOGNIZED && !NoticeKinds.isGoodNews(kind)) {
                     notices.initLabelValues(pool.pool(), Words.of(kind));
                 }
             }

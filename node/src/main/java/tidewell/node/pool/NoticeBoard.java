@@ -1,72 +1,62 @@
 package tidewell.node.pool;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import tidewell.protocol.Clock;
+import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
 
-/** The latest notices of all the pools that this process hosts, numbered from 1. Any thread may use it. */
+/**
+ * The latest notices of all the pools that this process hosts, numbered from 1. Verdicts are those and the good news,
+ * which is far commoner and must not push warnings out. Any thread may use it.
+ */
 public final class NoticeBoard {
     public static final int KEPT = 20_000;
 
     /** A notice, and when it came here. */
-    public record Posted(long number, String pool, Notice notice, long postedMillis) {}
+    public record Posted(long number, String pool, Notice notice, long postedMillis) {
+        /** False for one that was only read back from the log. */
+        public boolean isNews() {
+            return !notice.getReplayed();
+        }
+    }
 
-    private final Clock clock;
-    private final Deque<Posted> kept = new ArrayDeque<>();
+    private final Bulletin warnings;
+    private final Bulletin verdicts;
     private final BiConsumer<String, Notice> observer;
-    private long last;
 
     public NoticeBoard(Clock clock, BiConsumer<String, Notice> observer) {
         this.observer = observer;
-        this.clock = clock;
+        warnings = new Bulletin(clock);
+        verdicts = new Bulletin(clock);
     }
 
-    public synchronized void post(String pool, Notice notice) {
-        kept.addLast(new Posted(++last, pool, notice, clock.nowMillis()));
-        if (kept.size() > KEPT) {
-            kept.removeFirst();
+    public void post(String pool, Notice notice) {
+        verdicts.post(pool, notice);
+        if (!NoticeKinds.isGoodNews(notice.getKind())) {
+            warnings.post(pool, notice);
+            if (!notice.getReplayed()) {
+                observer.accept(pool, notice);
+            }
         }
-        notifyAll();
-        observer.accept(pool, notice);
     }
 
-    /** How many have been posted. */
-    public synchronized long count() {
-        return last;
+    public Bulletin warnings() {
+        return warnings;
     }
 
-    /** At most this many, newest first. */
-    public synchronized List<Posted> newest(int most) {
-        return kept.reversed().stream().limit(most).toList();
+    public Bulletin verdicts() {
+        return verdicts;
     }
 
-    /** The number after which all notices are younger than this. */
-    public synchronized long numberBefore(Duration age) {
-        return last - within(age).size();
+    /** At most this many warnings, newest first. */
+    public List<Posted> newest(int most) {
+        return warnings.newest(most);
     }
 
-    /** Those that are younger than this, oldest first. */
-    public synchronized List<Posted> within(Duration age) {
-        long sinceMillis = clock.nowMillis() - age.toMillis();
-        return kept.reversed().stream()
-                .takeWhile(posted -> posted.postedMillis() >= sinceMillis)
-                .toList()
-                .reversed();
-    }
-
-    /** Those after this number that are still kept, oldest first. With none, it waits a while for one. */
-    public synchronized List<Posted> after(long number, Duration patience) throws InterruptedException {
-        long giveUpMillis = clock.nowMillis() + patience.toMillis();
-        for (long left = patience.toMillis(); last <= number && left > 0; left = giveUpMillis - clock.nowMillis()) {
-            wait(left);
-        }
-        return kept.reversed().stream()
-                .takeWhile(posted -> posted.number() > number)
-                .toList()
-                .reversed();
+    /** The warnings that are younger than this, oldest first. */
+    public List<Posted> within(Duration age) {
+        return warnings.within(age).stream().filter(Posted::isNews).toList();
     }
 }

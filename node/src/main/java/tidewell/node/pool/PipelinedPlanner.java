@@ -13,6 +13,7 @@ import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.planner.Standing;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
@@ -108,6 +109,11 @@ final class PipelinedPlanner implements Planner {
     @Override
     public Aggregate aggregate(long nowMillis) {
         return caughtUp().aggregate(nowMillis);
+    }
+
+    @Override
+    public Standing standing(long nowMillis) {
+        return caughtUp().standing(nowMillis);
     }
 
     @Override

@@ -58,8 +58,24 @@ paths:
       summary: Follows the notices of the pools that this node replicates
       description: >-
         The data of each event is a Notice (see the schemas). Listen to every node, and drop repeats of
-        (pool, epoch, kind). A comment comes at least once a second. An event named `gap` says that notices
+        (pool, epoch, kind, repeat). A comment comes at least once a second. An event named `gap` says that notices
         were missed; notices.csv has them.
+      parameters:
+        - $ref: "#/components/parameters/lastEventId"
+      responses:
+        "200":
+          description: Server-sent events, without end.
+          content: {text/event-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/verdicts:
+    get:
+      operationId: followVerdicts
+      tags: [operator]
+      x-access: listen
+      summary: Follows the notices and the good news, so that every target gets a verdict
+      description: >-
+        The same as /v1/notices, with the kinds `met` and `restored` too. A client raises its own alarm for a target
+        that has no verdict by its deadline.
       parameters:
         - $ref: "#/components/parameters/lastEventId"
       responses:
@@ -798,6 +814,7 @@ components:
       properties:
         answer: {enum: [accepted, refused, unknown]}
         epoch: {type: integer, format: int64, description: "If accepted."}
+        outdated: {const: true, description: "It was accepted, but the pool does not follow it, or no longer."}
         cause: {enum: [invalid, conflict, unavailable], description: "If refused."}
         reason: {type: string, description: "Unless accepted."}
     Notice:
@@ -806,7 +823,9 @@ components:
       properties:
         pool: {type: string}
         epoch: {type: integer, format: int64}
-        kind: {enum: [short, unconfirmed, operator_silent]}
+        seq: {type: integer, format: int64, description: "Absent only if the node no longer knows it."}
+        kind: {enum: [short, unconfirmed, operator_silent, met, restored], description: "The last two only as verdicts."}
+        repeat: {type: integer, description: "0 in a target's first verdict. Later notices of the epoch count up."}
         kw: {type: number, description: "The power that is missing or in doubt, signed like the pool's targets."}
         cause: {type: string}
         node: {type: integer, description: "The node that raised it."}

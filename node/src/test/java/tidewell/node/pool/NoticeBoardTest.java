@@ -17,13 +17,25 @@ class NoticeBoardTest {
             clock.advance(1_000);
             board.post("p", Notice.getDefaultInstance());
         }
-        assertThat(board.after(0, Duration.ZERO))
+        assertThat(board.warnings().after(0, Duration.ZERO))
                 .hasSize(NoticeBoard.KEPT)
                 .first()
                 .extracting(NoticeBoard.Posted::number)
                 .isEqualTo(6L);
-        assertThat(board.after(board.numberBefore(Duration.ofMillis(2_500)), Duration.ZERO))
+        assertThat(board.warnings().after(board.warnings().numberBefore(Duration.ofMillis(2_500)), Duration.ZERO))
                 .hasSize(3);
-        assertThat(board.after(board.count(), Duration.ZERO)).isEmpty();
+        assertThat(board.warnings().after(board.warnings().count(), Duration.ZERO))
+                .isEmpty();
+    }
+
+    @Test
+    void goodNewsIsOnlyAVerdictAndAReplayedNoticeIsNoNews() {
+        board.post("p", Notice.newBuilder().setKind(Notice.Kind.MET).build());
+        board.post("p", Notice.newBuilder().setReplayed(true).build());
+
+        assertThat(board.verdicts().count()).isEqualTo(2);
+        assertThat(board.warnings().count()).isEqualTo(1);
+        assertThat(board.within(Duration.ofSeconds(10))).isEmpty();
+        assertThat(board.newest(10)).isEmpty();
     }
 }

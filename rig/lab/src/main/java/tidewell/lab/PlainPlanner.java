@@ -9,6 +9,7 @@ import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.planner.Standing;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
@@ -254,6 +255,11 @@ final class PlainPlanner implements Planner {
     @Override
     public Aggregate aggregate(long nowMillis) {
         throw new UnsupportedOperationException("The lab has no shards.");
+    }
+
+    @Override
+    public Standing standing(long nowMillis) {
+        return new Standing(Standing.NEVER, new Outlook.Unconfirmed(0, "this planner proves nothing"));
     }
 
     @Override

@@ -46,8 +46,8 @@ class EverySafeguardIsNeededTest {
                         Check.FENCED),
                 inPool(
                         "the process id",
-                        "dispatch.PoolReplica",
-                        "reading.getProcessId() == world.processId()",
+                        "dispatch.Commander",
+                        "reading.getProcessId() == parts.world().processId()",
                         "true",
                         Check.FENCED),
                 inPool(
@@ -162,7 +162,8 @@ class EverySafeguardIsNeededTest {
 
     private static BySeeds commitBeforeSend(Check check) {
         String anchor = "fence.received(allocation, nowMillis);";
-        String send = "shards.command(entry.getToken(), allocation, nowMillis, Long.MAX_VALUE);";
+        String send =
+                "shards.command(entry.getToken(), allocation, nowMillis, allocation.getFenceMs(), Long.MAX_VALUE);";
         return inPool("commit before send", "dispatch.PoolReplica", anchor, anchor + send, check);
     }
 

@@ -125,12 +125,26 @@ public final class Targets {
     }
 
     /** The corridor's edge in the direction of the sign, if no new target comes and each band counts by this share. */
-    double edgeWatts(int sign, double bandShare, double atSeconds) {
+    public double edgeWatts(int sign, double bandShare, double atSeconds) {
         double edge = Double.NEGATIVE_INFINITY;
         for (int i = targets.size() - 1; i >= 0; i--) {
             Target target = targets.get(i);
             edge = Math.max(edge, sign * target.watts + bandShare * target.bandWatts);
             if (target.deadlineSeconds <= atSeconds) {
+                break;
+            }
+        }
+        return sign * edge;
+    }
+
+    /** The same edge, of only those targets that belong to the corridor throughout a span of time. */
+    public double lastingEdgeWatts(int sign, double bandShare, double fromSeconds, double toSeconds) {
+        double edge = Double.NEGATIVE_INFINITY;
+        for (Target target : targets.reversed()) {
+            if (target.dueSeconds <= fromSeconds) {
+                edge = Math.max(edge, sign * target.watts + bandShare * target.bandWatts);
+            }
+            if (target.deadlineSeconds <= toSeconds) {
                 break;
             }
         }

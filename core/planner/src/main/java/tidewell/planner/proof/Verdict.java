@@ -13,6 +13,12 @@ public final class Verdict {
     /** At the last call a pool this near its limit is called short, since its limit is known no better than that. */
     private static final double NEAR_LIMIT_BAND_SHARE = 0.3;
 
+    /** A proof that power is inside the corridor is sought in spans of this length, newest first. */
+    private static final double SPAN_SECONDS = 3;
+
+    private static final double SPAN_STEP_SECONDS = 0.25;
+    private static final double OLDEST_SPAN_SECONDS = 4.5;
+
     private Verdict() {}
 
     public static Outlook of(Targets.Target target, Survey survey, PowerBounds bounds, boolean lastCall) {
@@ -43,6 +49,38 @@ public final class Verdict {
                 survey.absentees.usableWatts(sign) > target.bandWatts
                         ? survey.absentees.all.count() + " units are out of reach, and the rest do not prove the target"
                         : "the meters have not yet shown the target to be met");
+    }
+
+    /** The latest time after which power has provably been inside the corridor, or negative infinity. */
+    public static double insideSeconds(Targets targets, PowerBounds bounds, double nowSeconds) {
+        for (double back = SPAN_STEP_SECONDS; back <= OLDEST_SPAN_SECONDS; back += SPAN_STEP_SECONDS) {
+            double fromSeconds = nowSeconds - back;
+            double toSeconds = Math.min(nowSeconds, fromSeconds + SPAN_SECONDS);
+            PowerBounds.Extremes proved = bounds.extremes(fromSeconds, toSeconds);
+            if (proved.highWatts() >= targets.lastingEdgeWatts(-1, PROVED_BAND_SHARE, fromSeconds, toSeconds)
+                    && proved.lowWatts() <= targets.lastingEdgeWatts(1, PROVED_BAND_SHARE, fromSeconds, toSeconds)) {
+                return fromSeconds;
+            }
+        }
+        return Double.NEGATIVE_INFINITY;
+    }
+
+    /** What to say when there has been no such proof for too long. */
+    public static Outlook ofLapse(Targets targets, Survey survey) {
+        Targets.Target target = targets.newest();
+        double watts = survey.watts()[0];
+        double gapWatts = target.watts - watts;
+        if (watts >= targets.edgeWatts(-1, 1, survey.nowSeconds())
+                && watts <= targets.edgeWatts(1, 1, survey.nowSeconds())) {
+            return new Outlook.Unconfirmed(
+                    Math.round(Math.max(Math.abs(gapWatts), target.bandWatts) * (target.watts < 0 ? -1 : 1)),
+                    "the meters do not show that the pool keeps to its target");
+        }
+        int sign = target.watts > 0 ? 1 : -1;
+        double missingWatts = Math.abs(target.watts) - survey.availableWatts(sign);
+        return new Outlook.Shortfall(
+                Math.round(gapWatts),
+                missingWatts > 0 ? shortCause(survey, sign, missingWatts) : "the units are not keeping to the target");
     }
 
     private static String shortCause(Survey survey, int sign, double missingWatts) {

@@ -47,7 +47,7 @@ final class Audit {
     void answered(Target target, int node, long offeredMicros, Answer answer) {
         count("answers " + answer.getClass().getSimpleName());
         durable.answered(target, answer);
-        if (answer instanceof Answer.Accepted(long epoch)) {
+        if (answer instanceof Answer.Accepted(long epoch, var _)) {
             neverSilent.accepted(epoch);
         }
         if (cluster.cutOffSince(node, offeredMicros)) {

@@ -52,7 +52,7 @@ final class SilenceChecker {
     }
 
     void told(Notice notice, long trueMicros) {
-        if (notice.getKind() != Notice.Kind.OPERATOR_SILENT) {
+        if (notice.getKind() == Notice.Kind.SHORT || notice.getKind() == Notice.Kind.UNCONFIRMED) {
             notices.computeIfAbsent(notice.getEpoch(), _ -> new TreeMap<>()).put(trueMicros, notice);
         }
     }

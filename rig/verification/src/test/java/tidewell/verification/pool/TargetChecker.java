@@ -27,7 +27,7 @@ final class TargetChecker {
     void answered(Target target, Answer answer) {
         if (answer instanceof Answer.Refused) {
             notRefused.merge(new Asked(target.seq(), target.watts()), -1, Integer::sum);
-        } else if (answer instanceof Answer.Accepted(long epoch)) {
+        } else if (answer instanceof Answer.Accepted(long epoch, var _)) {
             boolean recorded = record.revision(epoch, 0)
                     .filter(entry -> asked(entry.getAllocation()).equals(new Asked(target.seq(), target.watts())))
                     .isPresent();

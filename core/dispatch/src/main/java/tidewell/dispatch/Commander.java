@@ -1,0 +1,66 @@
+package tidewell.dispatch;
+
+import java.util.Optional;
+import tidewell.planner.Planner;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.ClockEcho;
+import tidewell.protocol.log.Entry;
+
+/** The effects of a committed revision on the world: its commands leave, and the planner is told whether they could. */
+final class Commander {
+    /**
+     * A command leaves no later than this after the last proof of a majority. A starved node could otherwise begin a
+     * revision long after the pool had lost it.
+     */
+    private static final int SEND_WITHIN_MILLIS = 850;
+    /** A proof is a round trip old when it comes. Past this one, it would leave a holder no time at all. */
+    private static final int AFFORDABLE_ROUND_TRIP_MILLIS = 550;
+
+    private final Parts parts;
+    private final Shards shards;
+
+    Commander(Parts parts, Shards shards) {
+        this.parts = parts;
+        this.shards = shards;
+    }
+
+    /** Says whether its commands could still be applied. */
+    boolean committed(Entry entry) {
+        Allocation allocation = entry.getAllocation();
+        long nowMillis = parts.world().nowMillis();
+        // An echo that is older than the fence window gives only dead commands.
+        Optional<ClockEcho> echo =
+                ownEcho(allocation).filter(reading -> nowMillis < reading.getClockMs() + allocation.getFenceMs());
+        Planner planner = parts.planner();
+        if (echo.isEmpty()) {
+            planner.commandsMissed(nowMillis);
+            return false;
+        }
+        send(entry, echo.get().getClockMs(), nowMillis);
+        planner.commanded(parts.state().lastStamp(), allocation.getSetpoints(), nowMillis);
+        return true;
+    }
+
+    /** An echo of another process is on another clock. */
+    private Optional<ClockEcho> ownEcho(Allocation allocation) {
+        return allocation.getEchoesList().stream()
+                .filter(reading -> reading.getProcessId() == parts.world().processId())
+                .findAny();
+    }
+
+    /** The commit is itself a proof of a majority, at some time after the echo. */
+    private void send(Entry entry, long echoMillis, long nowMillis) {
+        Peers peers = parts.peers();
+        long sendByMillis = Math.max(echoMillis, peers.majorityInTouchMillis())
+                + SEND_WITHIN_MILLIS
+                + Math.max(0, peers.roundTripMillis() - AFFORDABLE_ROUND_TRIP_MILLIS);
+        if (nowMillis < sendByMillis) {
+            Allocation allocation = entry.getAllocation();
+            // What was added to the window for a slow commit is no part of a command's way to its unit.
+            int unitsWindowMillis = allocation.getFenceMs() - allocation.getCommitAllowanceMs();
+            int windowMillis = (int) Math.min(allocation.getFenceMs(), nowMillis - echoMillis + unitsWindowMillis);
+            shards.command(
+                    parts.ledger().tokenBase() + entry.getToken(), allocation, echoMillis, windowMillis, sendByMillis);
+        }
+    }
+}

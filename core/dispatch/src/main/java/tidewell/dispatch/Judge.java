@@ -1,0 +1,57 @@
+package tidewell.dispatch;
+
+import tidewell.dispatch.wire.Summary;
+import tidewell.dispatch.wire.Verdicts;
+import tidewell.planner.Planner;
+import tidewell.planner.Standing;
+
+/** All that a replica does so that no miss is silent: the verdict on each target, and the watch on the one in force. */
+final class Judge {
+    /** The last call comes this long before a deadline: a tick, and the notice's way to the operator. */
+    private static final int LAST_CALL_LEAD_MILLIS = 350;
+
+    private final Dating dating;
+    private final Watch watch;
+    private final LapseWatch lapses;
+    private final Tardiness tardiness = new Tardiness();
+
+    Judge(PoolState state, Planner planner, TargetInForce target, Notices notices, Dating dating, long nowMillis) {
+        this.dating = dating;
+        watch = new Watch(state, planner, notices, dating);
+        lapses = new LapseWatch(state, planner, target, notices, nowMillis);
+    }
+
+    Watch watch() {
+        return watch;
+    }
+
+    /**
+     * @param plannedMillis when this tick should have run
+     * @param caughtUp false while the log is being read back, and its newest target is not the one in force
+     */
+    void tick(long nowMillis, long plannedMillis, Role role, boolean caughtUp) {
+        tardiness.ticked(nowMillis - plannedMillis);
+        long leadMillis = LAST_CALL_LEAD_MILLIS + tardiness.allowanceMillis();
+        watch.tick(nowMillis, leadMillis, role);
+        if (caughtUp) {
+            lapses.tick(nowMillis, leadMillis, role);
+        }
+    }
+
+    /** For the coordinator's summaries. */
+    Verdicts verdicts(long nowMillis) {
+        Verdicts.Builder verdicts = watch.verdicts();
+        if (lapses.insideMillis() != Standing.NEVER) {
+            verdicts.setInsideAgeMs(nowMillis - lapses.insideMillis());
+        }
+        return verdicts.build();
+    }
+
+    void heard(Summary summary, long nowMillis) {
+        Verdicts verdicts = summary.getVerdicts();
+        watch.heard(verdicts);
+        if (verdicts.hasInsideAgeMs()) {
+            lapses.inside(dating.earliestMillis(summary.getClock()) - verdicts.getInsideAgeMs(), nowMillis);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package tidewell.dispatch;
+
+import tidewell.planner.Outlook;
+import tidewell.planner.Planner;
+import tidewell.planner.Standing;
+import tidewell.protocol.log.Allocation;
+
+/**
+ * Keeps judging the target in force, however old it is. One rule does it: no deadline passes without either a proof
+ * that power was inside the corridor, or a warning. So a lapse is told in time, and told again while it lasts.
+ */
+final class LapseWatch {
+    /** The coordinator's proofs spare the followers theirs. */
+    private static final int PROVED_EVERY_MILLIS = 1_000;
+    /** After standing still past a deadline, a replica first reads what its peers have sent meanwhile. */
+    private static final int CATCHING_UP_MILLIS = 500;
+
+    private final PoolState state;
+    private final Planner planner;
+    private final TargetInForce target;
+    private final Notices notices;
+    private long insideMillis = Standing.NEVER;
+    /** Nothing before this time is this replica's to answer for. */
+    private long watchingSinceMillis;
+
+    private long askedMillis;
+    private long tickedMillis;
+    private long quietUntilMillis;
+
+    LapseWatch(PoolState state, Planner planner, TargetInForce target, Notices notices, long nowMillis) {
+        this.state = state;
+        this.planner = planner;
+        this.target = target;
+        this.notices = notices;
+        watchingSinceMillis = askedMillis = tickedMillis = quietUntilMillis = nowMillis;
+    }
+
+    /** The latest time at which power is proved to have been inside the corridor, or {@link Standing#NEVER}. */
+    long insideMillis() {
+        return insideMillis;
+    }
+
+    /** A proof, this replica's or the coordinator's. */
+    void inside(long atMillis, long nowMillis) {
+        insideMillis = Math.max(insideMillis, atMillis);
+        // Until a target's deadline, the corridor reaches back to the one before it.
+        long ageThenMillis = target.leastAgeMillis(nowMillis) - (nowMillis - atMillis);
+        if (ageThenMillis >= state.settings().getDeadlineMs()) {
+            notices.kept(atMillis);
+        }
+    }
+
+    /** @param leadMillis how long before a deadline its notice must be raised */
+    void tick(long nowMillis, long leadMillis, Role role) {
+        long sleptMillis = nowMillis - tickedMillis;
+        tickedMillis = nowMillis;
+        if (state.last().getEpoch() == 0 || target.hasRunOut(nowMillis)) {
+            watchingSinceMillis = nowMillis;
+            notices.targetRanOut();
+            return;
+        }
+        if (leftMillis(nowMillis) < 0 && leftMillis(nowMillis - sleptMillis) >= 0) {
+            quietUntilMillis = nowMillis + CATCHING_UP_MILLIS;
+        }
+        // However starved a replica is, it says no more than two things in a deadline.
+        long lastCallMillis = Math.min(leadMillis, state.settings().getDeadlineMs() / 2);
+        boolean lastCall = leftMillis(nowMillis) <= lastCallMillis && nowMillis >= quietUntilMillis;
+        if (lastCall || (role == Role.COORDINATOR && nowMillis - askedMillis >= PROVED_EVERY_MILLIS)) {
+            askedMillis = nowMillis;
+            Outlook otherwise = ask(nowMillis, role);
+            if (lastCall && leftMillis(nowMillis) <= lastCallMillis) {
+                long epoch = state.last().getEpoch();
+                notices.raise(
+                        Watch.warning(notices, state.last(), otherwise, role).setRepeat(notices.nextRepeat(epoch)));
+            }
+        }
+    }
+
+    private long leftMillis(long nowMillis) {
+        long assuredMillis = Math.max(Math.max(insideMillis, notices.warnedMillis()), watchingSinceMillis);
+        return assuredMillis + state.settings().getDeadlineMs() - nowMillis;
+    }
+
+    private Outlook ask(long nowMillis, Role role) {
+        Allocation last = state.last();
+        if (target.dueMillis().isEmpty()) {
+            String cause = "after a restart the target's age is unknown, so it is not followed: send a new one";
+            return role == Role.COORDINATOR
+                    ? new Outlook.Shortfall(last.getTargetW(), cause)
+                    : new Outlook.Unconfirmed(
+                            last.getTargetW(), "this node has restarted, and cannot judge the target");
+        }
+        Standing standing = planner.standing(nowMillis);
+        if (standing.insideMillis() != Standing.NEVER) {
+            inside(standing.insideMillis(), nowMillis);
+        }
+        return standing.otherwise();
+    }
+}

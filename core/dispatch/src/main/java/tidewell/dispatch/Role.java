@@ -1,0 +1,9 @@
+package tidewell.dispatch;
+
+/** Where a replica stands in its pool, which decides how far its own view of the units can be trusted. */
+enum Role {
+    COORDINATOR,
+    FOLLOWER,
+    /** It hears no majority. The units that it cannot hear may well be delivering under another coordinator. */
+    CUT_OFF
+}

@@ -1,0 +1,62 @@
+package tidewell.node.pool;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import tidewell.node.pool.NoticeBoard.Posted;
+import tidewell.protocol.Clock;
+import tidewell.protocol.log.Notice;
+
+/** One numbered series of notices, of which the latest are kept for listeners. Any thread may use it. */
+public final class Bulletin {
+    private final Clock clock;
+    private final Deque<Posted> kept = new ArrayDeque<>();
+    private long last;
+
+    Bulletin(Clock clock) {
+        this.clock = clock;
+    }
+
+    synchronized void post(String pool, Notice notice) {
+        kept.addLast(new Posted(++last, pool, notice, clock.nowMillis()));
+        if (kept.size() > NoticeBoard.KEPT) {
+            kept.removeFirst();
+        }
+        notifyAll();
+    }
+
+    /** How many have been posted. */
+    public synchronized long count() {
+        return last;
+    }
+
+    synchronized List<Posted> newest(int most) {
+        return kept.reversed().stream().filter(Posted::isNews).limit(most).toList();
+    }
+
+    /** The number after which all were posted within this time. */
+    public synchronized long numberBefore(Duration age) {
+        return last - within(age).size();
+    }
+
+    synchronized List<Posted> within(Duration age) {
+        long sinceMillis = clock.nowMillis() - age.toMillis();
+        return kept.reversed().stream()
+                .takeWhile(posted -> posted.postedMillis() >= sinceMillis)
+                .toList()
+                .reversed();
+    }
+
+    /** Those after this number that are still kept, oldest first. With none, it waits a while for one. */
+    public synchronized List<Posted> after(long number, Duration patience) throws InterruptedException {
+        long giveUpMillis = clock.nowMillis() + patience.toMillis();
+        for (long left = patience.toMillis(); last <= number && left > 0; left = giveUpMillis - clock.nowMillis()) {
+            wait(left);
+        }
+        return kept.reversed().stream()
+                .takeWhile(posted -> posted.number() > number)
+                .toList()
+                .reversed();
+    }
+}
