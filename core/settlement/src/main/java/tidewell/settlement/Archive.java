@@ -2,25 +2,31 @@ package tidewell.settlement;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 import tidewell.protocol.Wire;
 import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.ledger.PoolLedger;
+import tidewell.settlement.ledger.Trouble;
+import tidewell.settlement.segment.Compression;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** A node's folder of sealed segments, with a ledger for each pool that it replicates and one thread for them all. */
 public final class Archive implements AutoCloseable {
     private static final long DISK_CHECK_SECONDS = 60;
     private static final long CLOSE_SECONDS = 10;
+    /** Unsealed entries may take one such part. Queries and snapshots need as much again. */
+    private static final int HEAP_PARTS = 4;
 
     private final Path folder;
     private final int node;
@@ -35,14 +41,19 @@ public final class Archive implements AutoCloseable {
         this.folder = folder;
         this.node = node;
         this.retention = retention;
-        var _ = thread.scheduleWithFixedDelay(() -> disk.look(folder), 0, DISK_CHECK_SECONDS, TimeUnit.SECONDS);
+        Compression.load(folder);
+        var _ = thread.scheduleWithFixedDelay(
+                Background.task("watching the archive's disk", () -> disk.look(folder)),
+                0,
+                DISK_CHECK_SECONDS,
+                TimeUnit.SECONDS);
     }
 
     /** Messages on the wire are at most 300 KB. */
     public PoolLedger ledger(String pool, Clock clock, Loop loop, Wire wire) {
         var segments = new SegmentFolder(folder.resolve(pool));
         var ledger = new PoolLedger(new PoolLedger.Surroundings(
-                pool, node, segments, retention, CutRule.DEFAULT, clock, loop, wire, thread));
+                pool, node, segments, retention, CutRule.DEFAULT, clock, loop, wire, thread, this::memoryIsShort));
         ledgers.put(pool, ledger);
         return ledger;
     }
@@ -51,15 +62,26 @@ public final class Archive implements AutoCloseable {
         return Optional.ofNullable(ledgers.get(pool)).filter(ledger -> !ledger.stopped());
     }
 
-    /** What a person should look into. */
-    public List<String> warnings() {
-        var warnings = new ArrayList<String>();
-        disk.warning().ifPresent(warnings::add);
-        ledgers.forEach((pool, ledger) -> find(pool)
-                .flatMap(PoolLedger::problem)
-                .ifPresent(
-                        problem -> warnings.add("the archive of pool " + pool + " cannot use its disk: " + problem)));
-        return warnings;
+    /** By pool. */
+    public Map<String, List<Trouble>> troubles() {
+        var troubles = new TreeMap<String, List<Trouble>>();
+        running()
+                .forEach(ledger ->
+                        troubles.put(ledger.getKey(), ledger.getValue().troubles()));
+        return troubles;
+    }
+
+    public Optional<String> diskWarning() {
+        return disk.warning();
+    }
+
+    private boolean memoryIsShort() {
+        return running().mapToLong(ledger -> ledger.getValue().unsealedBytes()).sum()
+                > Runtime.getRuntime().maxMemory() / HEAP_PARTS;
+    }
+
+    private Stream<Map.Entry<String, PoolLedger>> running() {
+        return ledgers.entrySet().stream().filter(ledger -> !ledger.getValue().stopped());
     }
 
     @Override

@@ -2,11 +2,10 @@ package tidewell.settlement;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.EnumSet;
 import tidewell.settlement.export.CsvExport;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.export.EpochJson;
 import tidewell.settlement.export.ParquetExport;
-import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scanner;
 import tidewell.settlement.statement.OwnerStatement;
 import tidewell.settlement.statement.PoolStatement;
@@ -18,6 +17,7 @@ public enum Document {
     COMMANDS("settlement.csv", Response.CSV),
     PARQUET("settlement.parquet", "application/vnd.apache.parquet"),
     UNREPORTED("unreported.csv", Response.CSV),
+    IMPOSSIBLE("impossible.csv", Response.CSV),
     REVISIONS("revisions.csv", Response.CSV),
     NOTICES("notices.csv", Response.CSV),
     UNMATCHED("unmatched.csv", Response.CSV),
@@ -43,10 +43,17 @@ public enum Document {
     }
 
     public void write(Scanner scanner, Question question, OutputStream out) throws IOException {
+        write(scanner, question, Edition.CURRENT, out);
+    }
+
+    public void write(Scanner scanner, Question question, Edition edition, OutputStream out) throws IOException {
         switch (this) {
-            case COMMANDS -> CsvExport.commands(scanner.scan(question.selection()), EnumSet.allOf(Outcome.class), out);
-            case PARQUET -> ParquetExport.commands(scanner.scan(question.selection()), out);
-            case UNREPORTED -> CsvExport.commands(scanner.scan(question.selection()), EnumSet.of(Outcome.UNHEARD), out);
+            case COMMANDS -> CsvExport.commands(scanner.scan(question.selection()), CsvExport.Rows.ALL, edition, out);
+            case PARQUET -> ParquetExport.commands(scanner.scan(question.selection()), edition, out);
+            case UNREPORTED ->
+                CsvExport.commands(scanner.scan(question.selection()), CsvExport.Rows.UNHEARD, edition, out);
+            case IMPOSSIBLE ->
+                CsvExport.commands(scanner.scan(question.selection()), CsvExport.Rows.IMPOSSIBLE, edition, out);
             case REVISIONS -> CsvExport.revisions(scanner.scan(question.selection()), out);
             case NOTICES -> CsvExport.notices(scanner.scan(question.selection()), out);
             case UNMATCHED -> CsvExport.unmatched(scanner.scan(question.selection()), out);

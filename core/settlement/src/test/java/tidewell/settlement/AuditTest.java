@@ -171,13 +171,18 @@ class AuditTest {
         backup.write(2, SegmentFile.encode(file.link(), forged));
         expectFailure(backup.path(), "segment 2 is altered: its units' rows");
 
-        String units = new MerkleTree(new SegmentHasher(forged).leaves()).root().toString();
-        backup.write(
-                2,
-                SegmentFile.encode(
-                        Link.parse(
-                                file.link().text().replace(file.link().units().toString(), units)),
-                        forged));
+        var digests = new SegmentHasher(forged).digests();
+        forged = forged.with(
+                file.contents().toBuilder().setRowsHash(digests.rows()).build(), _ -> names);
+        String rehashed = file.link()
+                .text()
+                .replace(
+                        file.link().units().toString(),
+                        new MerkleTree(digests.leaves()).root().toString())
+                .replace(
+                        file.link().contents().toString(),
+                        new SegmentHasher(forged).contents().toString());
+        backup.write(2, SegmentFile.encode(Link.parse(rehashed), forged));
         expectFailure(backup.path(), "segment 2 is altered: it is not the one that segment 3 follows");
 
         for (long number = 3; number <= backup.numbers().getMax(); number++) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import tidewell.input.Subcommand;
@@ -20,6 +21,7 @@ import tidewell.web.Access;
 import tidewell.web.Response;
 import tidewell.web.Router;
 import tidewell.web.WebServer;
+import tidewell.web.identity.Credentials;
 
 /** An analyst's desk: the real commands, talking over HTTP to one of the replicas. */
 final class Desk implements AutoCloseable {
@@ -29,12 +31,16 @@ final class Desk implements AutoCloseable {
     private final WebServer server;
 
     Desk(Replicas replicas) throws IOException {
+        this(replicas, null);
+    }
+
+    Desk(Replicas replicas, @Nullable Credentials node) throws IOException {
         this.replicas = replicas;
         var router = new Router();
         SettlementRoutes.mount(router, _ -> replicas.ledger(2));
         router.get(
                 "/v1/pools", Access.READ, _ -> Response.json(Map.of("pools", List.of(Map.of("pool", Replicas.POOL)))));
-        server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
+        server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), node)
                 .serve(router);
     }
 

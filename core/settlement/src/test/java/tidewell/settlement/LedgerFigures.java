@@ -56,7 +56,8 @@ public final class LedgerFigures {
                 time,
                 time,
                 (_, _) -> {},
-                job -> time.execute(() -> measure(SEALING, job))));
+                job -> time.execute(() -> measure(SEALING, job)),
+                () -> false));
         ledger.start(new SteadyLog(0, List.of(0), _ -> {}));
         watts = new int[units];
         reporting = new ArrayList<>(IntStream.range(0, units).boxed().toList());

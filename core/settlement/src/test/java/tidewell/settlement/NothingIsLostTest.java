@@ -22,6 +22,7 @@ import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.ledger.LedgerView;
+import tidewell.settlement.ledger.Trouble;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.DamageException;
 
@@ -48,7 +49,7 @@ class NothingIsLostTest {
             expectRows(replicas, node, Selection.ALL.ofUnit("u31"), pool, row -> row.contains(",u31,"));
             long fromMicros = Replicas.START_MICROS + round * 9_000_000L;
             expectRows(replicas, node, Selection.period(fromMicros, fromMicros + 30_000_000), pool, row -> {
-                long micros = Long.parseLong(row.substring(row.lastIndexOf(',') + 1));
+                long micros = Long.parseLong(row.split(",", -1)[11]);
                 return micros >= fromMicros && micros < fromMicros + 30_000_000;
             });
             replicas.restart(node);
@@ -157,6 +158,38 @@ class NothingIsLostTest {
     }
 
     @Test
+    void aLeapOfAClockThatNoOtherConfirmsDeletesNothing() throws IOException {
+        var replicas = new Replicas(root, SHORT, Duration.ofDays(30));
+        var pool = new FlakyPool(replicas, 10, 1);
+        pool.run(30);
+        replicas.time.setWall(replicas.time.wallMicros() + Duration.ofDays(400).toNanos() / 1_000);
+        replicas.restart(1);
+        pool.run(100);
+
+        expectRows(replicas, 1, Selection.ALL, pool, row -> true);
+    }
+
+    @Test
+    void whenSealingStopsItIsToldAndTargetsAreRefusedBeforeMemoryRunsOut() throws IOException {
+        var replicas = new Replicas(root, SHORT);
+        var pool = new FlakyPool(replicas, 10, 1);
+        replicas.cutOff.addAll(List.of(1, 2));
+        pool.run(60);
+        assertThat(replicas.ledger(0).troubles())
+                .anyMatch(trouble -> trouble.critical() && trouble.problem().contains("not being sealed"));
+        assertThat(replicas.ledger(0).refusal()).isEmpty();
+        replicas.memoryIsShort = true;
+        assertThat(replicas.ledger(0).refusal()).isPresent();
+
+        replicas.cutOff.clear();
+        replicas.pass(10_000);
+
+        assertThat(replicas.ledger(0).refusal()).isEmpty();
+        assertThat(replicas.ledger(0).troubles()).isEmpty();
+        expectRows(replicas, 1, Selection.ALL, pool, row -> true);
+    }
+
+    @Test
     void retentionMakesRoomOnADiskThatTakesNoNewFile() throws IOException {
         var replicas = new Replicas(root, SHORT, Duration.ofMinutes(5));
         var pool = new FlakyPool(replicas, 10, 1);
@@ -177,13 +210,13 @@ class NothingIsLostTest {
         Files.writeString(folder, "in the way");
         pool.run(30);
         replicas.sealAll();
-        assertThat(replicas.ledger(1).problem()).isPresent();
+        assertThat(replicas.ledger(1).troubles()).anyMatch(Trouble::critical);
         assertThat(replicas.ledger(1).whole()).isFalse();
 
         Files.delete(folder);
         replicas.pass(10_000);
 
-        assertThat(replicas.ledger(1).problem()).isEmpty();
+        assertThat(replicas.ledger(1).troubles()).isEmpty();
         expectRows(replicas, 1, Selection.ALL, pool, row -> true);
     }
 

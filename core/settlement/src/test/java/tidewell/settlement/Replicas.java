@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,13 +15,14 @@ import java.util.Random;
 import java.util.Set;
 import tidewell.protocol.log.Entry;
 import tidewell.settlement.export.CsvExport;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
-import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.LedgerMessage;
 import tidewell.testkit.SteadyLog;
 import tidewell.testkit.VirtualTime;
 
@@ -43,6 +43,10 @@ final class Replicas {
     final VirtualTime time = new VirtualTime(START_MICROS);
     final Set<Integer> cutOff = new HashSet<>();
     double lossShare;
+    /** Replicas of 0.3.0 do not. */
+    boolean announceFormats = true;
+
+    boolean memoryIsShort;
 
     Replicas(Path root, CutRule rule) {
         this(root, rule, Duration.ZERO);
@@ -81,7 +85,7 @@ final class Replicas {
     /** Without the header. */
     List<String> rows(int node, Selection selection) throws IOException {
         var out = new ByteArrayOutputStream();
-        CsvExport.commands(scan(node, selection), EnumSet.allOf(Outcome.class), out);
+        CsvExport.commands(scan(node, selection), CsvExport.Rows.ALL, Edition.CURRENT, out);
         return out.toString(UTF_8).lines().skip(1).toList();
     }
 
@@ -123,7 +127,16 @@ final class Replicas {
 
     private PoolLedger start(int node) {
         var ledger = new PoolLedger(new PoolLedger.Surroundings(
-                POOL, node, folder(node), retention, rule, time, time, (to, message) -> send(node, to, message), time));
+                POOL,
+                node,
+                folder(node),
+                retention,
+                rule,
+                time,
+                time,
+                (to, message) -> send(node, to, message),
+                time,
+                () -> memoryIsShort));
         time.execute(() -> ledger.start(new SteadyLog(node, List.of(0, 1, 2), _ -> {
             throw new AssertionError("a ledger proposes only through the coordinator");
         })));
@@ -131,7 +144,10 @@ final class Replicas {
     }
 
     private void send(int from, int to, ByteString message) {
-        if (!cutOff.contains(from) && !cutOff.contains(to) && random.nextDouble() >= lossShare) {
+        if ((announceFormats || message.byteAt(0) != LedgerMessage.FORMAT_FIELD_NUMBER << 3)
+                && !cutOff.contains(from)
+                && !cutOff.contains(to)
+                && random.nextDouble() >= lossShare) {
             time.schedule(() -> ledger(to).receive(from, message), 1 + random.nextInt(20));
         }
     }

@@ -10,11 +10,12 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.Owners;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
@@ -23,13 +24,8 @@ import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
-import tidewell.settlement.export.ParquetExport;
 import tidewell.settlement.ledger.CutRule;
-import tidewell.settlement.query.Scan;
-import tidewell.settlement.query.Selection;
 import tidewell.settlement.query.Times;
-import tidewell.settlement.segment.Chain;
-import tidewell.settlement.segment.SegmentFolder;
 
 class StatementTest {
     @TempDir
@@ -65,26 +61,98 @@ class StatementTest {
                         + "')"))
                 .containsExactly(pool.expected().size() + " ");
         assertThat(sql("select name from parquet_schema(" + parquet + ") where logical_type = 'StringType()'"))
-                .containsExactly("pool ", "unit ", "outcome ", "owner ");
+                .containsExactly("pool ", "unit ", "outcome ", "owner ", "impossible ");
     }
 
     @Test
-    void aParquetExportOfFormatOneStillVerifies() throws IOException {
-        var replicas = new Replicas(root, CutRule.DEFAULT);
-        new FlakyPool(replicas, 10, 1).run(5);
-        Path export = root.resolve("export");
+    void anImpossibleRecordIsKeptMarkedNamedAndNotPaid() throws IOException, SQLException {
+        var replicas = new Replicas(root, NothingIsLostTest.SHORT);
+        enrol(replicas, Unit.newBuilder().setOwner("Ash").setDischargeW(100_000).setChargeW(50_000));
+        int[][] records = {
+            {90_000, 2_000}, {200_000_000, 2_000}, {-190_000, 2_000}, {90_000, 3_600_000}, {90_000, -1}, {1_800_000, 2}
+        };
+        for (int epoch = 1; epoch <= records.length; epoch++) {
+            command(replicas, epoch);
+            replicas.pass(2_000);
+            if (epoch == 2) {
+                replicas.sealAll();
+            }
+            report(replicas, epoch, records[epoch - 1][0], records[epoch - 1][1]);
+        }
         try (var desk = new Desk(replicas)) {
-            desk.run("export", "--pool=p01", "--format=parquet", "--out", export);
+            desk.run("query", "impossible", "--pool=p01", "--out", root.resolve("impossible.csv"));
+            desk.run("statement", "--pool=p01", "--day=2027-01-15", "--out", root);
         }
-        Path manifest = export.resolve("export.json");
-        Files.writeString(manifest, Files.readString(manifest).replace("\"format\":2", "\"format\":1"));
-        assertThat(Desk.offline("verify", export).text()).contains("settlement.parquet is altered");
 
-        try (var out = Files.newOutputStream(export.resolve("settlement.parquet"))) {
-            Chain chain = Chain.in(new SegmentFolder(export.resolve("evidence")));
-            ParquetExport.withoutLogicalTypes(new Scan(chain, Optional.empty(), Selection.ALL), out);
+        assertThat(sql("select epoch, unit, delivered_w, impossible from '" + root.resolve("impossible.csv") + "'"))
+                .containsExactly(
+                        "2 u0 200000000 power ", "3 u0 -190000 power ", "4 u0 90000 duration ", "5 u0 90000 duration ");
+        for (String table : List.of("statement.csv", "owners.csv")) {
+            assertThat(sql(
+                            "select delivered_up_kwh, delivered_down_kwh, impossible_records, without_record from '%s' where commands > 0"
+                                    .formatted(root.resolve("p01/2027-01-15_UTC/statement/" + table))))
+                    .containsExactly("0.051 0 4 0 ");
         }
-        assertThat(Desk.offline("verify", export).status()).isZero();
+        assertThat(replicas.ledger(0).troubles())
+                .singleElement()
+                .matches(trouble -> trouble.problem().endsWith("from u0"));
+    }
+
+    @Test
+    void aNewOwnerIsPaidFromTheEffectiveTimeOnWhetherSealedOrNot() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        long startMicros = replicas.time.wallMicros();
+        Unit unit = Unit.newBuilder().setName("u0").setOwner("Ash").build();
+        enrol(replicas, unit.toBuilder());
+        for (int epoch = 1; epoch <= 10; epoch++) {
+            if (epoch == 3 || epoch == 4) {
+                unit = Owners.handOver(
+                        unit,
+                        epoch == 3 ? "Birch" : "Cedar",
+                        epoch == 3 ? 0 : startMicros + 14_000_000,
+                        replicas.time.wallMicros());
+                enrol(replicas, unit.toBuilder());
+            }
+            command(replicas, epoch);
+            replicas.pass(2_000);
+            report(replicas, epoch, 90_000, 2_000);
+        }
+        for (boolean sealed : List.of(false, true)) {
+            if (sealed) {
+                replicas.sealAll();
+                replicas.folder(0).open(1).checkHashes();
+            }
+            Path owners = root.resolve("owners.csv");
+            try (var desk = new Desk(replicas)) {
+                desk.run("query", "owners", "--pool=p01", "--day=2027-01-15", "--out", owners);
+            }
+            assertThat(sql("select owner, commands, delivered_up_kwh from '" + owners + "'"))
+                    .containsExactly("Ash 2 0.1 ", "Birch 5 0.25 ", "Cedar 3 0.15 ");
+        }
+    }
+
+    /** Up to 0.3.0 the coordinator's own clock went into the record. */
+    @ParameterizedTest
+    @ValueSource(longs = {3_600, -3_600})
+    void aStepInAnOldRecordIsMarkedAndSpoilsNoOtherQuarter(long stepSeconds) throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        enrol(replicas, Unit.newBuilder());
+        for (int epoch = 1; epoch <= 1_000; epoch++) {
+            long signed = epoch == 10 ? stepSeconds : epoch == 13 ? -stepSeconds : 0;
+            replicas.time.setWall(replicas.time.wallMicros() + signed * 1_000_000);
+            command(replicas, epoch);
+            replicas.pass(2_000);
+            report(replicas, epoch, 100_000, 2_000);
+        }
+        Path statement = root.resolve("statement.csv");
+        try (var desk = new Desk(replicas)) {
+            desk.run("query", "statement", "--pool=p01", "--day=2027-01-15", "--out", statement);
+        }
+        assertThat(sql("select time_in_doubt > 0 from '" + statement + "' where quarter = 33"))
+                .containsExactly("true ");
+        assertThat(sql("select requested_up_kwh, delivered_up_kwh, time_in_doubt from '" + statement
+                        + "' where quarter = 34"))
+                .containsExactly("25.0 25.0 0 ");
     }
 
     /** One unit is asked for 100 kW for half an hour, and gives 90 kW in the third five minutes of each quarter. */
@@ -116,7 +184,7 @@ class StatementTest {
         assertThat(lines.get(first + 1)).startsWith("p01," + (first + 1) + "," + after + figures);
         assertThat(Files.readAllLines(issued.resolve("owners.csv")).get(1))
                 .isEqualTo("p01," + first + "," + before
-                        + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0");
+                        + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0");
     }
 
     @Test
@@ -141,7 +209,7 @@ class StatementTest {
             report(replicas, 1, 90_000);
             assertThat(desk.run(issue).text()).contains("correction-1");
 
-            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0\n");
+            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0\n");
             assertThat(issues.resolve("statement/owners.csv")).hasContent(first);
             assertThat(issues.resolve("correction-1/owners.csv")).content().contains(",u0,0.055556,0,0.05,0,2,0,");
             String asOf =
@@ -160,9 +228,13 @@ class StatementTest {
     }
 
     private static void enrol(Replicas replicas, String owner) {
+        enrol(replicas, Unit.newBuilder().setOwner(owner));
+    }
+
+    private static void enrol(Replicas replicas, Unit.Builder unit) {
         var enrolment = Enrolment.newBuilder()
                 .setSettings(Pools.defaults(Replicas.POOL, 100_000))
-                .addUnits(Unit.newBuilder().setName("u0").setOwner(owner));
+                .addUnits(unit.setName("u0"));
         replicas.commit(Entry.newBuilder().setEnrolment(enrolment).build());
     }
 
@@ -178,11 +250,15 @@ class StatementTest {
     }
 
     private static void report(Replicas replicas, long epoch, int watts) {
+        report(replicas, epoch, watts, 2_000);
+    }
+
+    private static void report(Replicas replicas, long epoch, int watts, int millis) {
         var record = Deliveries.newBuilder()
                 .addSlots(0)
                 .addStamps(Stamp.of(epoch, 0))
                 .addDeliveredW(watts)
-                .addInForceMs(2_000)
+                .addInForceMs(millis)
                 .addFirstSinceBoot(epoch == 1);
         replicas.commit(Entry.newBuilder().setDeliveries(record).build());
     }

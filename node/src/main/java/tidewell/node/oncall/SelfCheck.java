@@ -113,10 +113,7 @@ public final class SelfCheck {
                 .forEach((task, cause) -> found.add(Finding.critical(
                         "a background task of " + self + " failed (" + task + "): " + cause,
                         "Keep the node's log for a bug report, and restart it.")));
-        premises.archive()
-                .warnings()
-                .forEach(warning -> found.add(Finding.warning(
-                        self + ": " + warning, "Check the disk: free space, enlarge it, or lower retention_days.")));
+        checkRecord(found);
         subject.credentials().ifPresent(credentials -> checkCredentials(credentials, found));
         return Finding.merge(found.stream());
     }
@@ -136,6 +133,20 @@ public final class SelfCheck {
                         self + " has trouble with its disk: " + problem,
                         "Free space, or replace the disk. Restart no other node until then.",
                         problems.keySet().toArray(String[]::new))));
+    }
+
+    private void checkRecord(List<Finding> found) {
+        premises.archive()
+                .diskWarning()
+                .ifPresent(warning -> found.add(Finding.warning(
+                        self + ": " + warning, "Check the disk: free space, enlarge it, or lower retention_days.")));
+        premises.archive()
+                .troubles()
+                .forEach((pool, troubles) -> troubles.forEach(trouble -> found.add(new Finding(
+                        trouble.critical() ? Finding.CRITICAL : Finding.WARNING,
+                        trouble.problem(),
+                        trouble.action(),
+                        List.of(pool)))));
     }
 
     Duration clockError() {

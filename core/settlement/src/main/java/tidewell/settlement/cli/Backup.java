@@ -45,7 +45,11 @@ record Backup(SegmentFolder folder, Link head) {
             return new Backup(folder, Link.origin(pool.getFileName().toString()));
         }
         try {
-            return new Backup(folder, ChainAudit.check(folder, List.of(), false).head());
+            ChainAudit.Result result = ChainAudit.check(folder, List.of(), false);
+            if (result.withheld() > 0) {
+                throw new AuditFailure(result.withheld() + " segments lack their owners");
+            }
+            return new Backup(folder, result.head());
         } catch (AuditFailure failure) {
             throw new InputException(
                     pool + ": " + failure.getMessage() + ". Nothing was restored: use another copy of that file",

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
-import tidewell.settlement.export.ParquetExport;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Scanner;
@@ -20,7 +20,7 @@ import tools.jackson.core.JacksonException;
 
 /** Says what an export claims to be, so that its tables can be made again from its evidence and compared. */
 record Manifest(int format, Map<String, String> question, List<Document> documents) {
-    static final int FORMAT = 2;
+    static final int FORMAT = Edition.CURRENT.number();
     static final String FILE = "export.json";
 
     static SegmentFolder evidence(Path export) {
@@ -45,10 +45,6 @@ record Manifest(int format, Map<String, String> question, List<Document> documen
     void write(Path export, Document document, DoubleConsumer progress, OutputStream out) throws IOException {
         Chain chain = Chain.in(evidence(export));
         Scanner scanner = selection -> new Scan(chain, Optional.empty(), selection).reportingTo(progress);
-        if (format == 1 && document == Document.PARQUET) {
-            ParquetExport.withoutLogicalTypes(scanner.scan(new Question(question).selection()), out);
-        } else {
-            document.write(scanner, new Question(question), out);
-        }
+        document.write(scanner, new Question(question), Edition.values()[format - 1], out);
     }
 }

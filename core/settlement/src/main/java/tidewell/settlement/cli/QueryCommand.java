@@ -17,7 +17,8 @@ import tidewell.settlement.Question;
 public final class QueryCommand implements Subcommand, Callable<Integer> {
     @Parameters(
             paramLabel = "WHAT",
-            description = "epoch, commands, parquet, unreported, revisions, notices, unmatched, statement or owners.")
+            description =
+                    "epoch, commands, parquet, unreported, impossible, revisions, notices, unmatched, statement or owners.")
     private Document document;
 
     @Mixin

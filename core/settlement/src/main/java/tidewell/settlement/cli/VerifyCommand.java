@@ -106,6 +106,13 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
             out.println("   " + result.stubs()
                     + " segments are stubs: their links are checked, and their rows are not here");
         }
+        if (result.withheld() > 0) {
+            out.println("   " + result.withheld() + " segments leave out the owners: all else in them is checked");
+        }
+        if (result.signed() > 0) {
+            out.println("   the rows of " + result.signed()
+                    + " of those, sealed by 0.3.0 or earlier, rest on the pool's signature at the time of the export");
+        }
         long vouched = trusted.stream()
                 .filter(checkpoint -> checkpoint.pool().equals(head.pool()))
                 .mapToLong(Checkpoint::segments)

@@ -3,7 +3,6 @@ package tidewell.settlement.export;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.Set;
 import tidewell.input.TableWriter;
 import tidewell.input.Words;
 import tidewell.protocol.Stamp;
@@ -11,20 +10,37 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
+import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.wire.Revision;
 
 /** The record's tables. */
 public final class CsvExport {
     private CsvExport() {}
 
-    /** A row for each command with one of these outcomes. */
-    public static void commands(Scan scan, Set<Outcome> outcomes, OutputStream out) throws IOException {
+    /** Which commands get a row. */
+    public enum Rows {
+        ALL,
+        UNHEARD,
+        IMPOSSIBLE;
+
+        boolean has(Slice slice, int row, Outcome outcome) {
+            return switch (this) {
+                case ALL -> true;
+                case UNHEARD -> outcome == Outcome.UNHEARD;
+                case IMPOSSIBLE -> slice.impossible(row).isPresent();
+            };
+        }
+    }
+
+    public static void commands(Scan scan, Rows rows, Edition edition, OutputStream out) throws IOException {
         var table = TableWriter.to(
                 out,
-                "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms,outcome,hold_ms,owner,proposed_us");
+                "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms,outcome,hold_ms,owner,proposed_us"
+                        + (edition == Edition.THIRD ? ",impossible" : ""));
         scan.rows((slice, unit, row, outcome) -> {
-            if (!outcomes.contains(outcome)) {
+            if (!rows.has(slice, row, outcome)) {
                 return;
             }
             Block block = slice.block();
@@ -37,8 +53,13 @@ public final class CsvExport {
             } else {
                 table.empty().empty();
             }
-            table.text(outcome.word()).whole(block.holdMillis()[row]).text(slice.owner(unit));
-            table.whole(allocation.getProposedUs()).endRow();
+            table.text(outcome.word()).whole(block.holdMillis()[row]).text(slice.owner(unit, row));
+            table.whole(allocation.getProposedUs());
+            if (edition == Edition.THIRD) {
+                table.text(
+                        slice.impossible(row).map(RecordLimits.Impossible::word).orElse(""));
+            }
+            table.endRow();
         });
         table.flush();
     }

@@ -108,6 +108,7 @@ public final class EpochJson {
         if (outcome == Outcome.APPLIED) {
             json.writeNumberProperty("delivered_w", block.deliveredWatts()[row])
                     .writeNumberProperty("in_force_ms", block.inForceMillis()[row]);
+            slice.impossible(row).ifPresent(flaw -> json.writeStringProperty("impossible", flaw.word()));
         }
         json.writeEndObject();
     }

@@ -1,6 +1,5 @@
 package tidewell.settlement.export;
 
-import com.github.luben.zstd.Zstd;
 import com.google.protobuf.CodedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
+import tidewell.settlement.segment.Compression;
 
 /** Gathers one column of a row group, and writes it as a single plain page under zstd. */
 final class ParquetColumn {
@@ -70,7 +70,7 @@ final class ParquetColumn {
 
     ColumnChunk flush(OutputStream out, long fileOffset) throws IOException {
         byte[] page = page();
-        byte[] packed = Zstd.compress(page, ZSTD_LEVEL);
+        byte[] packed = Compression.pack(page, ZSTD_LEVEL);
         var header = new ByteArrayOutputStream();
         Util.writePageHeader(
                 new PageHeader(PageType.DATA_PAGE, page.length, packed.length)

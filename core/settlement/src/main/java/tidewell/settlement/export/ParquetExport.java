@@ -14,6 +14,7 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Slice;
@@ -42,32 +43,25 @@ public final class ParquetExport {
     private final ParquetColumn owner = column("owner", Type.BYTE_ARRAY);
     private final ParquetColumn proposed = column("proposed_us", Type.INT64);
 
+    private final @Nullable ParquetColumn impossible;
     private final List<RowGroup> groups = new ArrayList<>();
     private final OutputStream out;
     private final byte[] poolName;
     private long fileOffset = MAGIC.length;
     private int rowsInGroup;
 
-    private ParquetExport(String poolName, OutputStream out) {
+    private ParquetExport(String poolName, Edition edition, OutputStream out) {
+        impossible = edition == Edition.THIRD ? column("impossible", Type.BYTE_ARRAY) : null;
         this.poolName = poolName.getBytes(UTF_8);
         this.out = out;
     }
 
-    public static void commands(Scan scan, OutputStream out) throws IOException {
-        write(scan, _ -> {}, out);
-    }
-
-    /** As exports of format 1 have them, so that those can still be verified byte for byte. */
-    public static void withoutLogicalTypes(Scan scan, OutputStream out) throws IOException {
-        write(scan, SchemaElement::unsetLogicalType, out);
-    }
-
-    private static void write(Scan scan, Consumer<SchemaElement> amend, OutputStream out) throws IOException {
-        var export = new ParquetExport(scan.pool(), out);
+    public static void commands(Scan scan, Edition edition, OutputStream out) throws IOException {
+        var export = new ParquetExport(scan.pool(), edition, out);
         out.write(MAGIC);
         scan.rows(export::add);
         export.endGroup();
-        export.writeFooter(amend);
+        export.writeFooter(edition == Edition.FIRST ? SchemaElement::unsetLogicalType : _ -> {});
     }
 
     private ParquetColumn column(String name, Type type) {
@@ -93,8 +87,13 @@ public final class ParquetExport {
         }
         outcome.addText(fate.word().getBytes(UTF_8));
         hold.addInt(block.holdMillis()[row]);
-        owner.addText(slice.owner(unitIndex).getBytes(UTF_8));
+        owner.addText(slice.owner(unitIndex, row).getBytes(UTF_8));
         proposed.addLong(command.getAllocation().getProposedUs());
+        if (impossible != null) {
+            slice.impossible(row)
+                    .map(flaw -> flaw.word().getBytes(UTF_8))
+                    .ifPresentOrElse(impossible::addText, impossible::addNull);
+        }
         if (++rowsInGroup == ROWS_PER_GROUP) {
             endGroup();
         }

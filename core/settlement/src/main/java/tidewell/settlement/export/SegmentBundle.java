@@ -3,7 +3,6 @@ package tidewell.settlement.export;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.zip.Deflater;
@@ -19,17 +18,22 @@ import tidewell.settlement.segment.SegmentFolder;
 
 /** A run of segment files as one zip stream, for backups and for the evidence of exports. */
 public final class SegmentBundle {
+    /** Writes a segment as its reader may have it. */
+    public interface Copier {
+        void copy(SegmentFile file, OutputStream out) throws IOException;
+    }
+
     private SegmentBundle() {}
 
     /** Writes the segments from {@code first} to the head. Those whose rows are not wanted go as stubs. */
-    public static void write(Chain chain, long first, LongPredicate withRows, OutputStream out) throws IOException {
+    public static void write(Chain chain, long first, LongPredicate withRows, Copier copier, OutputStream out)
+            throws IOException {
         var zip = new ZipOutputStream(out);
         zip.setLevel(Deflater.NO_COMPRESSION);
         for (long number = first; number <= chain.head().number(); number++) {
             zip.putNextEntry(new ZipEntry(SegmentFolder.fileName(number)));
             if (withRows.test(number)) {
-                chain.open(number).checkSums();
-                Files.copy(chain.folder().file(number), zip);
+                copier.copy(chain.open(number), zip);
             } else {
                 zip.write(SegmentFile.stub(chain.link(number)));
             }

@@ -53,6 +53,9 @@ final class RestoreRoutes {
             if (file.link().number() != number || !file.link().pool().equals(pool)) {
                 throw new DamageException(number, "is of another pool or number");
             }
+            if (file.withholdsOwners()) {
+                throw new DamageException(number, "lacks its owners");
+            }
             file.checkSums();
             draft.install(folder.file(number));
         } catch (DamageException damage) {

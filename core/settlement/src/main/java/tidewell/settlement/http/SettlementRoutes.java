@@ -20,8 +20,11 @@ import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.UnitProof;
+import tidewell.settlement.proof.WithoutOwners;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.wire.SigningKey;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Json;
@@ -38,7 +41,7 @@ public final class SettlementRoutes {
             Stream.concat(Question.NAMES.stream(), Stream.of("seal")).sorted().toList();
 
     private interface Answer {
-        void write(LedgerView view, Question question, OutputStream out) throws IOException;
+        void write(LedgerView view, Question question, boolean withOwners, OutputStream out) throws IOException;
     }
 
     private final Router router;
@@ -57,20 +60,19 @@ public final class SettlementRoutes {
             routes.get(
                     document.path(),
                     document.contentType(),
-                    (view, question, out) -> write(document, view, question, out));
+                    (view, question, withOwners, out) -> write(document, view, question, withOwners, out));
         }
         routes.get(
                 Checkpoint.FILE,
                 "text/plain",
-                (view, question, out) ->
+                (view, question, _, out) ->
                         out.write(checkpoint(view, question.cut(view)).text().getBytes(US_ASCII)));
         routes.get("proof.json", Response.JSON, SettlementRoutes::proof);
         routes.get("segments.zip", "application/zip", SettlementRoutes::segments);
-        routes.get(
-                "roster.csv",
-                Response.CSV,
-                (view, _, out) ->
-                        CsvExport.units(view.head().pool(), view.tail().units(), out));
+        routes.get("roster.csv", Response.CSV, (view, _, withOwners, out) -> {
+            needOwners(withOwners, "the roster");
+            CsvExport.units(view.head().pool(), view.tail().units(), out);
+        });
         new RestoreRoutes(ledgers).mount(router);
     }
 
@@ -87,23 +89,49 @@ public final class SettlementRoutes {
                 LedgerCalls.sealAll(ledger);
             }
             return Response.stream(
-                    contentType, out -> readers.run(ledger, view -> answer.write(view, new Question(parameters), out)));
+                    contentType,
+                    out -> readers.run(
+                            ledger,
+                            view -> answer.write(
+                                    view,
+                                    new Question(parameters),
+                                    request.identity().readsAllPools(),
+                                    out)));
         });
     }
 
-    private static void write(Document document, LedgerView view, Question question, OutputStream out)
+    private static void write(
+            Document document, LedgerView view, Question question, boolean withOwners, OutputStream out)
             throws IOException {
+        if (document == Document.OWNERS) {
+            needOwners(withOwners, "the owners' statement");
+        }
         Chain chain = question.cut(view);
         Optional<Tail> tail = question.text("as_of").isPresent() ? Optional.empty() : Optional.of(view.tail());
-        document.write(selection -> new Scan(chain, tail, selection), question, out);
+        document.write(
+                selection -> new Scan(chain, tail, withOwners ? selection : selection.withoutOwners()), question, out);
+    }
+
+    private static void needOwners(boolean withOwners, String what) {
+        if (!withOwners) {
+            throw new HttpException(
+                    403,
+                    what
+                            + " names owners, and needs a viewer or admin identity. An operator's evidence is `tidewell export`");
+        }
+    }
+
+    private static SigningKey key(LedgerView view) {
+        return view.key().orElseThrow(() -> HttpException.unavailable("the pool has no key yet: try again"));
     }
 
     private static Checkpoint checkpoint(LedgerView view, Chain chain) throws IOException {
-        return Checkpoint.sign(
-                chain, view.key().orElseThrow(() -> HttpException.unavailable("the pool has no key yet: try again")));
+        return Checkpoint.sign(chain, key(view));
     }
 
-    private static void proof(LedgerView view, Question question, OutputStream out) throws IOException {
+    private static void proof(LedgerView view, Question question, boolean withOwners, OutputStream out)
+            throws IOException {
+        needOwners(withOwners, "a unit's proof");
         String unit = question.text("unit").orElseThrow(() -> new InputException("a proof is of one unit: name it"));
         Chain chain = question.cut(view);
         var scan = new Scan(chain, Optional.empty(), question.selection());
@@ -111,15 +139,19 @@ public final class SettlementRoutes {
     }
 
     /** Every segment after a number, for a backup; or else the evidence for a selection. */
-    private static void segments(LedgerView view, Question question, OutputStream out) throws IOException {
+    private static void segments(LedgerView view, Question question, boolean withOwners, OutputStream out)
+            throws IOException {
+        SegmentBundle.Copier copier =
+                withOwners ? SegmentFile::copyTo : (file, zip) -> WithoutOwners.copy(file, key(view), zip);
         Chain chain = question.cut(view);
         Optional<Long> after = question.number("after", 0, chain.head().number());
         if (after.isPresent()) {
-            SegmentBundle.write(chain, after.get() + 1, _ -> true, out);
+            needOwners(withOwners, "a backup");
+            SegmentBundle.write(chain, after.get() + 1, _ -> true, copier, out);
         } else {
             var scan = new Scan(chain, Optional.empty(), question.selection());
             NavigableSet<Long> needed = scan.segments();
-            SegmentBundle.write(chain, scan.lowestConsulted(), needed::contains, out);
+            SegmentBundle.write(chain, scan.lowestConsulted(), needed::contains, copier, out);
         }
     }
 }

@@ -16,6 +16,7 @@ final class Holdings {
     private record Word(ByteString hash, long atMillis) {}
 
     private final Map<Integer, Word> words = new HashMap<>();
+    private final Map<Integer, Integer> formats = new HashMap<>();
     private final Clock clock;
 
     Holdings(Clock clock) {
@@ -24,6 +25,19 @@ final class Holdings {
 
     void note(int node, ByteString hash) {
         words.put(node, new Word(hash, clock.nowMillis()));
+    }
+
+    /** Says whether this is the first word of it. */
+    boolean noteFormat(int node, int format) {
+        return formats.put(node, format) == null;
+    }
+
+    /** Replicas of 0.3.0 say nothing and build format 1, so no other could be sealed while they are the majority. */
+    boolean majorityBuilds(int format, List<Integer> members) {
+        return members.stream()
+                        .filter(node -> formats.getOrDefault(node, 0) >= format)
+                        .count()
+                > members.size() / 2;
     }
 
     /** The node has not said this lately, so it should. */

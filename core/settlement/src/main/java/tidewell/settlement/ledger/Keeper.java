@@ -12,7 +12,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.settlement.proof.Checkpoint;
+import tidewell.protocol.Background;
+import tidewell.settlement.proof.Signatures;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.wire.Bookkeeping;
@@ -87,7 +88,7 @@ final class Keeper {
                 () -> {
                     try {
                         store(tail.build(cut));
-                    } catch (IOException | RuntimeException failure) {
+                    } catch (IOException | RuntimeException | Error failure) {
                         // From the failure on, or a pool whose segments take long would keep the thread from all
                         // others.
                         nextBuildMillis = around.clock().nowMillis() + REBUILD_MILLIS;
@@ -99,7 +100,7 @@ final class Keeper {
 
     private void store(Tail.Built built) throws IOException {
         Link link = built.link();
-        ByteString hash = ByteString.copyFrom(link.hash().bytes());
+        ByteString hash = link.hash().toByteString();
         ByteString sealStep =
                 Bookkeeping.newBuilder().setSeal(built.seal()).build().toByteString();
         outcome = new Outcome(link, hash, sealStep, false);
@@ -121,7 +122,7 @@ final class Keeper {
     /** Empty until it is drawn. A process takes 40 ms over its first. */
     Optional<SigningKey> newKey() {
         if (newKey == null) {
-            newKey = CompletableFuture.supplyAsync(Checkpoint::newKey, thread);
+            newKey = CompletableFuture.supplyAsync(Signatures::newKey, thread);
         }
         return newKey.isDone() ? Optional.of(newKey.join()) : Optional.empty();
     }
@@ -161,13 +162,13 @@ final class Keeper {
 
     void stop() {
         stopped = true;
-        thread.execute(() -> {
+        thread.execute(Background.task("closing an archive", () -> {
             try {
                 courier.giveUp();
             } catch (IOException leftOver) {
                 LOG.debug("pool {}: half a segment is left in {}", around.pool(), folder.path(), leftOver);
             }
-        });
+        }));
     }
 
     /** Whoever needs an errand that is dropped asks again. */
@@ -184,7 +185,7 @@ final class Keeper {
                 if (!stopped) {
                     job.run();
                 }
-            } catch (IOException | RuntimeException failure) {
+            } catch (IOException | RuntimeException | Error failure) {
                 if (problem == null) {
                     LOG.error(
                             "pool {}: the archive in {} failed, and will try again",

@@ -41,6 +41,7 @@ final class LedgerBook {
     private long headPosition;
     private long position;
     private long lastStamp;
+    private long unsealedBytes;
 
     LedgerBook(String pool) {
         this.pool = pool;
@@ -69,6 +70,7 @@ final class LedgerBook {
             place.setProposedUs(entry.getAllocation().getProposedUs());
         }
         entries.add(new Unsealed(place.build(), bytes, nowMillis, Unsealed.Gist.of(entry)));
+        unsealedBytes += bytes.size();
     }
 
     /** A step may be proposed twice, or by two coordinators. The first holds. */
@@ -79,7 +81,10 @@ final class LedgerBook {
             pending = new Pending(step.getCut(), position, roster);
         } else if (step.hasRestoration() && isBlank()) {
             restoration = step.getRestoration();
-            headSeal = Seal.newBuilder().setLink(restoration.getLink()).build();
+            headSeal = Seal.newBuilder()
+                    .setLink(restoration.getLink())
+                    .addAllShards(restoration.getShardsList())
+                    .build();
             head = Link.parse(headSeal.getLink());
             lastStamp = head.throughStamp();
         } else if (step.hasSeal() && pending != null) {
@@ -91,6 +96,9 @@ final class LedgerBook {
                 pending = null;
                 entries.removeIf(entry -> entry.place().getPosition() < headPosition
                         && entry.place().getHorizonStamp() <= head.throughStamp());
+                unsealedBytes = entries.stream()
+                        .mapToLong(entry -> entry.bytes().size())
+                        .sum();
             }
         }
     }
@@ -130,6 +138,10 @@ final class LedgerBook {
 
     long position() {
         return position;
+    }
+
+    long unsealedBytes() {
+        return unsealedBytes;
     }
 
     /** Every entry below this position is wholly sealed. */
@@ -185,6 +197,7 @@ final class LedgerBook {
         pending = state.hasCut() ? new Pending(state.getCut(), state.getCutPosition(), atCut) : null;
         entries.clear();
         ByteString all = ByteString.copyFrom(chunks.subList(HEADER_CHUNKS, chunks.size()));
+        unsealedBytes = all.size();
         int offset = 0;
         for (UnsealedEntry place : state.getEntriesList()) {
             entries.add(new Unsealed(place, all.substring(offset, offset + place.getLength()), nowMillis, null));

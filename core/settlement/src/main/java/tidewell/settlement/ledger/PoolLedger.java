@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,7 @@ import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.Wire;
 import tidewell.protocol.log.Entry;
 import tidewell.settlement.segment.Hash;
+import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.wire.Bookkeeping;
 import tidewell.settlement.wire.Cut;
@@ -35,10 +38,12 @@ public final class PoolLedger implements Ledger {
     private static final Logger LOG = LoggerFactory.getLogger(PoolLedger.class);
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final long TICK_MILLIS = 250;
+    private static final long ANNOUNCE_MILLIS = 5_000;
 
     /**
      * @param background runs one task at a time, in order
      * @param retention zero keeps everything
+     * @param memoryIsShort whether the unsealed entries of all the node's pools have used up their share
      */
     public record Surroundings(
             String pool,
@@ -49,23 +54,29 @@ public final class PoolLedger implements Ledger {
             Clock clock,
             Loop loop,
             Wire wire,
-            Executor background) {}
+            Executor background,
+            BooleanSupplier memoryIsShort) {}
 
     private final Surroundings around;
     private final LedgerBook book;
     private final Keeper keeper;
     private final Holdings holdings;
+    private final SealWatch sealing;
+    private final Offenders offenders = new Offenders();
 
     private @Nullable ReplicatedLog log;
 
     private @Nullable Restoration wantedRestoration;
     private long urgentBelow;
+    private long nextAnnouncementMillis = Long.MIN_VALUE;
     private volatile boolean whole;
     private volatile boolean stopped;
 
     public PoolLedger(Surroundings around) {
         this.around = around;
         this.holdings = new Holdings(around.clock());
+        holdings.noteFormat(around.node(), Segment.FORMAT);
+        this.sealing = new SealWatch(around.memoryIsShort());
         this.book = new LedgerBook(around.pool());
         this.keeper = new Keeper(around, (peer, message) -> around.loop().execute(() -> send(peer, message)));
     }
@@ -91,14 +102,39 @@ public final class PoolLedger implements Ledger {
         return whole;
     }
 
-    /** From any thread: why the disk could not be used, while that lasts. */
-    public Optional<String> problem() {
-        return keeper.problem();
+    /** From any thread. */
+    public List<Trouble> troubles() {
+        Optional<Trouble> storing = keeper.problem()
+                .map(
+                        problem -> new Trouble(
+                                true,
+                                "node " + around.node() + " cannot store or check its segments: " + problem,
+                                "If it is the disk: free space, enlarge it, or lower retention_days. If not, keep the node's log for a bug report."));
+        return Stream.of(
+                        storing,
+                        sealing.trouble(),
+                        offenders.trouble(around.clock().nowMillis()))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** From any thread. */
+    public long unsealedBytes() {
+        return sealing.unsealedBytes();
+    }
+
+    @Override
+    public Optional<String> refusal() {
+        return sealing.isFull()
+                ? Optional.of("the pool's record cannot be sealed, and has no room for another target")
+                : Optional.empty();
     }
 
     @Override
     public void record(Entry entry, ByteString encoded) {
-        book.apply(entry, encoded, around.clock().nowMillis());
+        long nowMillis = around.clock().nowMillis();
+        book.apply(entry, encoded, nowMillis);
+        offenders.check(entry.getDeliveries(), book.roster(), nowMillis);
     }
 
     @Override
@@ -155,6 +191,12 @@ public final class PoolLedger implements Ledger {
             case WANT, PIECE -> keeper.receive(node, message);
             case SEAL_BELOW -> urgentBelow = Math.max(urgentBelow, message.getSealBelow());
             case RESTORATION -> wantedRestoration = message.getRestoration();
+            case FORMAT -> {
+                if (holdings.noteFormat(node, message.getFormat())) {
+                    nextAnnouncementMillis = Long.MIN_VALUE;
+                }
+            }
+            case SHARD_HEADS -> {}
             case KIND_NOT_SET -> LOG.debug("node {} sent a message of a newer version", node);
         }
     }
@@ -216,6 +258,12 @@ public final class PoolLedger implements Ledger {
         if (book.pending().isPresent()) {
             gossip();
         }
+        long nowMillis = around.clock().nowMillis();
+        sealing.look(book, nowMillis);
+        if (book.unsealedBytes() > 0 && nowMillis >= nextAnnouncementMillis) {
+            nextAnnouncementMillis = nowMillis + ANNOUNCE_MILLIS;
+            tellAll(LedgerMessage.newBuilder().setFormat(Segment.FORMAT).build());
+        }
     }
 
     private void gossip() {
@@ -236,13 +284,21 @@ public final class PoolLedger implements Ledger {
         if (throughStamp.isEmpty()) {
             return Optional.empty();
         }
-        byte[] salt = new byte[Hash.BYTES];
-        RANDOM.nextBytes(salt);
+
         var cut = Cut.newBuilder()
                 .setNumber(book.head().number() + 1)
                 .setThroughStamp(throughStamp.getAsLong())
-                .setSalt(ByteString.copyFrom(salt));
+                .setSalt(random());
+        if (holdings.majorityBuilds(Segment.FORMAT, members())) {
+            cut.setFormat(Segment.FORMAT).setSecret(random());
+        }
         return Optional.of(Bookkeeping.newBuilder().setCut(cut).build().toByteString());
+    }
+
+    private static ByteString random() {
+        byte[] bytes = new byte[Hash.BYTES];
+        RANDOM.nextBytes(bytes);
+        return ByteString.copyFrom(bytes);
     }
 
     private Optional<ByteString> seal() {

@@ -5,10 +5,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Owners;
 import tidewell.protocol.log.Enrolment;
+import tidewell.protocol.log.FormerOwner;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.RecordLimits;
+import tidewell.settlement.wire.Handover;
 import tidewell.settlement.wire.Names;
 
 /**
@@ -22,9 +26,20 @@ final class Roster {
     private static final class Page {
         final List<Unit> units;
         private volatile @Nullable ByteString encoded;
+        private volatile int @Nullable [] spanWatts;
 
         Page(List<Unit> units) {
             this.units = units;
+        }
+
+        /** Side by side, since every record is checked against them on the pool's thread. */
+        int[] spanWatts() {
+            int[] spans = spanWatts;
+            if (spans == null) {
+                spans = units.stream().mapToInt(RecordLimits::spanWatts).toArray();
+                spanWatts = spans;
+            }
+            return spans;
         }
 
         ByteString encoded() {
@@ -94,10 +109,36 @@ final class Roster {
                 : (pages.size() - 1) * Block.MAX_UNITS + pages.getLast().units.size();
     }
 
-    Names names(int block) {
+    /** As format 1 has them: the newest owner has all rows. */
+    Names newestNames(int block) {
+        return names(block, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    /** With each owner that a unit had from the one time to the other. */
+    Names names(int block, long firstMicros, long lastMicros) {
         var names = Names.newBuilder();
-        pages.get(block).units.forEach(unit -> names.addUnits(unit.getName()).addOwners(unit.getOwner()));
+        for (Unit unit : pages.get(block).units) {
+            List<FormerOwner> all = unit.getFormerOwnersList();
+            List<FormerOwner> within = all.isEmpty()
+                    ? all
+                    : all.stream()
+                            .filter(former -> former.getUntilUs() > firstMicros && former.getUntilUs() <= lastMicros)
+                            .toList();
+            if (!within.isEmpty()) {
+                names.addHandovers(
+                        Handover.newBuilder().setUnit(names.getUnitsCount()).addAllFormerOwners(within));
+            }
+            names.addUnits(unit.getName()).addOwners(Owners.at(unit.getOwner(), all, lastMicros));
+        }
         return names.build();
+    }
+
+    int spanWatts(int slot) {
+        return pages.get(slot / Block.MAX_UNITS).spanWatts()[slot % Block.MAX_UNITS];
+    }
+
+    Unit unit(int slot) {
+        return pages.get(slot / Block.MAX_UNITS).units.get(slot % Block.MAX_UNITS);
     }
 
     /** An enrolment that makes this roster from the empty one. Protobuf reads joined messages as one. */

@@ -2,17 +2,21 @@ package tidewell.settlement.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Setpoints;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Draft;
+import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Evidence;
+import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Seal;
 
 /**
@@ -61,13 +65,20 @@ final class SegmentBuilder {
         }
     }
 
-    Draft build(ByteString salt) {
+    Draft build(ByteString salt, int format) {
         List<Unsealed> allocations = tail.entries.stream()
                 .filter(entry ->
                         entry.isAllocation() && range.contains(entry.place().getHorizonStamp()))
                 .toList();
         Contents built = Contents.newBuilder()
                 .setSalt(salt)
+                .setFormat(format)
+                .addAllSpanW(
+                        format == 0
+                                ? List.of()
+                                : tail.roster.units().stream()
+                                        .map(RecordLimits::spanWatts)
+                                        .toList())
                 .setSettings(tail.roster.settings())
                 .addAllRevisions(allocations.stream().map(tail::revision).toList())
                 .build();
@@ -82,7 +93,11 @@ final class SegmentBuilder {
         }
         tail.entries.stream().filter(this::concerns).forEach(this::take);
         tail.noticeEntries(range).forEach(entry -> reachStamp = Math.min(reachStamp, entry.noticeFiledAt()));
-        return new Draft(built, revisions, evidence(), tail.roster::names, blocks);
+        var micros = Arrays.stream(revisions.proposedMicros()).summaryStatistics();
+        long lastMicros = Math.max(micros.getMax(), revisions.size() == 0 ? tail.head.lastMicros() : 0);
+        IntFunction<Names> names =
+                format == 0 ? tail.roster::newestNames : block -> tail.roster.names(block, micros.getMin(), lastMicros);
+        return new Draft(built, revisions, evidence(), names, blocks);
     }
 
     long reachStamp() {

@@ -27,6 +27,8 @@ final class Shelf {
     private static final int MAX_LINKS_PER_TRACE = 1_000;
     private static final long SCRUB_GAP_MILLIS = 1_000;
     private static final long SCRUB_REST_MILLIS = 60_000;
+    private static final long LONGEST_UNCONFIRMED_GAP_MICROS =
+            Duration.ofHours(1).toNanos() / 1_000;
 
     private final SegmentFolder folder;
     private final LinkIndex index;
@@ -154,7 +156,7 @@ final class Shelf {
             SegmentFile file = folder.open(number);
             check(file, number, link.get().hash());
             file.checkSums();
-            if (expired(link.get()) && !file.isStub()) {
+            if (!file.isStub() && expired(link.get()) && outlived(link.get())) {
                 folder.cutToStub(link.get());
             }
         } catch (DamageException damage) {
@@ -168,12 +170,35 @@ final class Shelf {
         if (!file.link().hash().equals(hash)) {
             throw new DamageException(number, "is not the one that was sealed");
         }
+        if (file.withholdsOwners()) {
+            throw new DamageException(number, "lacks its owners");
+        }
         if (file.isStub() && !expired(file.link())) {
             throw new DamageException(number, "has lost its rows");
         }
     }
 
-    /** Both this node's clock and the record's own must say so, so that one wrong clock deletes nothing. */
+    /**
+     * A clock that no other confirms may have leapt. Then only the time counts for which the record has gone on since,
+     * with little of any gap between segments.
+     */
+    private boolean outlived(Link link) throws IOException {
+        if (clock.wallTrust() == Clock.Trust.CONFIRMED) {
+            return true;
+        }
+        long livedMicros = 0;
+        long beforeMicros = link.lastMicros();
+        for (long number = link.number() + 1;
+                number <= head.number() && livedMicros / 1_000 <= retention.toMillis();
+                number++) {
+            long lastMicros = index.get(number).map(Link::lastMicros).orElse(beforeMicros);
+            livedMicros += Math.min(lastMicros - beforeMicros, LONGEST_UNCONFIRMED_GAP_MICROS);
+            beforeMicros = lastMicros;
+        }
+        return livedMicros / 1_000 > retention.toMillis();
+    }
+
+    /** Both the clock and the record's own time must say so. */
     private boolean expired(Link link) {
         long nowMicros = Math.min(clock.wallMicros(), head.lastMicros());
         return !retention.isZero() && (nowMicros - link.lastMicros()) / 1_000 > retention.toMillis();

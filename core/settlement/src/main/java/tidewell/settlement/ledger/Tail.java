@@ -4,17 +4,21 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Unit;
+import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.MerkleTree;
+import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentHasher;
 import tidewell.settlement.wire.Cut;
+import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Revision;
 import tidewell.settlement.wire.Seal;
 
@@ -91,17 +95,34 @@ public final class Tail {
 
     /** The unsealed commands in a range, and all unsealed evidence on that range. */
     public Draft draft(Range range) {
-        return new SegmentBuilder(this, range, SegmentBuilder.Purpose.QUERY).build(ByteString.EMPTY);
+        return new SegmentBuilder(this, range, SegmentBuilder.Purpose.QUERY).build(ByteString.EMPTY, Segment.FORMAT);
     }
 
     /** Gives the same link on every replica. */
     Built build(Cut cut) throws IOException {
         var builder = new SegmentBuilder(this, new Range(0, cut.getThroughStamp()), SegmentBuilder.Purpose.SEAL);
-        Draft draft = builder.build(cut.getSalt());
-        var hasher = new SegmentHasher(draft);
+        Draft plain = builder.build(cut.getSalt(), cut.getFormat());
+        List<Names> names = IntStream.range(0, plain.blocks())
+                .mapToObj(plain::names)
+                .map(block -> block.getHandoversCount() == 0
+                        ? block
+                        : block.toBuilder().setSecret(cut.getSecret()).build())
+                .toList();
+        var digests = new SegmentHasher(plain.with(plain.contents(), names::get)).digests();
+        Draft draft = cut.getFormat() == 0
+                ? plain
+                : plain.with(
+                        plain.contents().toBuilder()
+                                .setRowsHash(digests.rows())
+                                .setHandoversHash(digests.handovers())
+                                .addAllShards(cut.getShardsList())
+                                .build(),
+                        block -> names.get(block).toBuilder()
+                                .setRoot(blockRoot(digests.leaves(), block))
+                                .build());
         var micros = Arrays.stream(draft.revisions().proposedMicros()).summaryStatistics();
         long lastMicros = Math.max(head.lastMicros(), micros.getMax());
-        Hash units = new MerkleTree(hasher.leaves()).root();
+        Hash units = new MerkleTree(digests.leaves()).root();
         var link = new Link(
                 head.pool(),
                 cut.getNumber(),
@@ -112,8 +133,19 @@ public final class Tail {
                 Math.min(lastMicros, micros.getMin()),
                 lastMicros,
                 draft.rows().stream().mapToLong(block -> block.rows()).sum(),
-                hasher.contents(),
+                new SegmentHasher(draft).contents(),
                 units);
-        return new Built(link, builder.stillOpen().setLink(link.text()).build(), SegmentFile.encode(link, draft));
+        Seal seal = builder.stillOpen()
+                .setLink(link.text())
+                .addAllShards(cut.getShardsList())
+                .build();
+        return new Built(link, seal, SegmentFile.encode(link, draft));
+    }
+
+    private static ByteString blockRoot(List<Hash> leaves, int block) {
+        int from = block * Block.MAX_UNITS;
+        return new MerkleTree(leaves.subList(from, Math.min(leaves.size(), from + Block.MAX_UNITS)))
+                .root()
+                .toByteString();
     }
 }

@@ -15,8 +15,12 @@ import tidewell.settlement.segment.SegmentFolder;
 
 /** Checks a folder of segments against itself and against checkpoints, with no node and no secret. */
 public final class ChainAudit {
-    /** @param stubs the segments of which only the link is here */
-    public record Result(Link head, long first, long stubs, long rows) {}
+    /**
+     * @param stubs the segments of which only the link is here
+     * @param withheld those that lack their owners
+     * @param signed those of them whose rows rest on the pool's signature, and not on its chain
+     */
+    public record Result(Link head, long first, long stubs, long rows, long withheld, long signed) {}
 
     private ChainAudit() {}
 
@@ -53,12 +57,32 @@ public final class ChainAudit {
         }
         long stubs = 0;
         long rows = 0;
+        long withheld = 0;
+        long signed = 0;
+        List<String> keys = (kept.stream()
+                                .anyMatch(checkpoint ->
+                                        checkpoint.pool().equals(chain.head().pool()))
+                        ? kept
+                        : checkpoints)
+                .stream()
+                        .filter(checkpoint ->
+                                checkpoint.pool().equals(chain.head().pool()))
+                        .map(Checkpoint::key)
+                        .toList();
         for (long number = first; number <= last; number++) {
             SegmentFile file = folder.open(number);
             stubs += file.isStub() ? 1 : 0;
             rows += file.isStub() ? 0 : file.link().rows();
+            withheld += file.withholdsOwners() ? 1 : 0;
+            Optional<String> guarantor = WithoutOwners.guarantor(file);
+            if (guarantor.isPresent() && !keys.contains(guarantor.get())) {
+                throw new AuditFailure(
+                        "segment " + number
+                                + " lacks its owners, and its rows are signed by a key that is in none of the checkpoints. If the pool was restored, add a --checkpoint from after that");
+            }
+            signed += guarantor.isPresent() ? 1 : 0;
         }
-        return new Result(chain.head(), first, stubs, rows);
+        return new Result(chain.head(), first, stubs, rows, withheld, signed);
     }
 
     /** Checks only that the folder ends where the checkpoint does. */

@@ -55,7 +55,7 @@ public record UnitProof(String format, String checkpoint, String unit, List<Leaf
                 leaves.add(new Leaf(
                         file.link().text(),
                         segments.path(Math.toIntExact(number - 1)),
-                        new MerkleTree(hasher.leaves()).path(slot),
+                        new MerkleTree(hasher.digests().leaves()).path(slot),
                         hasher.saltOf(slot).toString(),
                         file.names(slot / Block.MAX_UNITS).getOwners(slot % Block.MAX_UNITS),
                         commands(file.revisions(), file.block(slot / Block.MAX_UNITS), slot % Block.MAX_UNITS),

@@ -3,18 +3,16 @@ package tidewell.settlement.query;
 import java.io.IOException;
 import java.util.List;
 import tidewell.protocol.log.Deliveries;
-import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Segment;
 
 /** A segment as a scan meets it, with the late records that may concern it, oldest segment first. */
-public record Part(Segment segment, List<Deliveries> late) {
+public record Part(Segment segment, List<Deliveries> late, Selection selection) {
     Slice slice(int block) throws IOException {
-        return new Slice(
-                segment.revisions(), segment.names(block), segment.block(block), block * Block.MAX_UNITS, late);
+        return new Slice(segment, block, late, selection.withOwners());
     }
 
     /** By revision. */
-    public boolean[] selected(Selection selection) throws IOException {
+    public boolean[] selected() throws IOException {
         var revisions = segment.revisions();
         boolean[] selected = new boolean[revisions.size()];
         for (int i = 0; i < selected.length; i++) {

@@ -149,12 +149,12 @@ public final class Scan {
             if (!late.containsKey(number)) {
                 late.put(number, file.evidence().getRecords());
             }
-            visitor.visit(new Part(file, List.copyOf(late.values())));
+            visitor.visit(new Part(file, List.copyOf(late.values()), selection));
             late.remove(number);
             done(number);
         }
         if (unsealed != null) {
-            visitor.visit(new Part(unsealed, List.of(unsealed.evidence().getRecords())));
+            visitor.visit(new Part(unsealed, List.of(unsealed.evidence().getRecords()), selection));
         }
     }
 
@@ -181,7 +181,7 @@ public final class Scan {
             return;
         }
         slices(part -> {
-            boolean[] selected = part.selected(selection);
+            boolean[] selected = part.selected();
             return slice -> {
                 for (int unit = 0; unit < slice.block().units(); unit++) {
                     slice.visit(unit, selected, visitor);
@@ -193,7 +193,7 @@ public final class Scan {
     private void rowsOf(UnitFinder finder, Slice.RowVisitor visitor) throws IOException {
         var ahead = new ReadAhead();
         parts(part -> {
-            boolean[] selected = part.selected(selection);
+            boolean[] selected = part.selected();
             for (int slot : finder.slotsIn(part.segment())) {
                 ahead.add(
                         part, slot / Block.MAX_UNITS, slice -> slice.visit(slot % Block.MAX_UNITS, selected, visitor));

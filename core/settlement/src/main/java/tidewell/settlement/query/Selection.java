@@ -4,20 +4,26 @@ import java.util.Optional;
 import tidewell.protocol.Stamp;
 
 /** The commands that a query is about. Time is that of a revision's proposal; {@code toMicros} is left out. */
-public record Selection(long fromEpoch, long throughEpoch, long fromMicros, long toMicros, Optional<String> unit) {
+public record Selection(
+        long fromEpoch, long throughEpoch, long fromMicros, long toMicros, Optional<String> unit, boolean withOwners) {
     public static final long MAX_EPOCH = Stamp.epoch(Long.MAX_VALUE);
     public static final Selection ALL = period(Long.MIN_VALUE, Long.MAX_VALUE);
 
     public static Selection period(long fromMicros, long toMicros) {
-        return new Selection(0, MAX_EPOCH, fromMicros, toMicros, Optional.empty());
+        return new Selection(0, MAX_EPOCH, fromMicros, toMicros, Optional.empty(), true);
     }
 
     public Selection inEpoch(long epoch) {
-        return new Selection(epoch, epoch, fromMicros, toMicros, unit);
+        return new Selection(epoch, epoch, fromMicros, toMicros, unit, withOwners);
     }
 
     public Selection ofUnit(String name) {
-        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, Optional.of(name));
+        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, Optional.of(name), withOwners);
+    }
+
+    /** For a reader who may not know who is paid. */
+    public Selection withoutOwners() {
+        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, false);
     }
 
     public boolean contains(long stamp, long micros) {

@@ -1,11 +1,19 @@
 package tidewell.settlement.query;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidewell.protocol.Owners;
 import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.log.FormerOwner;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.segment.Revisions;
+import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.UnitRecords;
+import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Names;
 
 /** One block of one segment, with every late record put beside its command. */
@@ -15,25 +23,38 @@ public final class Slice {
         void visit(Slice slice, int unit, int row, Outcome outcome) throws IOException;
     }
 
+    private final Contents contents;
     private final Revisions revisions;
     private final Names names;
     private final Block block;
     private final int firstSlot;
+    private final boolean withOwners;
+    /** By unit, and by row. Nearly always both are empty. */
+    private final Map<Integer, List<FormerOwner>> formerOwners = new HashMap<>();
+
+    private final Map<Integer, RecordLimits.Impossible> impossible = new HashMap<>();
     /** By unit: the kind of its first record after this segment. */
     private final byte[] nextReport;
 
     /** Writes the late records into the block. They are given oldest segment first. */
-    Slice(Revisions revisions, Names names, Block block, int firstSlot, List<Deliveries> late) {
-        this.revisions = revisions;
-        this.names = names;
-        this.block = block;
-        this.firstSlot = firstSlot;
+    Slice(Segment segment, int index, List<Deliveries> late, boolean withOwners) throws IOException {
+        this.contents = segment.contents();
+        this.revisions = segment.revisions();
+        this.names = segment.names(index);
+        this.block = segment.block(index);
+        this.firstSlot = index * Block.MAX_UNITS;
+        this.withOwners = withOwners && !segment.withholdsOwners();
+        names.getHandoversList()
+                .forEach(handover -> formerOwners.put(handover.getUnit(), handover.getFormerOwnersList()));
         this.nextReport = new byte[block.units()];
         for (Deliveries records : late) {
             int end = UnitRecords.firstAtOrAbove(records, firstSlot + block.units());
             for (int i = UnitRecords.firstAtOrAbove(records, firstSlot); i < end; i++) {
                 join(records, i);
             }
+        }
+        for (int unit = 0; unit < block.units(); unit++) {
+            findImpossible(unit);
         }
     }
 
@@ -53,12 +74,49 @@ public final class Slice {
         return names.getUnits(unit);
     }
 
-    public String owner(int unit) {
-        return owner(names, unit);
+    /** Empty where the owners are withheld. */
+    public String owner(int unit, int row) {
+        if (!withOwners) {
+            return "";
+        }
+        String owner = names.getOwners(unit);
+        if (!formerOwners.isEmpty()) {
+            owner = Owners.at(
+                    owner,
+                    formerOwners.getOrDefault(unit, List.of()),
+                    revisions.proposedMicros()[block.revision()[row]]);
+        }
+        return owner.isEmpty() ? name(unit) : owner;
     }
 
-    static String owner(Names names, int unit) {
-        return names.getOwners(unit).isEmpty() ? names.getUnits(unit) : names.getOwners(unit);
+    public Optional<RecordLimits.Impossible> impossible(int row) {
+        return impossible.isEmpty() ? Optional.empty() : Optional.ofNullable(impossible.get(row));
+    }
+
+    /** Leaves only the records that may be paid. {@link #impossible} still tells of the others. */
+    public void dropImpossible() {
+        impossible.keySet().forEach(block::clearRecord);
+    }
+
+    private void findImpossible(int unit) {
+        int first = block.starts()[unit];
+        int end = block.starts()[unit + 1];
+        int spanWatts = slot(unit) < contents.getSpanWCount() ? contents.getSpanW(slot(unit)) : 0;
+        long largestWatts = 0;
+        for (int row = first; row < end; row++) {
+            largestWatts = Math.max(largestWatts, Math.abs((long) block.setpointWatts()[row]));
+        }
+        for (int row = first; row < end; row++) {
+            var flaw = RecordLimits.check(
+                    spanWatts,
+                    largestWatts,
+                    block.holdMillis()[row],
+                    block.deliveredWatts()[row],
+                    block.inForceMillis()[row]);
+            if (flaw.isPresent()) {
+                impossible.put(row, flaw.get());
+            }
+        }
     }
 
     void visit(int unit, boolean[] selected, RowVisitor visitor) throws IOException {

@@ -56,7 +56,9 @@ public final class Unmatched {
             }
             String unit = names.getUnits(slot % Block.MAX_UNITS);
             if (selection.unit().map(unit::equals).orElse(true)) {
-                String owner = Slice.owner(names, slot % Block.MAX_UNITS);
+                boolean shown = selection.withOwners() && !segment.withholdsOwners();
+                String owner = shown ? names.getOwners(slot % Block.MAX_UNITS) : "";
+                owner = shown && owner.isEmpty() ? unit : owner;
                 visitor.visit(new Row(stamp, unit, owner, records.getDeliveredW(i), records.getInForceMs(i)));
             }
         }

@@ -27,8 +27,12 @@ final class BlockCodec {
         return section;
     }
 
+    static byte version(byte[] section) {
+        return section[section.length - 1];
+    }
+
     static Block decode(byte[] section, Revisions revisions) throws IOException {
-        byte version = section[section.length - 1];
+        byte version = version(section);
         if (version < 1 || version > VERSION) {
             throw new IOException("its coding is of version " + version + ", which needs a newer release");
         }

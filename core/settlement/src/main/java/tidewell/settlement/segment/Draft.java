@@ -24,4 +24,8 @@ public record Draft(
     public Block block(int block) {
         return rows.get(block);
     }
+
+    public Draft with(Contents otherContents, IntFunction<Names> otherNames) {
+        return new Draft(otherContents, revisions, evidence, otherNames, rows);
+    }
 }

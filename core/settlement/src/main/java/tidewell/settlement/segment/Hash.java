@@ -1,5 +1,6 @@
 package tidewell.settlement.segment;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -39,6 +40,10 @@ public record Hash(long first, long second, long third, long fourth) {
         } catch (NoSuchAlgorithmException impossible) {
             throw new IllegalStateException("every JDK has SHA-256", impossible);
         }
+    }
+
+    public ByteString toByteString() {
+        return ByteString.copyFrom(bytes());
     }
 
     public byte[] bytes() {

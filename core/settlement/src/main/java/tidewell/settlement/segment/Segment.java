@@ -7,6 +7,9 @@ import tidewell.settlement.wire.Names;
 
 /** A stretch of one pool's record. Block {@code i} holds the slots from {@code i * Block.MAX_UNITS} on. */
 public interface Segment {
+    /** The newest format: see {@code Contents} in archive.proto. */
+    int FORMAT = 2;
+
     Contents contents() throws IOException;
 
     Revisions revisions() throws IOException;
@@ -18,6 +21,10 @@ public interface Segment {
     Names names(int block) throws IOException;
 
     Block block(int block) throws IOException;
+
+    default boolean withholdsOwners() {
+        return false;
+    }
 
     /** The number of slots. */
     default int units() throws IOException {

@@ -2,21 +2,25 @@ package tidewell.settlement.segment;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import tidewell.input.InputException;
 import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Evidence;
 import tidewell.settlement.wire.Names;
+import tidewell.settlement.wire.Withholding;
 
 /**
  * A sealed segment on disk, read a section at a time. Every read is checked against its CRC. A file that ends after
@@ -28,12 +32,14 @@ public final class SegmentFile implements Segment {
     private static final int CONTENTS = 0;
     private static final int EVIDENCE = 1;
     private static final int FIRST_BLOCK = 2;
+    private static final String PREDATES_RELEASES =
+            "has sound checksums, but rows that this release cannot read or that do not match their hash. Builds from before release 0.1.0 (0bfb345) wrote such files, and call themselves 0.1.0 too: read it with the build that wrote it. If a release wrote it, it was changed on purpose";
 
     private interface Parser<T> {
         T parse(byte[] section) throws IOException;
     }
 
-    private final Path path;
+    private final SegmentBytes source;
     private final long number;
     private final Link link;
     /** Where each section starts, and then where the file ends. Empty in a stub. */
@@ -42,17 +48,33 @@ public final class SegmentFile implements Segment {
     private volatile @Nullable Contents contents;
     private volatile @Nullable Revisions revisions;
     private volatile @Nullable Evidence evidence;
+    private boolean hashesAsked;
 
     /** {@code number} names the segment in messages. It is for the caller to compare the link with what it expects. */
     public SegmentFile(Path path, long number) throws IOException {
-        this.path = path;
-        this.number = number;
+        this(onDisk(path, number), number);
+    }
+
+    public SegmentFile(ByteString bytes, long number) throws IOException {
+        this(new SegmentBytes.InMemory(bytes), number);
+    }
+
+    private static SegmentBytes onDisk(Path path, long number) throws DamageException {
         if (!Files.isRegularFile(path)) {
             throw new DamageException(number, "is missing");
         }
+        return new SegmentBytes.OnDisk(path);
+    }
+
+    private SegmentFile(SegmentBytes source, long number) throws IOException {
+        this.source = source;
+        this.number = number;
+        if (!Arrays.equals(source.read(0, MAGIC.length), MAGIC)) {
+            throw new DamageException(number, "is altered or unreadable in its link (the framing is wrong)");
+        }
         link = read(MAGIC.length, "link", bytes -> Link.parse(new String(bytes, US_ASCII)));
         int linkEnd = stub(link).length;
-        long size = Files.size(path);
+        long size = source.size();
         offsets = size == linkEnd ? new long[0] : read(linkEnd, "table of sections", table -> offsets(linkEnd, table));
         if (!isStub() && offsets[offsets.length - 1] != size) {
             throw new DamageException(number, "has " + size + " bytes in place of " + offsets[offsets.length - 1]);
@@ -74,6 +96,10 @@ public final class SegmentFile implements Segment {
             sections.add(Compression.pack(segment.names(block).toByteArray()));
             sections.add(BlockCodec.encode(segment.block(block), segment.revisions()));
         }
+        return assemble(link, sections);
+    }
+
+    private static byte[] assemble(Link link, List<byte[]> sections) throws IOException {
         var table = ByteBuffer.allocate(sections.size() * Integer.BYTES);
         sections.forEach(section -> table.putInt(section.length));
         var bytes = new ByteArrayOutputStream();
@@ -96,7 +122,11 @@ public final class SegmentFile implements Segment {
     @Override
     public Contents contents() throws IOException {
         if (contents == null) {
-            contents = section(CONTENTS, bytes -> Contents.parseFrom(Compression.unpack(bytes)));
+            Contents read = section(CONTENTS, bytes -> Contents.parseFrom(Compression.unpack(bytes)));
+            if (read.getFormat() > FORMAT) {
+                throw new DamageException(number, "is in format " + read.getFormat() + ", which needs a newer release");
+            }
+            contents = read;
         }
         return contents;
     }
@@ -119,7 +149,7 @@ public final class SegmentFile implements Segment {
 
     @Override
     public int blocks() {
-        return Math.max(0, offsets.length - FIRST_BLOCK) / 2;
+        return Math.max(0, offsets.length - 1 - FIRST_BLOCK) / 2;
     }
 
     @Override
@@ -130,7 +160,19 @@ public final class SegmentFile implements Segment {
     @Override
     public Block block(int block) throws IOException {
         Revisions times = revisions();
-        return section(FIRST_BLOCK + 2 * block + 1, bytes -> BlockCodec.decode(bytes, times));
+        int section = FIRST_BLOCK + 2 * block + 1;
+        byte[] coded = section(section, bytes -> bytes);
+        if (coded.length > 0 && BlockCodec.version(coded) == 1) {
+            checkHashesOnce();
+        }
+        return parse(coded, "rows of block " + block, bytes -> BlockCodec.decode(bytes, times));
+    }
+
+    /** Rows in coding 1 may decode without an error and yet be wrong: see {@link #mayPredateReleases}. */
+    private synchronized void checkHashesOnce() throws IOException {
+        if (!hashesAsked) {
+            checkHashes();
+        }
     }
 
     /** Finds what a failing disk does. */
@@ -141,29 +183,55 @@ public final class SegmentFile implements Segment {
     }
 
     /** Finds what a forger does: works the hashes out anew, and compares them with the link's. */
-    public void checkHashes() throws IOException {
+    public synchronized void checkHashes() throws IOException {
         if (isStub()) {
             return;
         }
-        var hasher = new SegmentHasher(this);
-        if (!hasher.contents().equals(link.contents())) {
-            throw new DamageException(number, "is altered: its revisions or notices do not match their hash");
-        }
+        contents();
+        hashesAsked = true;
         try {
-            List<Hash> leaves = hasher.leaves();
-            var late = evidence().getRecords().getSlotsList();
-            // A record out of order, or for no unit, would be in no leaf.
-            boolean inLeaves = late.equals(late.stream()
-                    .filter(slot -> slot >= 0 && slot < leaves.size())
-                    .sorted()
-                    .toList());
-            if (inLeaves && new MerkleTree(leaves).root().equals(link.units())) {
-                return;
-            }
-        } catch (IndexOutOfBoundsException misfit) {
-            throw new DamageException(number, "is altered: its sections do not fit each other");
+            SegmentAudit.check(this, number);
+        } catch (DamageException damage) {
+            hashesAsked = false;
+            throw mayPredateReleases() ? new DamageException(number, PREDATES_RELEASES) : damage;
         }
-        throw new DamageException(number, "is altered: its units' rows do not match their hash");
+    }
+
+    /** Builds before the first release wrote other bytes under the number 1, and nothing else tells them apart. */
+    private boolean mayPredateReleases() throws IOException {
+        checkSums();
+        return blocks() > 0
+                && section(FIRST_BLOCK + 1, BlockCodec::version) == 1
+                && new SegmentHasher(this).contents().equals(link.contents());
+    }
+
+    /** Present in a copy that leaves out the owners. */
+    public Optional<Withholding> withholding() throws IOException {
+        return withholdsOwners() ? Optional.of(section(offsets.length - 2, Withholding::parseFrom)) : Optional.empty();
+    }
+
+    @Override
+    public boolean withholdsOwners() {
+        return !isStub() && (offsets.length - 1 - FIRST_BLOCK) % 2 == 1;
+    }
+
+    public void copyTo(OutputStream out) throws IOException {
+        checkSums();
+        source.copyTo(out);
+    }
+
+    /** The rows are copied as they are coded. */
+    public byte[] withoutOwners(Withholding withholding) throws IOException {
+        List<byte[]> sections = new ArrayList<>();
+        for (int section = 0; section < FIRST_BLOCK + 2 * blocks(); section++) {
+            sections.add(section(section, bytes -> bytes));
+        }
+        for (int block = 0; block < blocks(); block++) {
+            var units = Names.newBuilder().addAllUnits(names(block).getUnitsList());
+            sections.set(FIRST_BLOCK + 2 * block, Compression.pack(units.build().toByteArray()));
+        }
+        sections.add(withholding.toByteArray());
+        return assemble(link, sections);
     }
 
     private <T> T section(int section, Parser<T> parser) throws IOException {
@@ -179,25 +247,33 @@ public final class SegmentFile implements Segment {
     }
 
     private <T> T read(long offset, String name, Parser<T> parser) throws IOException {
-        try (var file = new RandomAccessFile(path.toFile(), "r")) {
-            var frame = ByteBuffer.allocate(MAGIC.length + FRAME_BYTES);
-            file.readFully(frame.array(), 0, MAGIC.length);
-            file.seek(offset);
-            file.readFully(frame.array(), MAGIC.length, FRAME_BYTES);
-            int length = frame.getInt(MAGIC.length);
-            if (!Arrays.equals(frame.array(), 0, MAGIC.length, MAGIC, 0, MAGIC.length) || length > file.length()) {
-                throw new IOException("the framing is wrong");
-            }
-            byte[] payload = new byte[length];
-            file.readFully(payload);
-            if (crc(payload) != frame.getInt(MAGIC.length + Integer.BYTES)) {
+        byte[] payload;
+        try {
+            var frame = ByteBuffer.wrap(source.read(offset, FRAME_BYTES));
+            int length = frame.getInt();
+            payload = source.read(offset + FRAME_BYTES, length);
+            if (payload.length != length || crc(payload) != frame.getInt()) {
                 throw new IOException("the checksum is wrong");
             }
+        } catch (IOException | RuntimeException problem) {
+            throw unreadable(name, problem);
+        }
+        return parse(payload, name, parser);
+    }
+
+    private <T> T parse(byte[] payload, String name, Parser<T> parser) throws DamageException {
+        try {
             return parser.parse(payload);
+        } catch (InputException notTheFilesFault) {
+            throw notTheFilesFault;
         } catch (IOException | RuntimeException problem) {
             // A decoder that is fed forged bytes may fail in any way.
-            throw new DamageException(number, "is altered or unreadable in its " + name + " (" + problem + ")");
+            throw unreadable(name, problem);
         }
+    }
+
+    private DamageException unreadable(String name, Exception problem) {
+        return new DamageException(number, "is altered or unreadable in its " + name + " (" + problem + ")");
     }
 
     private static long[] offsets(int tableOffset, byte[] table) {

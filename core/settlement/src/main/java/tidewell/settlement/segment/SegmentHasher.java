@@ -2,6 +2,8 @@ package tidewell.settlement.segment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -16,11 +18,19 @@ public final class SegmentHasher {
     private static final int BUFFER_BYTES = 16 << 10;
     private static final int COMMAND_BYTES = 33;
 
+    /**
+     * @param leaves by slot
+     * @param rows {@code rows_hash} in archive.proto
+     * @param handovers {@code handovers_hash} there
+     */
+    public record Digests(List<Hash> leaves, ByteString rows, ByteString handovers) {}
+
     private final Segment segment;
     private final Revisions revisions;
     private final Deliveries late;
     private final byte[] salt;
     private final MessageDigest digest = Hash.digest();
+    private final MessageDigest rowsDigest = Hash.digest();
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
     public SegmentHasher(Segment segment) throws IOException {
@@ -36,15 +46,32 @@ public final class SegmentHasher {
         return Hash.of(Hash.of(segment.contents().toByteArray()).bytes(), notices.toByteArray());
     }
 
-    /** By slot. */
-    public List<Hash> leaves() throws IOException {
+    /** Decodes every block. */
+    public Digests digests() throws IOException {
         var leaves = new ArrayList<Hash>();
+        var handovers = new ByteArrayOutputStream();
+        rowsDigest.reset();
         for (int index = 0; index < segment.blocks(); index++) {
-            Block block = segment.block(index);
             Names names = segment.names(index);
-            for (int unit = 0; unit < block.units(); unit++) {
-                leaves.add(leaf(index * Block.MAX_UNITS + unit, names, block, unit));
+            leaves.addAll(leaves(index, names, segment.block(index)));
+            if (names.getHandoversCount() > 0) {
+                handovers.write(ByteBuffer.allocate(Integer.BYTES).putInt(index).array());
+                names.toBuilder().clearUnits().clearOwners().clearRoot().build().writeDelimitedTo(handovers);
             }
+        }
+        return new Digests(
+                leaves,
+                ByteString.copyFrom(rowsDigest.digest()),
+                handovers.size() == 0
+                        ? ByteString.EMPTY
+                        : Hash.of(handovers.toByteArray()).toByteString());
+    }
+
+    /** Of one block. They mean nothing where the owners are withheld. */
+    public List<Hash> leaves(int index, Names names, Block block) {
+        var leaves = new ArrayList<Hash>();
+        for (int unit = 0; unit < block.units(); unit++) {
+            leaves.add(leaf(index * Block.MAX_UNITS + unit, names, block, unit));
         }
         return leaves;
     }
@@ -57,9 +84,16 @@ public final class SegmentHasher {
     }
 
     private Hash leaf(int slot, Names names, Block block, int unit) {
-        buffer.put(MerkleTree.LEAF).put(saltOf(slot).bytes());
-        text(names.getUnits(unit));
-        text(names.getOwners(unit));
+        var records = UnitRecords.of(late, slot);
+        byte[] unitSalt = saltOf(slot).bytes();
+        byte[] name = counted(names.getUnits(unit));
+        digest.update(MerkleTree.LEAF);
+        digest.update(unitSalt);
+        digest.update(name);
+        digest.update(counted(segment.withholdsOwners() ? "" : names.getOwners(unit)));
+        rowsDigest.update(name);
+        rowsDigest.update(buffer.putInt(records.to() - records.from()).flip());
+        buffer.clear();
         buffer.putInt(block.starts()[unit + 1] - block.starts()[unit]);
         for (int row = block.starts()[unit]; row < block.starts()[unit + 1]; row++) {
             int revision = block.revision()[row];
@@ -71,7 +105,6 @@ public final class SegmentHasher {
                     .putInt(block.deliveredWatts()[row])
                     .putInt(block.inForceMillis()[row]);
         }
-        var records = UnitRecords.of(late, slot);
         for (int i = records.from(); i < records.to(); i++) {
             room().putLong(late.getStamps(i))
                     .put(Block.report(late.getFirstSinceBoot(i)))
@@ -82,11 +115,12 @@ public final class SegmentHasher {
         return Hash.finish(digest);
     }
 
-    private void text(String text) {
+    private static byte[] counted(String text) {
         byte[] bytes = text.getBytes(UTF_8);
-        buffer.putInt(bytes.length);
-        drain();
-        digest.update(bytes);
+        return ByteBuffer.allocate(Integer.BYTES + bytes.length)
+                .putInt(bytes.length)
+                .put(bytes)
+                .array();
     }
 
     private ByteBuffer room() {
@@ -98,6 +132,7 @@ public final class SegmentHasher {
 
     private void drain() {
         digest.update(buffer.flip());
+        rowsDigest.update(buffer.rewind());
         buffer.clear();
     }
 }

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import tidewell.input.InputException;
 import tidewell.input.TableWriter;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
@@ -20,7 +22,7 @@ import tidewell.settlement.segment.Block;
 public final class OwnerStatement {
     private static final String HEADER = "pool,quarter,start,owner,requested_up_kwh,requested_down_kwh,"
             + "delivered_up_kwh,delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record,"
-            + "estimated_up_kwh,estimated_down_kwh";
+            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt";
 
     /** Times are summed over the owner's units. */
     private static final class Account {
@@ -32,6 +34,8 @@ public final class OwnerStatement {
         double shortWattMillis;
         long commands;
         long withoutRecord;
+        long impossible;
+        long timeInDoubt;
     }
 
     private final Map<String, Account> accounts = new HashMap<>();
@@ -49,7 +53,7 @@ public final class OwnerStatement {
             long fromMicros = quarters.fromMicros() + quarter * Quarters.MICROS;
             Scan scan = scanner.scan(Selection.period(fromMicros, fromMicros + Quarters.MICROS));
             var statement = new OwnerStatement(onlyOwner);
-            scan.slices(part -> statement.begin(part, part.selected(scan.selection())));
+            scan.slices(part -> statement.begin(part, part.selected()));
             String label = quarters.label(quarter);
             for (var entry : new TreeMap<>(statement.accounts).entrySet()) {
                 if (entry.getValue().commands > 0) {
@@ -73,28 +77,47 @@ public final class OwnerStatement {
                 .whole(account.commands)
                 .whole(account.withoutRecord);
         account.estimated.write(table);
-        table.endRow();
+        table.whole(account.impossible).whole(account.timeInDoubt).endRow();
     }
 
     private Scan.Visitor<Slice> begin(Part part, boolean[] selected) throws IOException {
+        if (part.segment().withholdsOwners()) {
+            throw new InputException(
+                    "these segments were fetched without their owners: fetch them with a viewer or admin identity");
+        }
         PoolSettings settings = part.segment().contents().getSettings();
         var band = new Band(
                 settings.getBandPct() / 100,
                 Pools.bandWatts(settings, 0) / Math.max(1, part.segment().units()));
         return slice -> {
-            for (int unit = 0; unit < slice.block().units(); unit++) {
-                String owner = slice.owner(unit);
-                if (onlyOwner.map(owner::equals).orElse(true)) {
-                    Account account = accounts.computeIfAbsent(owner, _ -> new Account());
-                    add(account, slice.block(), unit, selected, band);
+            slice.dropImpossible();
+            for (int index = 0; index < slice.block().units(); index++) {
+                int unit = index;
+                IntFunction<Optional<Account>> accountOf = row ->
+                        selected[slice.block().revision()[row]] ? account(slice.owner(unit, row)) : Optional.empty();
+                boolean wanted = false;
+                for (int row = slice.block().starts()[unit]; row < slice.block().starts()[unit + 1]; row++) {
+                    Optional<Account> account = accountOf.apply(row);
+                    if (account.isPresent()) {
+                        add(account.get(), slice, unit, row, band);
+                        wanted = true;
+                    }
+                }
+                if (wanted) {
                     RunOn.estimate(
                             slice,
                             unit,
                             (row, wattMillis) ->
-                                    account.estimated.add(selected[slice.block().revision()[row]] ? wattMillis : 0));
+                                    accountOf.apply(row).ifPresent(account -> account.estimated.add(wattMillis)));
                 }
             }
         };
+    }
+
+    private Optional<Account> account(String owner) {
+        return onlyOwner.isEmpty() || onlyOwner.get().equals(owner)
+                ? Optional.of(accounts.computeIfAbsent(owner, _ -> new Account()))
+                : Optional.empty();
     }
 
     /** The pool's band, with its floor shared equally among the units. */
@@ -108,23 +131,23 @@ public final class OwnerStatement {
         }
     }
 
-    private static void add(Account account, Block block, int unit, boolean[] selected, Band band) {
+    private static void add(Account account, Slice slice, int unit, int row, Band band) {
+        Block block = slice.block();
         int first = block.starts()[unit];
-        for (int row = first; row < block.starts()[unit + 1]; row++) {
-            if (!selected[block.revision()[row]]) {
-                continue;
-            }
-            account.commands++;
-            account.withoutRecord += block.report()[row] == Block.NO_RECORD ? 1 : 0;
-            int watts = block.deliveredWatts()[row];
-            long millis = Integer.toUnsignedLong(block.inForceMillis()[row]);
-            Corridor corridor =
-                    band.between(block.setpointWatts()[Math.max(first, row - 1)], block.setpointWatts()[row]);
-            account.requested.add(block.setpointWatts()[row] * millis);
-            account.delivered.add(watts * millis);
-            account.requestedMillis += millis;
-            account.inBandMillis += corridor.contains(watts) ? millis : 0;
-            account.shortWattMillis += corridor.shortWatts(watts) * (double) millis;
+        account.commands++;
+        account.timeInDoubt += slice.revisions().timeInDoubt(block.revision()[row]) ? 1 : 0;
+        if (slice.impossible(row).isPresent()) {
+            account.impossible++;
+        } else if (block.report()[row] == Block.NO_RECORD) {
+            account.withoutRecord++;
         }
+        int watts = block.deliveredWatts()[row];
+        long millis = Integer.toUnsignedLong(block.inForceMillis()[row]);
+        Corridor corridor = band.between(block.setpointWatts()[Math.max(first, row - 1)], block.setpointWatts()[row]);
+        account.requested.add(block.setpointWatts()[row] * millis);
+        account.delivered.add(watts * millis);
+        account.requestedMillis += millis;
+        account.inBandMillis += corridor.contains(watts) ? millis : 0;
+        account.shortWattMillis += corridor.shortWatts(watts) * (double) millis;
     }
 }

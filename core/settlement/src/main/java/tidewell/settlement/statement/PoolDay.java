@@ -13,6 +13,7 @@ import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.Revisions;
 
 /**
  * What a pool was asked for and delivered over a day, and over a quarter-hour on each side, which the scores look
@@ -44,6 +45,8 @@ final class PoolDay {
     final long[] commands;
 
     final long[] withoutRecord;
+    final long[] impossible;
+    final long[] timeInDoubt;
 
     private final Map<EpochInQuarter, Net> netByEpoch = new HashMap<>();
     private final PowerCurve.Builder power;
@@ -55,6 +58,8 @@ final class PoolDay {
         estimated = Stream.generate(Energy::new).limit(quarters).toList();
         commands = new long[quarters];
         withoutRecord = new long[quarters];
+        impossible = new long[quarters];
+        timeInDoubt = new long[quarters];
         power = new PowerCurve.Builder(seconds());
     }
 
@@ -113,7 +118,7 @@ final class PoolDay {
 
     private Scan.Visitor<Slice> begin(Part part) throws IOException {
         var segment = part.segment();
-        boolean[] selected = part.selected(selection());
+        boolean[] selected = part.selected();
         int[] startTick = new int[selected.length];
         Net[] nets = new Net[selected.length];
         for (int i = 0; i < selected.length; i++) {
@@ -121,18 +126,22 @@ final class PoolDay {
             startTick[i] = selected[i] ? (int) ((revision.getProposedUs() - fromMicros) / PowerCurve.TICK_MICROS) : -1;
             nets[i] = netByEpoch.computeIfAbsent(
                     new EpochInQuarter(revision.getEpoch(), quarterOf(startTick[i])), _ -> new Net());
+            if (selected[i] && segment.revisions().timeInDoubt(i)) {
+                timeInDoubt[quarterOf(startTick[i])]++;
+            }
             if (revision.getRevision() == 0) {
                 request(revision, segment.contents().getSettings());
             }
         }
         power.grow(segment.blocks() * Block.MAX_UNITS);
         return slice -> {
+            slice.dropImpossible();
             RunOn.Estimates runOn = (row, wattMillis) -> {
                 int revision = slice.block().revision()[row];
                 nets[revision].runOnWattMillis += selected[revision] ? wattMillis : 0;
             };
             for (int unit = 0; unit < slice.block().units(); unit++) {
-                add(slice.block(), unit, slice.slot(unit), startTick, nets);
+                add(slice, unit, startTick, nets);
                 RunOn.estimate(slice, unit, runOn);
             }
         };
@@ -146,15 +155,20 @@ final class PoolDay {
         long dueMicros = target.getDueUs();
         if (!requests.isEmpty()) {
             Request last = requests.removeLast();
-            dueMicros = Math.max(dueMicros, last.fromMicros());
+            // After a clock has gone back, the targets that follow must not all wait for the time that it showed.
+            boolean wentBack =
+                    dueMicros < last.fromMicros() - settings.getDeadlineMs() * 1_000L - Revisions.CLOCK_STEP_MICROS;
+            dueMicros = wentBack ? dueMicros : Math.max(dueMicros, last.fromMicros());
+            long endMicros = wentBack ? last.fromMicros() + settings.getPeriodMs() * 1_000L : dueMicros;
             requests.add(new Request(
-                    last.fromMicros(), Math.min(last.toMicros(), dueMicros), last.watts(), last.settings()));
+                    last.fromMicros(), Math.min(last.toMicros(), endMicros), last.watts(), last.settings()));
         }
         requests.add(
                 new Request(dueMicros, dueMicros + settings.getKeepTargetMs() * 1_000L, target.getTargetW(), settings));
     }
 
-    private void add(Block block, int unit, int slot, int[] startTick, Net[] nets) {
+    private void add(Slice slice, int unit, int[] startTick, Net[] nets) {
+        Block block = slice.block();
         for (int row = block.starts()[unit]; row < block.starts()[unit + 1]; row++) {
             int start = startTick[block.revision()[row]];
             if (start < 0) {
@@ -163,13 +177,13 @@ final class PoolDay {
             int quarter = quarterOf(start);
             commands[quarter]++;
             if (block.report()[row] == Block.NO_RECORD) {
-                withoutRecord[quarter]++;
+                (slice.impossible(row).isPresent() ? impossible : withoutRecord)[quarter]++;
                 continue;
             }
             int watts = block.deliveredWatts()[row];
             long millis = Integer.toUnsignedLong(block.inForceMillis()[row]);
             nets[block.revision()[row]].wattMillis += watts * millis;
-            power.add(slot, start, watts, millis);
+            power.add(slice.slot(unit), start, watts, millis);
         }
     }
 }

@@ -19,7 +19,7 @@ public final class PoolStatement {
             + "delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record,"
             + "pjm_accuracy,pjm_delay,pjm_precision,pjm_score,"
             + "de_in_channel_s,de_accepted_up_kwh,de_accepted_down_kwh,de_lacking_up_kwh,de_lacking_down_kwh,"
-            + "estimated_up_kwh,estimated_down_kwh";
+            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt";
     private static final long SECOND_MICROS = 1_000_000;
     private static final int PRODUCT_HOURS = 4;
     private static final double SCORE_DECIMALS = 1e4;
@@ -113,7 +113,7 @@ public final class PoolStatement {
                         1e6 * (double) seconds(quarter).mapToLong(t -> kw[t]).sum()));
             }
             day.estimated.get(quarter).write(table);
-            table.endRow();
+            table.whole(day.impossible[quarter]).whole(day.timeInDoubt[quarter]).endRow();
         }
         table.flush();
     }

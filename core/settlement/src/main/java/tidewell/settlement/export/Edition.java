@@ -1,0 +1,19 @@
+package tidewell.settlement.export;
+
+import java.util.List;
+
+/** The layout of an export's tables. Older ones are still written, so that their exports can be verified. */
+public enum Edition {
+    /** Its Parquet lacks the logical type of text. */
+    FIRST,
+    SECOND,
+    /** Adds the columns {@code impossible}, {@code shard}, {@code seq} and {@code repeat}. */
+    THIRD;
+
+    public static final Edition CURRENT = THIRD;
+
+    /** As {@code export.json} gives it. */
+    public int number() {
+        return List.of(values()).indexOf(this) + 1;
+    }
+}
