@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,12 +15,15 @@ import tidewell.input.FleetRow;
 import tidewell.input.InputException;
 import tidewell.input.TextFiles;
 import tidewell.input.Words;
+import tidewell.protocol.Owners;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.Unit.Standing;
 
 /** Enrols, changes, suspends, retires and moves units. A name is in service in one slot of one pool at most. */
 final class UnitEditor {
     private static final int MAX_POOL_SLOTS = 2_000_000;
+    /** A person who writes the present minute means now. */
+    private static final long JUST_PAST_MICROS = 60_000_000;
 
     /** Where the unit that a line of the request names is now. */
     private static final class Whereabouts {
@@ -178,6 +182,9 @@ final class UnitEditor {
             throw refusal(edit, "does not fit: a pool has at most " + MAX_POOL_SLOTS + " slots. Use another pool.");
         }
         var unit = merged(Unit.newBuilder().setName(edit.getName()).build(), edit);
+        unit = edit.getOwnerFromUs() > request.getAskedUs()
+                ? owned(unit.toBuilder().setOwner(edit.getFormerOwner()).build(), edit)
+                : unit.toBuilder().setOwner(edit.getOwner()).build();
         if (!restores(edit)) {
             checkRatings(unit, edit);
         }
@@ -199,7 +206,7 @@ final class UnitEditor {
 
     private UnitRow edited(String home, UnitRow row, UnitEdit edit) {
         String pool = row.hasTransfer() ? row.getTransfer().getPool() : home;
-        var unit = merged(inService(row), edit);
+        var unit = owned(merged(inService(row), edit), edit);
         if (Ratings.differ(inService(row), unit)) {
             checkRatings(unit, edit);
         }
@@ -246,9 +253,42 @@ final class UnitEditor {
                 .setCapacityWh(edit.hasCapacityWh() ? edit.getCapacityWh() : old.getCapacityWh())
                 .setMeterLagMs(edit.hasMeterLagMs() ? edit.getMeterLagMs() : old.getMeterLagMs())
                 .setCommandGapMs(edit.hasCommandGapMs() ? edit.getCommandGapMs() : old.getCommandGapMs())
-                .setOwner(edit.hasOwner() ? edit.getOwner() : old.getOwner())
                 .setStanding(edit.hasStanding() ? edit.getStanding() : old.getStanding())
                 .build();
+    }
+
+    /** What a unit has earned stays with the owner that it had then. */
+    private Unit owned(Unit unit, UnitEdit edit) {
+        long nowMicros = request.getAskedUs();
+        boolean planned = edit.getOwnerFromUs() > nowMicros;
+        if (planned && !edit.hasOwner() && !restores(edit)) {
+            throw refusal(edit, "has owner_from and no owner. Name the new owner too.");
+        }
+        if (!planned && (!edit.hasOwner() || edit.getOwner().equals(unit.getOwner()))) {
+            return unit;
+        }
+        if (edit.hasOwnerFromUs() && edit.getOwnerFromUs() < nowMicros - JUST_PAST_MICROS) {
+            throw refusal(
+                    edit,
+                    "has an owner_from that has passed, and the record is never rewritten. Leave it out to change the owner now, and settle the time between from the statements.");
+        }
+        Unit sold = Owners.handOver(unit, edit.getOwner(), edit.getOwnerFromUs(), nowMicros);
+        if (sold.getFormerOwnersList().stream()
+                        .filter(former -> former.getUntilUs() > nowMicros)
+                        .count()
+                > 1) {
+            throw refusal(
+                    edit,
+                    "has a change of owner still to come. Wait for that, or replace it with one at the same time or earlier.");
+        }
+        return sold;
+    }
+
+    private static String ownerFrom(Unit unit) {
+        return unit.getFormerOwnersCount() == 0
+                ? ""
+                : Instant.ofEpochSecond(unit.getFormerOwnersList().getLast().getUntilUs() / 1_000_000)
+                        .toString();
     }
 
     private void describe(String home, UnitRow before, UnitRow after) {
@@ -280,7 +320,8 @@ final class UnitEditor {
                 .note("capacity_kwh", old.getCapacityWh() / 1e3, unit.getCapacityWh() / 1e3)
                 .note("meter_lag_ms", old.getMeterLagMs(), unit.getMeterLagMs())
                 .note("command_gap_ms", old.getCommandGapMs(), unit.getCommandGapMs())
-                .note("owner", old.getOwner(), unit.getOwner());
+                .note("owner", old.getOwner(), unit.getOwner())
+                .note("owner_from", ownerFrom(old), ownerFrom(unit));
     }
 
     private void warnOfSockets() {

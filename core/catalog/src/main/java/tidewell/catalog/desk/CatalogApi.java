@@ -156,8 +156,10 @@ public final class CatalogApi {
                     source(request),
                     text(request, FleetRow.MAX_UPLOAD_BYTES),
                     bytes -> request.reserve(HEAP_BYTES_PER_ROW + (long) COPIES_OF_ROW * bytes));
-            var edits =
-                    sheet.edits().setAllowMoves(request.flag("move")).setAllowOddRatings(request.flag("odd_ratings"));
+            var edits = sheet.edits()
+                    .setAllowMoves(request.flag("move"))
+                    .setAllowOddRatings(request.flag("odd_ratings"))
+                    .setAskedUs(clock.wallMicros());
             return change(request, question().setUnits(edits), sheet.unread());
         } finally {
             uploads.release();

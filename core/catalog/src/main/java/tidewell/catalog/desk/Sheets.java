@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -20,6 +21,7 @@ import tidewell.catalog.wire.UnitEdits;
 import tidewell.input.FleetRow;
 import tidewell.input.Headings;
 import tidewell.input.InputException;
+import tidewell.input.Moments;
 import tidewell.input.PoolRow;
 import tidewell.input.Replicas;
 import tidewell.input.Table;
@@ -146,6 +148,12 @@ final class Sheets {
                 column -> millis(row, column, FleetRow.MAX_COMMAND_GAP_MILLIS),
                 edit::setCommandGapMs);
         given(row, "owner", column -> row.text(column).equals(NO_OWNER) ? "" : row.name(column), edit::setOwner);
+        given(row, "former_owner", row::name, edit::setFormerOwner);
+        given(
+                row,
+                "owner_from",
+                column -> Moments.read(row, column, Optional.empty()).toEpochMilli() * 1_000,
+                edit::setOwnerFromUs);
         given(
                 row,
                 "standing",

@@ -44,7 +44,7 @@ record UnitJson(
             "superseded",
             "meter_lag_ms",
             "command_gap_ms");
-    static final List<String> EDITABLE = COLUMNS.stream()
+    static final List<String> EDITABLE = Stream.concat(COLUMNS.stream(), Stream.of("owner_from", "former_owner"))
             .filter(column ->
                     !List.of("unit", "slot", "moving_to", "superseded").contains(column))
             .toList();

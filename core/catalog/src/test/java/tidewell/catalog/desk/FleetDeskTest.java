@@ -161,6 +161,20 @@ class FleetDeskTest extends DeskFixture {
     }
 
     @Test
+    void aChangeOfOwnerHasAnEffectiveTimeThatIsNotInThePast() throws IOException {
+        run("units", "apply", file(FLEET));
+        assertThat(run("units", "change", "u1", "owner=Ada")).contains("owner_from (none) -> 20");
+        String sale = file("unit,owner,owner_from\nu1,Bo,2099-01-01T00:00+01:00");
+        assertThat(run("units", "apply", sale)).contains("owner Ada -> Bo", "-> 2098-12-31T23:00:00Z");
+        assertThat(run("units", "apply", sale)).isEqualTo("1 unchanged\n");
+        assertThat(run("units", "change", "u1", "owner=Cy", "owner_from=2099-02-01T00:00Z"))
+                .contains("refused", "still to come");
+        assertThat(run("units", "change", "u2", "owner=Cy", "owner_from=2020-02-01T00:00Z"))
+                .contains("refused", "has passed");
+        assertThat(run("units", "change", "u2", "owner_from=2099-02-01T00:00Z")).contains("refused", "no owner");
+    }
+
+    @Test
     void aUnitIsSuspendedChangedResumedAndRetired() throws IOException {
         run("units", "apply", file(FLEET));
         assertThat(run("units", "suspend", "u1", "u2")).endsWith("2 suspended\n");

@@ -3,14 +3,17 @@ package tidewell.settlement.export;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
 import tidewell.input.TableWriter;
 import tidewell.input.Words;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.FormerOwner;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Slice;
+import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.wire.Revision;
@@ -108,7 +111,7 @@ public final class CsvExport {
     public static void units(String pool, List<Unit> bySlot, OutputStream out) {
         var table = TableWriter.to(
                 out,
-                "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms");
+                "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms,former_owner,owner_from");
         for (Unit unit : bySlot) {
             table.text(unit.getName());
             table.text(pool).text(unit.getMaker()).text(unit.getDirect() ? "direct" : "cloud");
@@ -118,7 +121,13 @@ public final class CsvExport {
             table.text(unit.getOwner()).text(Words.of(unit.getStanding()));
             // The name of a retired slot may be in service in another.
             table.text(Boolean.toString(unit.getStanding() == Unit.Standing.RETIRED));
-            table.whole(unit.getMeterLagMs()).whole(unit.getCommandGapMs()).endRow();
+            table.whole(unit.getMeterLagMs()).whole(unit.getCommandGapMs());
+            Optional<FormerOwner> former =
+                    unit.getFormerOwnersList().reversed().stream().findFirst();
+            table.text(former.map(FormerOwner::getOwner).orElse(""));
+            table.text(former.map(last -> Times.text(last.getUntilUs() / 1_000_000 * 1_000_000))
+                            .orElse(""))
+                    .endRow();
         }
         table.flush();
     }
