@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import tidewell.input.TextFiles;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.Share;
 import tidewell.scenario.SimulatorRun;
+import tidewell.scenario.Target;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -81,8 +83,11 @@ public final class Checker {
 
         TargetCheck targets = new TargetCheck(drill, journals, findings);
         targets.checkKept();
-        new MajorityCheck(drill, journals, new EventCheck(drill, journals, summary).run(), findings).run(summary);
-        List<Judged> pools = new PoolCheck(drill, journals, summary, targets.match()).run();
+        Map<Target, Offered> offered = targets.match();
+        var matchedEvents = new EventCheck(drill, journals, summary, offered.values()).run();
+        new MajorityCheck(drill, journals, new Reach(drill, journals, matchedEvents), findings).run(summary);
+        var suspects = new Suspects(drill, journals, matchedEvents);
+        List<Judged> pools = new PoolCheck(drill, journals, summary, offered, suspects).run();
 
         Result result = new Scores(pools).result(drill, journals, summary);
         write(history.resolve(RESULT), JSON.writerWithDefaultPrettyPrinter().writeValueAsString(result) + "\n");
@@ -104,7 +109,7 @@ public final class Checker {
         drill.clocks.simulators().requireAllOrNone("simulator", count, summary.findings);
         drill.clocks.nodes().requireAllOrNone("node", drill.scenario.nodes(), summary.findings);
         for (PoolSummary pool : summary.pools.values()) {
-            pool.lastApplied.forEach((token, use) -> UnitCheck.isFencedOut(pool, token, use, summary.findings));
+            pool.logs.forEach((shard, log) -> log.checkLastUses(shard, summary.findings));
         }
     }
 

@@ -3,6 +3,7 @@ package tidewell.checker;
 import static tidewell.checker.Rules.SECOND_MICROS;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -17,7 +18,7 @@ import tidewell.scenario.NodeSelector;
 import tidewell.scenario.UnitFault;
 
 /** Whether the scenario's events really happened: a drill that spared the cluster proves nothing. */
-record EventCheck(Drill drill, Journals journals, Summary summary) {
+record EventCheck(Drill drill, Journals journals, Summary summary, Collection<Offered> targets) {
     /** How far from its scheduled time an event may start. */
     static final double SLACK_SECONDS = 1;
 
@@ -33,6 +34,8 @@ record EventCheck(Drill drill, Journals journals, Summary summary) {
                             && event.fault() instanceof NodeFault.Partition cut
                             && cut.clients() != NodeFault.Clients.CUT) {
                         checkOffers(event, rows);
+                    } else if (!rows.isEmpty() && event.fault() instanceof NodeFault.Lag lag) {
+                        checkLag(event, lag, rows);
                     }
                 }
                 case Event.OnUnits event -> {
@@ -114,13 +117,39 @@ record EventCheck(Drill drill, Journals journals, Summary summary) {
         }
     }
 
+    /** While every majority of a pool spans a slow link, no target is accepted in much less than a round trip. */
+    private void checkLag(Event event, NodeFault.Lag lag, List<Fault> slow) {
+        double sinceMicros = slow.stream().mapToDouble(Fault::startMicros).max().orElseThrow() + Reach.GRACE_MICROS;
+        double untilMicros = slow.stream().mapToDouble(Fault::endMicros).min().orElseThrow() - Reach.GRACE_MICROS;
+        double leastMicros = 1_800 * lag.delayMillis() - 5_000;
+        for (Offered offer : targets) {
+            if (drill.scenario.replicas() > 1
+                    && sinceMicros <= offer.dueMicros()
+                    && offer.answeredMicros() <= Math.min(untilMicros, offer.dueMicros() + leastMicros)
+                    && !hasQuickMajority(offer.target().pool(), slow)) {
+                summary.findings.doubt(
+                        "lag",
+                        Offered.name(offer.target()) + " was accepted in less than the round trip of the "
+                                + name(event));
+            }
+        }
+    }
+
+    private boolean hasQuickMajority(String pool, List<Fault> slow) {
+        long quick = journals.replicas(pool).stream()
+                .filter(node -> slow.stream().noneMatch(row -> row.node() == node))
+                .count();
+        return 2 * quick > drill.scenario.replicas();
+    }
+
     /** The selected units must have refused old commands, and not just copies of fresh ones. */
     private void checkReplay(int index, Event event, UnitFault.Replay replay) {
         double now = drill.clock(event.atSeconds());
-        PoolSummary.Span unseen = new PoolSummary.Span(now, now);
+        LogSummary.Span unseen = new LogSummary.Span(now, now);
         boolean refusedOld = summary.pools.values().stream()
-                .flatMap(pool -> pool.refusedInReplay.getOrDefault(index, List.of()).stream()
-                        .map(revision -> pool.arrivals.getOrDefault(revision, unseen)))
+                .flatMap(pool -> pool.logs.values().stream())
+                .flatMap(log -> log.refusedInReplay.getOrDefault(index, List.of()).stream()
+                        .map(revision -> log.arrivals.getOrDefault(revision, unseen)))
                 .anyMatch(span -> span.firstMicros() <= now - replay.ageSeconds() * SECOND_MICROS / 2);
         if (!refusedOld) {
             summary.findings.doubt("replay", "no old command was refused in the " + name(event));

@@ -15,6 +15,8 @@ final class Findings {
         STRAY("files", "rows name a unit or pool that the fleet, or this part of it, does not"),
         FLOODED("rate", "units got over two commands a second for 10 s"),
         EARLY("latency", "applied before arriving"),
+        TOO_SOON("gap", "setpoints were changed within command_gap_ms"),
+        TWO_SHARDS("shards", "commands name another shard than the unit's last one of that epoch"),
         UNCOMMANDED("reports", "delivery records have no applied command"),
         REPEATED("reports", "delivery records are repeated"),
         OVERSIZED("reports", "delivery records exceed the unit's nameplate"),

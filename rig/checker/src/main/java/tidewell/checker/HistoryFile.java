@@ -104,9 +104,12 @@ final class HistoryFile {
 
     private void noteToken(int unit, Command command) {
         if (command.outcome() != Outcome.LOST && Double.isFinite(command.handledMicros())) {
-            summary.pool(drill.units.get(unit).nameplate().pool())
-                    .firstHeardMicros
-                    .merge(command.token(), drill.operatorMicros(unit, command.handledMicros()), Math::min);
+            PoolSummary pool = summary.pool(drill.units.get(unit).nameplate().pool());
+            double micros = drill.operatorMicros(unit, command.handledMicros());
+            pool.log(LogSummary.NO_SHARD).heard(command.token(), micros);
+            if (command.shard() != LogSummary.NO_SHARD) {
+                pool.log(command.shard()).heard(command.shardToken(), micros);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package tidewell.checker;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static tidewell.checker.Cell.real;
 import static tidewell.checker.Cell.whole;
 import static tidewell.checker.Cell.wholeOrNone;
@@ -8,13 +9,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import tidewell.input.InputException;
 import tidewell.input.Table;
 
 /** The small files of a history: what the operator, the drill and the cluster say happened. Times are wall-clock. */
 record Journals(
-        List<Attempt> attempts, List<Notice> notices, List<Fault> faults, List<Node> nodes, List<Exported> revisions) {
+        List<Attempt> attempts,
+        List<Notice> notices,
+        List<Fault> faults,
+        List<Node> nodes,
+        List<Exported> revisions,
+        List<Exported> shardRevisions) {
 
     record Attempt(
             String pool,
@@ -39,6 +46,7 @@ record Journals(
 
     record Exported(
             String pool,
+            int shard,
             Revision revision,
             long seq,
             double targetKw,
@@ -46,11 +54,17 @@ record Journals(
             double heldKw,
             double shortKw,
             long node,
-            double proposedMicros) {}
+            double proposedMicros) {
+        String name() {
+            return revision.of(LogSummary.name(pool, shard));
+        }
+    }
 
     /** A file that cannot be read is a doubt, and counts as empty. */
     static Journals read(Path history, Findings findings) {
         Folder folder = new Folder(history, findings);
+        Map<Boolean, List<Exported>> ofShards =
+                revisions(folder).stream().collect(partitioningBy(row -> row.shard != LogSummary.NO_SHARD));
         return new Journals(
                 attempts(folder),
                 folder.rows(
@@ -76,19 +90,28 @@ record Journals(
                                 wholeOrNone(row, "node"),
                                 List.of(row.text("pools", "").split("\\s+", -1)),
                                 real(row, "cpu_s"))),
-                folder.rows(
-                        "epochs",
-                        "pool epoch revision seq target_kw allocated_kw held_kw short_kw node proposed_us",
-                        row -> new Exported(
-                                row.text("pool", ""),
-                                new Revision(wholeOrNone(row, "epoch"), whole(row, "revision")),
-                                whole(row, "seq"),
-                                real(row, "target_kw"),
-                                real(row, "allocated_kw"),
-                                real(row, "held_kw"),
-                                real(row, "short_kw"),
-                                wholeOrNone(row, "node"),
-                                real(row, "proposed_us"))));
+                ofShards.getOrDefault(false, List.of()),
+                ofShards.getOrDefault(true, List.of()));
+    }
+
+    private static List<Exported> revisions(Folder folder) {
+        return folder.rows(
+                "epochs", "pool epoch revision seq target_kw allocated_kw held_kw short_kw node proposed_us", row -> {
+                    int shard = row.text("shard", "").isEmpty()
+                            ? LogSummary.NO_SHARD
+                            : (int) row.whole("shard", LogSummary.NO_SHARD, Integer.MAX_VALUE);
+                    return new Exported(
+                            row.text("pool", ""),
+                            shard,
+                            new Revision(wholeOrNone(row, "epoch"), whole(row, "revision")),
+                            shard == LogSummary.NO_SHARD ? whole(row, "seq") : wholeOrNone(row, "seq"),
+                            real(row, "target_kw"),
+                            real(row, "allocated_kw"),
+                            real(row, "held_kw"),
+                            real(row, "short_kw"),
+                            wholeOrNone(row, "node"),
+                            real(row, "proposed_us"));
+                });
     }
 
     private static List<Attempt> attempts(Folder folder) {
@@ -105,6 +128,14 @@ record Journals(
                         wholeOrNone(row, "node"),
                         row.text("answer", ""),
                         wholeOrNone(row, "epoch")));
+    }
+
+    /** The nodes that replicated a pool or {@code POOL/SHARD} at the first target. */
+    List<Long> replicas(String log) {
+        return nodes.stream()
+                .filter(node -> node.pools.contains(log))
+                .map(Node::id)
+                .toList();
     }
 
     private record Folder(Path path, Findings findings) {

@@ -1,15 +1,22 @@
 package tidewell.checker;
 
 import java.util.List;
+import tidewell.scenario.Event;
 
 /** One pool's power and targets, with all that is known about them. */
 record Judged(String pool, PowerTrace power, PoolScore score, List<Outcome> targets) {
     /**
      * @param noticeOwed revision 0 did not allocate it
      * @param inFault it was due between a fault's start and 10 s after its end
+     * @param suspects the events that could be behind it, if it was missed, with the likeliest first
      */
     record Outcome(
-            Offered offered, PoolScore.Verdict verdict, boolean noticeOwed, boolean inFault, double latencyMillis) {
+            Offered offered,
+            PoolScore.Verdict verdict,
+            boolean noticeOwed,
+            boolean inFault,
+            double latencyMillis,
+            List<Event> suspects) {
         boolean delivered() {
             return verdict.delivered(offered.accepted());
         }

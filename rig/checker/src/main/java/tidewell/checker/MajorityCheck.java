@@ -1,127 +1,154 @@
 package tidewell.checker;
 
-import static java.util.stream.Collectors.toSet;
+import static tidewell.checker.LogSummary.NO_SHARD;
+import static tidewell.checker.Rules.SECOND_MICROS;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import tidewell.checker.Journals.Attempt;
 import tidewell.checker.Journals.Exported;
-import tidewell.checker.Journals.Fault;
 
 /** Promise 5. */
 final class MajorityCheck {
-    /** Doubt about when a logged fault really began and ended. */
-    private static final double GRACE_MICROS = 50_000;
+    /** The longest that a shard may go on without its pool's majority. */
+    private static final int GRANT_SECONDS = 3;
 
     private final Drill drill;
     private final Journals journals;
-    private final IdentityHashMap<Fault, Integer> sides;
+    private final Reach reach;
     private final Findings findings;
-    private final Map<String, List<Long>> replicas = new TreeMap<>();
+    private final Map<String, List<Long>> replicas = new HashMap<>();
+    private final Map<String, Exported> exported = new HashMap<>();
 
-    /** The rows of one partition have the same number in {@code sides}. */
-    MajorityCheck(Drill drill, Journals journals, IdentityHashMap<Fault, Integer> sides, Findings findings) {
+    MajorityCheck(Drill drill, Journals journals, Reach reach, Findings findings) {
         this.drill = drill;
         this.journals = journals;
-        this.sides = sides;
+        this.reach = reach;
         this.findings = findings;
-        drill.scenario
-                .pools()
-                .forEach(pool -> replicas.put(
-                        pool.name(),
-                        journals.nodes().stream()
-                                .filter(node -> node.pools().contains(pool.name()))
-                                .map(Journals.Node::id)
-                                .toList()));
     }
 
     void run(Summary summary) {
-        checkNodeList();
-        for (Attempt attempt : journals.attempts()) {
-            if (attempt.accepted()
-                    && cutOff(attempt.pool(), attempt.sentMicros(), attempt.answeredMicros())
-                            .contains(attempt.node())) {
-                findings.breach(
-                        Promise.MAJORITY,
-                        "node " + attempt.node() + " accepted " + attempt.pool() + " seq " + attempt.seq()
-                                + " while cut off");
-            }
-        }
-        Map<String, Exported> exported = new HashMap<>();
-        journals.revisions().forEach(row -> exported.put(row.revision().of(row.pool()), row));
-        summary.pools.forEach((pool, sent) -> sent.arrivals.forEach(
-                (revision, span) -> checkSent(pool, revision.of(pool), span.firstMicros(), exported)));
+        checkNodeList(summary);
+        journals.attempts().forEach(this::checkAccepted);
+        journals.revisions().forEach(row -> exported.put(row.name(), row));
+        journals.shardRevisions().forEach(this::noteShardRevision);
+        summary.pools.forEach(this::checkPool);
     }
 
-    private void checkNodeList() {
+    private void checkNodeList(Summary summary) {
         if (journals.nodes().size() != drill.scenario.nodes()
                 || !journals.nodes().stream().allMatch(node -> node.cpuSeconds() > 0)) {
             findings.doubt("nodes", "nodes.csv does not give every node's CPU time");
         }
-        replicas.entrySet().stream()
-                .filter(pool -> pool.getValue().size() != drill.scenario.replicas())
+        Map<String, Integer> counts = new TreeMap<>();
+        drill.scenario
+                .pools()
+                .forEach(pool -> counts.put(pool.name(), replicasOf(pool.name()).size()));
+        summary.pools.forEach((pool, sent) -> sent.logs.forEach((shard, log) -> {
+            String name = LogSummary.name(pool, shard);
+            boolean bornInDrill = log.tookUnits && replicasOf(name).isEmpty();
+            if (!bornInDrill) {
+                counts.put(name, replicasOf(name).size());
+            }
+        }));
+        counts.entrySet().stream()
+                .filter(log -> log.getValue() != drill.scenario.replicas())
                 .findFirst()
-                .ifPresent(pool -> findings.doubt(
-                        "nodes", pool.getKey() + " does not have " + drill.scenario.replicas() + " replicas"));
+                .ifPresent(log -> findings.doubt(
+                        "nodes", log.getKey() + " does not have " + drill.scenario.replicas() + " replicas"));
     }
 
-    private void checkSent(String pool, String name, double sentMicros, Map<String, Exported> exported) {
-        Exported row = exported.get(name);
-        if (cutOff(pool, sentMicros - Rules.SECOND_MICROS, sentMicros).size() >= drill.scenario.nodes()) {
-            findings.breach(Promise.MAJORITY, name + " began over 1 s after every node had lost the majority");
-        } else if (row != null) {
-            double proposedMicros = drill.clocks.nodes().operatorMicros(row.node(), row.proposedMicros());
-            if (cutOff(pool, proposedMicros, sentMicros).contains(row.node())) {
-                findings.breach(
-                        Promise.MAJORITY, name + " was proposed and sent while node " + row.node() + " was cut off");
+    private void checkAccepted(Attempt attempt) {
+        if (attempt.accepted()
+                && cutOff(attempt.pool(), attempt.sentMicros(), attempt.answeredMicros())
+                        .contains(attempt.node())) {
+            breach("node " + attempt.node() + " accepted " + attempt.pool() + " seq " + attempt.seq()
+                    + " while cut off");
+        }
+    }
+
+    private void noteShardRevision(Exported row) {
+        if (exported.put(row.name(), row) != null) {
+            findings.doubt("revisions", row.name() + " is in epochs.csv twice");
+        } else if (row.node() == Cell.NONE || Double.isNaN(row.proposedMicros())) {
+            findings.doubt("revisions", row.name() + " does not say who proposed it, and when");
+        }
+    }
+
+    private void checkPool(String pool, PoolSummary sent) {
+        Map<Long, Double> beganMicros = new TreeMap<>();
+        sent.logs.forEach((shard, log) -> log.arrivals.forEach((revision, span) -> {
+            checkSent(LogSummary.name(pool, shard), revision, span.firstMicros());
+            if (shard != NO_SHARD) {
+                checkGranted(pool, LogSummary.name(pool, shard), revision, span.firstMicros());
+                beganMicros.merge(revision.epoch(), span.firstMicros(), Math::min);
             }
-        } else if (cutOff(pool, sentMicros, sentMicros).stream().anyMatch(replicasOf(pool)::contains)) {
-            findings.breach(Promise.MAJORITY, name + " was sent while a replica was cut off, and is not in epochs.csv");
+        }));
+        // Any command of a shard sends its pool's revision 0.
+        beganMicros.forEach((epoch, sentMicros) -> {
+            Exported row = exported.get(new Revision(epoch, 0).of(pool));
+            if (row != null) {
+                checkProposer(pool, row, sentMicros);
+            }
+        });
+    }
+
+    private void checkSent(String log, Revision revision, double sentMicros) {
+        String name = revision.of(log);
+        Exported row = exported.get(name);
+        if (cutOff(log, sentMicros - SECOND_MICROS, sentMicros).size() >= drill.scenario.nodes()) {
+            breach(name + " began over 1 s after every node had lost the majority");
+        } else if (row != null) {
+            checkProposer(log, row, sentMicros);
+        } else if (cutOff(log, sentMicros, sentMicros).stream().anyMatch(replicasOf(log)::contains)) {
+            breach(name + " was sent while a replica was cut off, and is not in epochs.csv");
         } else {
             findings.doubt("revisions", name + " was sent to units, but is not in epochs.csv");
         }
     }
 
-    /** The nodes that could not reach a majority of the pool's replicas at any time in the span. */
-    private Set<Long> cutOff(String pool, double sinceMicros, double untilMicros) {
-        List<Fault> faults = journals.faults().stream()
-                .filter(fault -> fault.node() != Cell.NONE
-                        && fault.startMicros() + GRACE_MICROS <= sinceMicros
-                        && untilMicros <= fault.endMicros() - GRACE_MICROS)
-                .toList();
-        List<Long> holders = replicasOf(pool);
-        if (faults.isEmpty() || holders.isEmpty()) {
-            return Set.of();
+    private void checkProposer(String log, Exported row, double sentMicros) {
+        if (cutOff(log, proposedMicros(row), sentMicros).contains(row.node())) {
+            breach(row.name() + " was proposed and sent while node " + row.node() + " was cut off");
         }
-        Set<Long> down = new HashSet<>();
-        Map<Long, Integer> side = new HashMap<>();
-        for (Fault fault : faults) {
-            if (fault.action().equals("partition")) {
-                side.put(fault.node(), sides.getOrDefault(fault, -1));
-            } else if (fault.action().equals("kill") || fault.action().equals("pause")) {
-                down.add(fault.node());
-            }
-        }
-        return LongStream.range(0, drill.scenario.nodes())
-                .boxed()
-                .filter(node -> down.contains(node)
-                        || 2
-                                        * holders.stream()
-                                                .filter(peer -> !down.contains(peer)
-                                                        && Objects.equals(side.get(peer), side.get(node)))
-                                                .count()
-                                <= holders.size())
-                .collect(toSet());
     }
 
-    private List<Long> replicasOf(String pool) {
-        return replicas.getOrDefault(pool, List.of());
+    /** What a shard needs of its pool's majority. */
+    private void checkGranted(String pool, String log, Revision revision, double sentMicros) {
+        String name = revision.of(log);
+        Exported row = exported.get(name);
+        Set<Long> withoutShard = cutOff(log, sentMicros - SECOND_MICROS, sentMicros);
+        Set<Long> withoutEither =
+                new HashSet<>(cutOff(pool, sentMicros - (GRANT_SECONDS + 1) * SECOND_MICROS, sentMicros));
+        withoutEither.addAll(withoutShard);
+        if (!exported.containsKey(new Revision(revision.epoch(), 0).of(pool))) {
+            breach(name + " was sent, but its pool has no such epoch");
+        } else if (row != null
+                && cutOff(pool, proposedMicros(row) - GRANT_SECONDS * SECOND_MICROS, sentMicros)
+                        .contains(row.node())) {
+            breach(name + " was proposed by a node that had been cut off from its pool for " + GRANT_SECONDS + " s");
+        } else if (withoutEither.size() >= drill.scenario.nodes() && withoutShard.size() < drill.scenario.nodes()) {
+            breach(name + " began over " + (GRANT_SECONDS + 1) + " s after the shard's majority had lost its pool's");
+        }
+    }
+
+    private double proposedMicros(Exported row) {
+        return drill.clocks.nodes().operatorMicros(row.node(), row.proposedMicros());
+    }
+
+    private Set<Long> cutOff(String log, double sinceMicros, double untilMicros) {
+        return reach.cutOff(replicasOf(log), sinceMicros, untilMicros);
+    }
+
+    private List<Long> replicasOf(String log) {
+        return replicas.computeIfAbsent(log, journals::replicas);
+    }
+
+    private void breach(String example) {
+        findings.breach(Promise.MAJORITY, example);
     }
 }

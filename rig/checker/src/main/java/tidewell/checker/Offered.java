@@ -1,23 +1,37 @@
 package tidewell.checker;
 
 import java.util.List;
+import java.util.Set;
 import tidewell.input.Numbers;
 import tidewell.scenario.Target;
 
 /**
  * A scenario's target, with what the operator heard about it. Its epoch is {@link Cell#NONE} unless it was accepted.
  */
-record Offered(Target target, double dueMicros, long epoch, double answeredMicros, List<Journals.Notice> notices) {
+record Offered(
+        Target target,
+        double dueMicros,
+        double allowedMicros,
+        long epoch,
+        double answeredMicros,
+        List<Journals.Notice> notices) {
     boolean accepted() {
         return epoch != Cell.NONE;
     }
 
     boolean warned() {
-        return warned("short") || warned("unconfirmed");
+        return warnedBetween(Double.NEGATIVE_INFINITY, dueMicros + allowedMicros);
+    }
+
+    boolean warnedBetween(double sinceMicros, double untilMicros) {
+        return notices.stream()
+                .anyMatch(notice -> Set.of("short", "unconfirmed").contains(notice.kind())
+                        && sinceMicros <= notice.receivedMicros()
+                        && notice.receivedMicros() <= untilMicros);
     }
 
     boolean warned(String kind) {
-        double deadline = dueMicros + (double) (Rules.DEADLINE_SECONDS * Rules.SECOND_MICROS);
+        double deadline = dueMicros + allowedMicros;
         return notices.stream().anyMatch(notice -> notice.kind().equals(kind) && notice.receivedMicros() <= deadline);
     }
 

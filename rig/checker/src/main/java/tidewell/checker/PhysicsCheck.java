@@ -22,6 +22,8 @@ final class PhysicsCheck {
     private final Drill drill;
     private final Summary summary;
     private final Map<String, Double> rampKwPerSecond;
+    /** What a pool's minimum powers and roundings may add to a move. */
+    private final Map<String, Double> jumpKw;
 
     PhysicsCheck(Drill drill, Summary summary) {
         this.drill = drill;
@@ -35,6 +37,12 @@ final class PhysicsCheck {
                                 / 1000.0
                                 * unit.rampPctPerSecond()
                                 / 100)));
+        jumpKw = drill.units.stream()
+                .collect(groupingBy(
+                        unit -> unit.nameplate().pool(),
+                        summingDouble(unit -> (unit.hardware().minWatts()
+                                        + Math.max(0, unit.hardware().stepWatts() - 1))
+                                / 1000)));
     }
 
     void checkFleet() {
@@ -111,9 +119,10 @@ final class PhysicsCheck {
         double fastest = 0;
         double atSeconds = 0;
         for (int i = 1; i < power.micros().length; i++) {
-            double speed = Math.abs(power.deliveredKw()[i] - power.deliveredKw()[i - 1])
-                    / (double) (power.micros()[i] - power.micros()[i - 1])
-                    * SECOND_MICROS;
+            double speed =
+                    (Math.abs(power.deliveredKw()[i] - power.deliveredKw()[i - 1]) - jumpKw.getOrDefault(pool, 0.0))
+                            / (double) (power.micros()[i] - power.micros()[i - 1])
+                            * SECOND_MICROS;
             if (speed > fastest && !mayJump(pool, power.micros()[i])) {
                 fastest = speed;
                 atSeconds = (double) power.micros()[i] / SECOND_MICROS;
@@ -138,7 +147,8 @@ final class PhysicsCheck {
         return drill.scenario.unitEvents().stream()
                 .anyMatch(event -> (event.fault() instanceof UnitFault.Trip
                                 || event.fault() instanceof UnitFault.Derate
-                                || event.fault() instanceof UnitFault.Drain)
+                                || event.fault() instanceof UnitFault.Drain
+                                || event.fault() instanceof UnitFault.Backup)
                         && event.units().coversPool(pool)
                         && Math.abs(micros - Rules.micros(event.atSeconds()))
                                 <= Rules.micros(EventCheck.SLACK_SECONDS) + 2 * TICK_MICROS);

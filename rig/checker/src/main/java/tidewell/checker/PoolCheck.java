@@ -3,8 +3,11 @@ package tidewell.checker;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import tidewell.checker.Journals.Exported;
 import tidewell.input.Numbers;
 import tidewell.scenario.Target;
@@ -15,9 +18,11 @@ final class PoolCheck {
     private final Journals journals;
     private final Summary summary;
     private final Map<Target, Offered> offered;
+    private final Suspects suspects;
     private final Map<InPool, List<Exported>> firstRevisions;
 
-    PoolCheck(Drill drill, Journals journals, Summary summary, Map<Target, Offered> offered) {
+    PoolCheck(Drill drill, Journals journals, Summary summary, Map<Target, Offered> offered, Suspects suspects) {
+        this.suspects = suspects;
         this.drill = drill;
         this.journals = journals;
         this.summary = summary;
@@ -46,9 +51,39 @@ final class PoolCheck {
     }
 
     private Judged judge(String pool, List<Target> targets, PowerTrace power) {
-        PoolScore score = PoolScore.judge(drill.soldKw(pool), targets, power);
-        return new Judged(
-                pool, power, score, score.verdicts().stream().map(this::outcome).toList());
+        PoolScore score = PoolScore.judge(drill.soldKw(pool), drill.scenario.deadlineMillis(pool), targets, power);
+        List<Judged.Outcome> outcomes =
+                score.verdicts().stream().map(this::outcome).toList();
+        List<Offered> offers = outcomes.stream().map(Judged.Outcome::offered).toList();
+        score.lapses().forEach(lapse -> checkTold(pool, lapse, offers));
+        return new Judged(pool, power, score, outcomes);
+    }
+
+    /**
+     * The notice must name a target that was in force about then. A target that was not accepted tells as much, and a
+     * lapse that began in the warm-up may be told at any time since.
+     */
+    private void checkTold(String pool, PoolScore.Lapse lapse, List<Offered> offers) {
+        double allowedMicros = offers.getFirst().allowedMicros();
+        double startMicros = (double) (drill.zeroMicros + lapse.startMicros());
+        double scoredMicros = offers.getFirst().dueMicros() + Rules.WARM_UP_SECONDS * Rules.SECOND_MICROS;
+        double sinceMicros = startMicros - allowedMicros;
+        double untilMicros = Math.max(startMicros, scoredMicros) + allowedMicros;
+        if ((double) (drill.zeroMicros + lapse.endMicros()) <= untilMicros) {
+            return;
+        }
+        for (int i = 0; i < offers.size() && offers.get(i).dueMicros() <= untilMicros; i++) {
+            boolean near = i + 1 == offers.size() || offers.get(i + 1).dueMicros() >= sinceMicros;
+            if (near && (!offers.get(i).accepted() || offers.get(i).warnedBetween(sinceMicros, untilMicros))) {
+                return;
+            }
+        }
+        breach(String.format(
+                Locale.ROOT,
+                "%s was outside the corridor for %.1f s from %.1f s, with no notice in time",
+                pool,
+                (lapse.endMicros() - lapse.startMicros()) / 1e6,
+                lapse.startMicros() / 1e6));
     }
 
     private Judged.Outcome outcome(PoolScore.Verdict verdict) {
@@ -62,7 +97,8 @@ final class PoolCheck {
                 verdict,
                 checkAllocated(offer, verdict.bandKw()),
                 inFault,
-                latencyMillis(offer, verdict.reached()));
+                latencyMillis(offer, verdict),
+                verdict.delivered(offer.accepted()) ? List.of() : suspects.of(target));
         if (outcome.silentMiss()) {
             breach(Offered.name(target) + " was a silent miss");
         }
@@ -85,14 +121,20 @@ final class PoolCheck {
         return owed;
     }
 
-    /** Timed by the lowest revision that was sent. A target that was reached with no command is timed to its answer. */
-    private double latencyMillis(Offered offer, boolean reached) {
-        var lowest =
-                summary.pool(offer.target().pool()).arrivals.ceilingEntry(new Revision(offer.epoch(), Long.MIN_VALUE));
-        double unsent = reached ? offer.answeredMicros() : Double.POSITIVE_INFINITY;
-        double doneMicros = lowest != null && lowest.getKey().epoch() == offer.epoch()
-                ? lowest.getValue().lastMicros()
-                : unsent;
+    /** Timed by the lowest revision that was sent. A target that needed no move is timed to its answer. */
+    private double latencyMillis(Offered offer, PoolScore.Verdict verdict) {
+        PoolSummary pool = summary.pool(offer.target().pool());
+        NavigableMap<Long, Double> lastArrivalMicros = new TreeMap<>();
+        for (LogSummary log : pool.logs.values()) {
+            log.arrivals
+                    .subMap(new Revision(offer.epoch(), Long.MIN_VALUE), new Revision(offer.epoch(), Long.MAX_VALUE))
+                    .forEach((revision, span) ->
+                            lastArrivalMicros.merge(revision.number(), span.lastMicros(), Math::max));
+        }
+        var lowest = lastArrivalMicros.firstEntry();
+        boolean neededNoMove = verdict.metWhenDue() && !pool.epochsWithFirstCommands.contains(offer.epoch());
+        double unsentMicros = verdict.reached() ? offer.answeredMicros() : Double.POSITIVE_INFINITY;
+        double doneMicros = lowest == null || (lowest.getKey() > 0 && neededNoMove) ? unsentMicros : lowest.getValue();
         return (doneMicros - offer.dueMicros()) / 1000;
     }
 

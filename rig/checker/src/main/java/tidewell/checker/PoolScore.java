@@ -1,6 +1,7 @@
 package tidewell.checker;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidewell.scenario.Target;
 
 /**
@@ -11,17 +12,40 @@ import tidewell.scenario.Target;
  * @param wantedKwSeconds the integral of |target in force|
  * @param overshoot the furthest beyond the corridor, away from zero, as a share of the target
  * @param outsideSeconds the longest unbroken time outside the corridor
+ * @param allOutsideSeconds all time outside the corridor, of {@code scoredSeconds}
+ * @param lapses each unbroken time outside the corridor, those of the warm-up included
+ * @param strayShare the furthest from the way down to zero after the last target, as a share of the sold power, or
+ *     null if the samples end before the pool has come to rest
  */
 public record PoolScore(
         List<Verdict> verdicts,
         double errorKwSeconds,
         double wantedKwSeconds,
         double overshoot,
-        double outsideSeconds) {
+        double outsideSeconds,
+        double allOutsideSeconds,
+        double scoredSeconds,
+        List<Lapse> lapses,
+        @Nullable Double strayShare) {
 
-    /** What power alone says of one target. It is {@code scored} unless it was due in the warm-up. */
+    /** In the scenario's time. */
+    public record Lapse(long startMicros, long endMicros) {}
+
+    /**
+     * What power alone says of one target. It is {@code scored} unless it was due in the warm-up.
+     *
+     * @param offKw power less the target when they were closest, if it was not reached. Otherwise the furthest that
+     *     power was above the corridor, or below it if negative.
+     */
     public record Verdict(
-            Target target, double bandKw, boolean scored, boolean reached, boolean inCorridor, boolean impossible) {
+            Target target,
+            double bandKw,
+            boolean scored,
+            boolean reached,
+            boolean inCorridor,
+            boolean impossible,
+            boolean metWhenDue,
+            double offKw) {
         public boolean delivered(boolean accepted) {
             return accepted && reached && inCorridor;
         }

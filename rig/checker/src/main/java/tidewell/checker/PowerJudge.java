@@ -2,11 +2,15 @@ package tidewell.checker;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidewell.scenario.Target;
 
 /** Walks one pool's power millisecond by millisecond. Power that is not known is outside every corridor. */
 final class PowerJudge {
     private static final long WARM_UP_MILLIS = Rules.WARM_UP_SECONDS * 1000L;
+    private static final long NO_LAPSE = -1;
+    /** A pool whose last sample is within this share of its sold power has wound down. */
+    private static final double AT_REST_SHARE = 0.1;
 
     private final double soldKw;
     private final long deadlineMillis;
@@ -16,6 +20,9 @@ final class PowerJudge {
     /** From the first target. One more entry ends the last target's time in force. */
     private final long[] dueMillis;
 
+    private final List<PoolScore.Lapse> lapses = new ArrayList<>();
+    private long lapseStartMillis = NO_LAPSE;
+    private long allOutsideMillis;
     private double errorKwMillis;
     private double wantedKwMillis;
     private double overshoot;
@@ -23,6 +30,8 @@ final class PowerJudge {
     private long longestOutsideMillis;
 
     private record Corridor(double lowKw, double highKw) {}
+
+    private record Excursion(boolean happened, double furthestKw) {}
 
     PowerJudge(double soldKw, long deadlineMillis, List<Target> targets, PowerTrace power) {
         this.soldKw = soldKw;
@@ -45,15 +54,55 @@ final class PowerJudge {
             double bandKw = Rules.bandKw(soldKw, target.kw());
             boolean scored = target.atSeconds() >= targets.getFirst().atSeconds() + Rules.WARM_UP_SECONDS - 1e-6;
             boolean reached = reached(i, bandKw);
+            Excursion excursion = followCorridor(i);
             verdicts.add(new PoolScore.Verdict(
-                    target, bandKw, scored, reached, followCorridor(i), !reached && beyondFleet(i, bandKw)));
+                    target,
+                    bandKw,
+                    scored,
+                    reached,
+                    !excursion.happened,
+                    !reached && beyondFleet(i, bandKw),
+                    Math.abs(closestKw(i, 0)) <= bandKw,
+                    reached ? excursion.furthestKw : closestKw(i, deadlineMillis)));
         }
+        long endMillis = dueMillis[targets.size()];
+        noteLapse(endMillis, true);
         return new PoolScore(
                 List.copyOf(verdicts),
                 errorKwMillis / 1000,
                 wantedKwMillis / 1000,
                 overshoot,
-                longestOutsideMillis / 1000.0);
+                longestOutsideMillis / 1000.0,
+                allOutsideMillis / 1000.0,
+                Math.max(0, endMillis - WARM_UP_MILLIS) / 1000.0,
+                List.copyOf(lapses),
+                strayShare());
+    }
+
+    /** Power less the target, when they were closest within this time of its due time. NaN if power is not known. */
+    private double closestKw(int target, long withinMillis) {
+        PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
+        double closestKw = Double.NaN;
+        for (long ms = 0; ms <= withinMillis; ms++) {
+            double offKw = delivered.read(micros(dueMillis[target] + ms))
+                    - targets.get(target).kw();
+            closestKw = Double.isNaN(closestKw) || Math.abs(offKw) < Math.abs(closestKw) ? offKw : closestKw;
+        }
+        return closestKw;
+    }
+
+    private @Nullable Double strayShare() {
+        double lastKw = targets.getLast().kw();
+        long fromMicros = Rules.micros(targets.getLast().atSeconds()) + deadlineMillis * 1000;
+        double strayKw = 0;
+        double finalKw = Double.NaN;
+        for (int i = 0; i < power.micros().length; i++) {
+            if (power.micros()[i] > fromMicros) {
+                finalKw = power.deliveredKw()[i];
+                strayKw = Math.max(strayKw, Math.max(finalKw - Math.max(lastKw, 0), Math.min(lastKw, 0) - finalKw));
+            }
+        }
+        return Math.abs(finalKw) <= AT_REST_SHARE * soldKw ? strayKw / soldKw : null;
     }
 
     /** Power is continuous, so having been on both sides of the band means having been in it. */
@@ -80,8 +129,8 @@ final class PowerJudge {
         return beyond;
     }
 
-    /** Measures the time in which this target is in force, and says whether power kept to the corridor. */
-    private boolean followCorridor(int target) {
+    /** Measures the time in which this target is in force, and says whether power left the corridor. */
+    private Excursion followCorridor(int target) {
         int oldest = target;
         while (oldest > 0 && dueMillis[oldest] + deadlineMillis > dueMillis[target]) {
             oldest--;
@@ -89,6 +138,7 @@ final class PowerJudge {
         Corridor corridor = corridor(oldest, target);
         PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
         boolean always = true;
+        double furthestKw = 0;
         for (long ms = dueMillis[target]; ms < dueMillis[target + 1]; ms++) {
             while (dueMillis[oldest + 1] + deadlineMillis <= ms) {
                 oldest++;
@@ -97,11 +147,23 @@ final class PowerJudge {
             double kw = delivered.read(micros(ms));
             boolean inside = corridor.lowKw <= kw && kw <= corridor.highKw;
             always &= inside;
+            noteLapse(ms, inside);
+            double offKw = inside ? 0 : kw - Math.clamp(kw, corridor.lowKw, corridor.highKw);
+            furthestKw = Math.abs(offKw) > Math.abs(furthestKw) ? offKw : furthestKw;
             if (ms >= WARM_UP_MILLIS) {
                 measure(Double.isNaN(kw) ? 0 : kw, targets.get(target).kw(), corridor, inside);
             }
         }
-        return always;
+        return new Excursion(!always, furthestKw);
+    }
+
+    private void noteLapse(long millis, boolean inside) {
+        if (inside && lapseStartMillis != NO_LAPSE) {
+            lapses.add(new PoolScore.Lapse(micros(lapseStartMillis), micros(millis)));
+            lapseStartMillis = NO_LAPSE;
+        } else if (!inside && lapseStartMillis == NO_LAPSE) {
+            lapseStartMillis = millis;
+        }
     }
 
     private Corridor corridor(int oldest, int newest) {
@@ -120,6 +182,7 @@ final class PowerJudge {
         wantedKwMillis += Math.abs(wantedKw);
         outsideMillis = inside ? 0 : outsideMillis + 1;
         if (!inside) {
+            allOutsideMillis++;
             double beyondKw = Math.max(kw - Math.max(corridor.highKw, 0), Math.min(corridor.lowKw, 0) - kw);
             overshoot = Math.max(overshoot, beyondKw / Math.max(Math.abs(wantedKw), soldKw / 10));
             longestOutsideMillis = Math.max(longestOutsideMillis, outsideMillis);

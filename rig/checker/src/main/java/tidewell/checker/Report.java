@@ -3,6 +3,8 @@ package tidewell.checker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static tidewell.checker.Chart.escape;
+import static tidewell.checker.Html.seconds;
+import static tidewell.checker.Html.table;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +17,6 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tidewell.input.Numbers;
 import tidewell.input.Words;
 import tidewell.scenario.Event;
 import tidewell.scenario.NodeSelector;
@@ -23,7 +24,6 @@ import tidewell.scenario.UnitSelector;
 
 /** Fills report.html: one file with no script, which fetches nothing. */
 record Report(Drill drill, Result result, List<Judged> pools, Map<String, List<Summary.TracePoint>> traces) {
-    private static final int MAX_MISSES_LISTED = 200;
     private static final Pattern SLOT = Pattern.compile("\\{\\{(\\w+)}}");
 
     String html() {
@@ -50,7 +50,7 @@ record Report(Drill drill, Result result, List<Judged> pools, Map<String, List<S
                                         .map(this::fault)
                                         .toList()),
                 "pools", pools.stream().map(pool -> pool(pool, plots)).collect(joining("\n")),
-                "misses", misses(),
+                "misses", new Misses(pools, this::name).html(),
                 "traces",
                         traces.entrySet().stream()
                                 .map(unit -> plots.trace(unit.getKey(), unit.getValue()))
@@ -111,8 +111,12 @@ record Report(Drill drill, Result result, List<Judged> pools, Map<String, List<S
                         .collect(joining()) + "</td></tr>";
     }
 
-    private Stream<String> fault(Event event) {
-        String hits = switch (event) {
+    private String name(Event event) {
+        return event.action() + " at " + seconds(event.atSeconds()) + " (" + hits(event) + ")";
+    }
+
+    private String hits(Event event) {
+        return switch (event) {
             case Event.OnUnits onUnits -> describe(onUnits.units());
             case Event.OnNodes onNodes ->
                 switch (onNodes.node()) {
@@ -121,11 +125,14 @@ record Report(Drill drill, Result result, List<Judged> pools, Map<String, List<S
                     case NodeSelector.CoordinatorOf(String pool) -> "the coordinator of " + pool;
                 };
         };
+    }
+
+    private Stream<String> fault(Event event) {
         return Stream.of(
                 seconds(event.atSeconds()),
                 event.forSeconds() == 0 ? "" : seconds(drill.endSeconds(event)),
                 event.action(),
-                hits);
+                hits(event));
     }
 
     private String describe(UnitSelector units) {
@@ -151,47 +158,6 @@ record Report(Drill drill, Result result, List<Judged> pools, Map<String, List<S
                 Wording.percent(result.deliveryRateByPool().get(pool.pool())),
                 plots.power(pool),
                 plots.error(pool));
-    }
-
-    private String misses() {
-        List<Judged.Outcome> misses = pools.stream()
-                .flatMap(pool -> pool.scored().stream())
-                .filter(target -> !target.delivered())
-                .toList();
-        List<Stream<String>> rows = misses.stream()
-                .limit(MAX_MISSES_LISTED)
-                .map(miss -> Stream.of(
-                        miss.verdict().target().pool(),
-                        seconds(miss.verdict().target().atSeconds()),
-                        Numbers.plain(miss.verdict().target().kw()) + " kW",
-                        miss.offered().accepted() ? Long.toString(miss.offered().epoch()) : "",
-                        miss.whyMissed(),
-                        miss.offered().notices().stream()
-                                .map(Journals.Notice::kind)
-                                .distinct()
-                                .collect(joining(", "))))
-                .toList();
-        return table(Stream.of("Pool", "Due", "Target", "Epoch", "Why", "Notices"), rows)
-                + (misses.size() > rows.size()
-                        ? "<p>And " + (misses.size() - rows.size()) + " more, listed in result.json.</p>"
-                        : "");
-    }
-
-    private static String table(Stream<String> headings, List<Stream<String>> rows) {
-        return rows.isEmpty()
-                ? "<p>None.</p>"
-                : rows.stream()
-                        .map(cells -> row("td", cells))
-                        .collect(joining("\n", "<table>" + row("th", headings), "</table>"));
-    }
-
-    private static String row(String tag, Stream<String> cells) {
-        return cells.map(cell -> "<" + tag + ">" + escape(cell) + "</" + tag + ">")
-                .collect(joining("", "<tr>", "</tr>"));
-    }
-
-    private static String seconds(double seconds) {
-        return String.format(Locale.ROOT, "%.1f s", seconds);
     }
 
     private static String template() {

@@ -22,6 +22,8 @@ public record Result(
         @Nullable Double energyError,
         double overshoot,
         @JsonProperty("time_to_cover_s") double timeToCoverSeconds,
+        @Nullable Double timeOutsideShare,
+        @Nullable Double strayPower,
         @JsonProperty("dispatch_p50_ms") @Nullable Double dispatchP50Ms,
         @JsonProperty("dispatch_p99_ms") @Nullable Double dispatchP99Ms,
 
@@ -32,7 +34,9 @@ public record Result(
         long silentMisses,
         long shortNotices,
         @Nullable Double needlessNoticeShare,
+        @Nullable Double noticeShare,
         @Nullable Double unitsPerCore,
+        @JsonProperty("commands_per_unit_s") @Nullable Double commandsPerUnitSecond,
         @Nullable Simulators simulators,
         @Nullable Offsets nodeClocks,
         @Nullable Offsets simulatorClocks,

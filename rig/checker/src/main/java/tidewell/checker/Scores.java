@@ -3,6 +3,7 @@ package tidewell.checker;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -50,6 +51,10 @@ final class Scores {
                         each(PoolScore::wantedKwSeconds).sum()),
                 each(PoolScore::overshoot).max().orElse(0),
                 each(PoolScore::outsideSeconds).max().orElse(0),
+                ratio(
+                        each(PoolScore::allOutsideSeconds).sum(),
+                        each(PoolScore::scoredSeconds).sum()),
+                strayShare(),
                 latencyMillis(50, _ -> true),
                 latencyMillis(99, _ -> true),
                 latencyMillis(99, target -> !target.inFault()),
@@ -58,11 +63,13 @@ final class Scores {
                 count(target -> target.offered().notices().stream()
                         .anyMatch(notice -> notice.kind().equals("short"))),
                 share(Outcome::delivered, target -> !target.offered().notices().isEmpty() && !target.noticeOwed()),
+                share(Outcome::delivered, target -> !target.offered().notices().isEmpty()),
                 ratio(
                         drill.units.size() * drill.targetsSeconds(),
                         journals.nodes().stream()
                                 .mapToDouble(Journals.Node::cpuSeconds)
                                 .sum()),
+                ratio((double) summary.sentCommands, drill.units.size() * drill.targetsSeconds()),
                 Result.Simulators.of(summary.simulators),
                 drill.clocks.nodes().offsets(),
                 drill.clocks.simulators().offsets(),
@@ -79,6 +86,14 @@ final class Scores {
                 verdict.reached(),
                 outcome.delivered(),
                 verdict.impossible());
+    }
+
+    /** Unknown if any pool's is, since that one may be the worst. */
+    private @Nullable Double strayShare() {
+        double worst = each(score -> Objects.requireNonNullElse(score.strayShare(), Double.NaN))
+                .max()
+                .orElse(0);
+        return Double.isNaN(worst) ? null : worst;
     }
 
     private @Nullable Double deliveryRate(Predicate<Outcome> among) {

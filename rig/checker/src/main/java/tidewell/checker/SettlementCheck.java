@@ -21,6 +21,9 @@ final class SettlementCheck {
                 breach.accept("settled twice");
             }
             compare(rows, breach);
+            if (revision.number() == 0 && !rows.settled().isEmpty()) {
+                into.pool(history.pool()).epochsWithFirstCommands.add(revision.epoch());
+            }
         });
     }
 

@@ -17,6 +17,9 @@ final class Summary {
     final List<SimulatorRun> simulators = new ArrayList<>();
 
     long commandedUnits;
+    /** Copies and replays do not count. */
+    long sentCommands;
+
     long appliedCommands;
     /** Applied sooner after arriving than the unit's simulated delay makes likely. */
     long hastyCommands;
@@ -39,6 +42,7 @@ final class Summary {
         other.traces.forEach((unit, points) -> points.forEach(point -> trace(unit, point)));
         simulators.addAll(other.simulators);
         commandedUnits += other.commandedUnits;
+        sentCommands += other.sentCommands;
         appliedCommands += other.appliedCommands;
         hastyCommands += other.hastyCommands;
     }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +31,7 @@ record TargetCheck(Drill drill, Journals journals, Findings findings) {
         Map<InPool, List<Notice>> notices =
                 journals.notices().stream().collect(groupingBy(notice -> new InPool(notice.pool(), notice.epoch())));
         Map<String, Long> lastSeq = new HashMap<>();
-        Map<Target, Offered> offered = new HashMap<>();
+        Map<Target, Offered> offered = new LinkedHashMap<>();
         for (Target target : drill.scenario.targets()) {
             List<Attempt> attempts = take(byMillis, target);
             List<Attempt> accepted = isSentAsWritten(target, attempts, lastSeq)
@@ -42,6 +43,7 @@ record TargetCheck(Drill drill, Journals journals, Findings findings) {
                     new Offered(
                             target,
                             drill.clock(target.atSeconds()),
+                            drill.scenario.deadlineMillis(target.pool()) * 1000.0,
                             epoch,
                             accepted.stream()
                                     .mapToDouble(Attempt::answeredMicros)

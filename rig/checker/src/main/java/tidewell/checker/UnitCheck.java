@@ -4,6 +4,7 @@ import static tidewell.checker.Rules.SECOND_MICROS;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidewell.checker.Findings.RowDoubt;
 import tidewell.checker.UnitHistory.Command;
@@ -20,6 +21,9 @@ final class UnitCheck {
     private static final double RATE_WINDOW_MICROS = 9.5 * SECOND_MICROS;
     private static final double MAX_IN_FORCE_MILLIS = 10_200;
     private static final double MAX_SHARE_OF_SWING = 1.1;
+    /** Allows for the drift of the clock by which a unit keeps its gap. */
+    private static final double LEAST_SHARE_OF_GAP = 0.99;
+
     private static final double HASTY_SHARE_OF_LATENCY = 0.7;
 
     private final Drill drill;
@@ -31,6 +35,10 @@ final class UnitCheck {
 
     private @Nullable Revision appliedRevision;
     private double appliedMicros;
+    private double appliedWatts;
+    private double changedMicros = Double.NEGATIVE_INFINITY;
+    private long lastEpoch = Cell.NONE;
+    private int lastShard;
 
     /** {@code tokens} knows when each token was first heard in this unit's pool. */
     UnitCheck(Drill drill, UnitHistory history, PoolSummary tokens, Summary into) {
@@ -51,10 +59,14 @@ final class UnitCheck {
             if (Double.isFinite(arrived)) {
                 arrivals[count++] = arrived;
                 double micros = drill.operatorMicros(history.number(), arrived);
-                pool.arrivals.merge(revision, new PoolSummary.Span(micros, micros), PoolSummary.Span::cover);
+                pool.log(entry.getValue().commands().getFirst().shard())
+                        .arrivals
+                        .merge(revision, new LogSummary.Span(micros, micros), LogSummary.Span::cover);
             }
             for (Command command : entry.getValue().commands()) {
+                checkShard(revision, command);
                 if (command.outcome() == Outcome.APPLIED) {
+                    checkGap(revision, command);
                     checkOrder(revision, command);
                     checkFence(revision, command);
                     checkDelay(revision, command);
@@ -64,6 +76,7 @@ final class UnitCheck {
             }
             checkRecords(revision, entry.getValue().recorded());
         }
+        summary.sentCommands += count;
         summary.commandedUnits += count > 0 ? 1 : 0;
         checkRate(Arrays.copyOf(arrivals, count));
     }
@@ -87,20 +100,53 @@ final class UnitCheck {
     }
 
     private void checkFence(Revision revision, Command command) {
-        PoolSummary.Use use = new PoolSummary.Use(
+        LogSummary.Use use = new LogSummary.Use(
                 drill.operatorMicros(history.number(), command.handledMicros()), history.name(), revision);
-        if (!isFencedOut(tokens, command.token(), use, summary.findings) && Double.isFinite(use.micros())) {
-            pool.lastApplied.merge(command.token(), use, PoolSummary.Use::later);
+        if (Double.isFinite(use.micros())) {
+            checkToken(LogSummary.NO_SHARD, command.token(), use);
+            if (command.shard() != LogSummary.NO_SHARD) {
+                checkToken(command.shard(), command.shardToken(), use);
+            }
         }
     }
 
-    /** Whether this use of a token came after a higher one was heard. If so, it is recorded as a breach. */
-    static boolean isFencedOut(PoolSummary pool, long token, PoolSummary.Use use, Findings findings) {
-        boolean fencedOut = use.micros() > pool.fencedOutMicros(token);
-        if (fencedOut) {
-            findings.breach(Promise.FENCED, use.revision().of(use.unit()) + ": applied under a fenced-out token");
+    private void checkToken(int shard, long token, LogSummary.Use use) {
+        if (!Objects.requireNonNull(tokens.logs.get(shard)).isFencedOut(shard, token, use, summary.findings)) {
+            pool.log(shard).applied(token, use);
         }
-        return fencedOut;
+    }
+
+    /** A unit may move, but its new shard starts in a later epoch. Its order of commands then fences the old one. */
+    private void checkShard(Revision revision, Command command) {
+        if (lastEpoch != Cell.NONE && command.shard() != lastShard) {
+            doubtIf(revision.epoch() == lastEpoch, RowDoubt.TWO_SHARDS, revision);
+            pool.log(command.shard()).tookUnits = true;
+        }
+        lastEpoch = revision.epoch();
+        lastShard = command.shard();
+    }
+
+    private void checkGap(Revision revision, Command command) {
+        if (command.setpointWatts() != appliedWatts && command.setpointWatts() != 0) {
+            double leastMicros =
+                    LEAST_SHARE_OF_GAP * 1000 * history.unit().nameplate().commandGapMillis();
+            doubtIf(
+                    leastMicros > 0
+                            && command.handledMicros() - changedMicros < leastMicros
+                            && !mayHaveRebooted(changedMicros, command.handledMicros()),
+                    RowDoubt.TOO_SOON,
+                    revision);
+            changedMicros = command.handledMicros();
+        }
+        appliedWatts = command.setpointWatts();
+    }
+
+    private boolean mayHaveRebooted(double sinceMicros, double untilMicros) {
+        return drill.scenario.unitEvents().stream()
+                .anyMatch(event -> event.fault() instanceof UnitFault.Trip
+                        && event.units().covers(history.unit().nameplate())
+                        && sinceMicros <= drill.clock(event.atSeconds() + EventCheck.SLACK_SECONDS)
+                        && untilMicros >= drill.clock(drill.endSeconds(event) - EventCheck.SLACK_SECONDS));
     }
 
     private void checkDelay(Revision revision, Command command) {
@@ -121,7 +167,7 @@ final class UnitCheck {
                     && events.get(i) instanceof Event.OnUnits event
                     && event.fault() instanceof UnitFault.Replay
                     && event.units().covers(history.unit().nameplate())) {
-                pool.refused(i, revision);
+                pool.log(command.shard()).refused(i, revision);
             }
         }
     }
@@ -132,18 +178,16 @@ final class UnitCheck {
         boolean applied = revision.equals(appliedRevision);
         for (int i = 0; i < records.size(); i++) {
             Delivery delivery = records.get(i);
-            boolean plausible = Math.abs(delivery.watts()) <= MAX_SHARE_OF_SWING * swingWatts;
+            double trueWatts = delivery.watts() / history.unit().hardware().meterGain();
+            boolean plausible = Math.abs(trueWatts) <= MAX_SHARE_OF_SWING * swingWatts;
             boolean brief = delivery.inForceMillis() <= MAX_IN_FORCE_MILLIS;
             doubtIf(!applied, RowDoubt.UNCOMMANDED, revision);
             doubtIf(i > 0, RowDoubt.REPEATED, revision);
             doubtIf(!plausible, RowDoubt.OVERSIZED, revision);
             doubtIf(!brief, RowDoubt.OVERLONG, revision);
-            if (applied && Double.isFinite(delivery.watts() + delivery.inForceMillis() + appliedMicros)) {
+            if (applied && Double.isFinite(trueWatts + delivery.inForceMillis() + appliedMicros)) {
                 stretches.spread(
-                        delivery.watts() / 1000,
-                        appliedMicros,
-                        delivery.inForceMillis() * 1000,
-                        pool.recordedKwSeconds);
+                        trueWatts / 1000, appliedMicros, delivery.inForceMillis() * 1000, pool.recordedKwSeconds);
             }
         }
     }

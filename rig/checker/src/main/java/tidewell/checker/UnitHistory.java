@@ -14,7 +14,14 @@ record UnitHistory(int number, SimUnit unit, SortedMap<Revision, Rows> revisions
         REFUSED
     }
 
-    record Command(long token, double setpointWatts, double arrivedMicros, double handledMicros, Outcome outcome) {}
+    record Command(
+            long token,
+            int shard,
+            long shardToken,
+            double setpointWatts,
+            double arrivedMicros,
+            double handledMicros,
+            Outcome outcome) {}
 
     record Delivery(double watts, double inForceMillis) {
         boolean isBlank() {

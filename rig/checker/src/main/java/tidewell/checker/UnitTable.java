@@ -15,7 +15,7 @@ import tidewell.input.Table;
  * numbers are always the unit, the epoch and the revision.
  */
 enum UnitTable {
-    COMMANDS("commands", "token setpoint_w arrived_us handled_us outcome") {
+    COMMANDS("commands", "token setpoint_w arrived_us handled_us outcome", 2) {
         @Override
         void packValues(Table row, long[] packed) {
             packed[3] = whole(row, "token");
@@ -27,6 +27,9 @@ enum UnitTable {
                 case "lost" -> 1;
                 default -> 2;
             };
+            packed[8] =
+                    row.has("shard") ? row.whole("shard", LogSummary.NO_SHARD, Integer.MAX_VALUE) : LogSummary.NO_SHARD;
+            packed[9] = row.has("shard_token") ? whole(row, "shard_token") : 0;
         }
 
         @Override
@@ -34,7 +37,7 @@ enum UnitTable {
             into.commands().add(command(packed));
         }
     },
-    REPORTS("reports", "delivered_w in_force_ms") {
+    REPORTS("reports", "delivered_w in_force_ms", 0) {
         @Override
         void packValues(Table row, long[] packed) {
             packed[3] = fixed(row, "delivered_w", FINE);
@@ -46,7 +49,7 @@ enum UnitTable {
             into.recorded().add(delivery(packed));
         }
     },
-    SETTLEMENT("settlement", "delivered_w in_force_ms setpoint_w") {
+    SETTLEMENT("settlement", "delivered_w in_force_ms setpoint_w", 0) {
         @Override
         void packValues(Table row, long[] packed) {
             REPORTS.packValues(row, packed);
@@ -66,8 +69,10 @@ enum UnitTable {
 
     final String folder;
     private final String valueColumns;
+    private final int optionalColumns;
 
-    UnitTable(String folder, String valueColumns) {
+    UnitTable(String folder, String valueColumns, int optionalColumns) {
+        this.optionalColumns = optionalColumns;
         this.folder = folder;
         this.valueColumns = valueColumns;
     }
@@ -82,7 +87,7 @@ enum UnitTable {
 
     /** The unit's number stands for its name and its pool. */
     long[] newRow() {
-        return new long[columns().size() - 1];
+        return new long[columns().size() - 1 + optionalColumns];
     }
 
     void pack(int unit, Table row, long[] packed) {
@@ -93,8 +98,14 @@ enum UnitTable {
     }
 
     static Command command(long[] packed) {
-        return new Command(packed[3], real(packed[4], FINE), real(packed[5], 1), real(packed[6], 1), OUTCOMES.get((int)
-                packed[7]));
+        return new Command(
+                packed[3],
+                (int) packed[8],
+                packed[9],
+                real(packed[4], FINE),
+                real(packed[5], 1),
+                real(packed[6], 1),
+                OUTCOMES.get((int) packed[7]));
     }
 
     private static Delivery delivery(long[] packed) {

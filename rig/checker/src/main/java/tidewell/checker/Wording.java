@@ -21,14 +21,18 @@ record Wording(Result result) {
         figures.put("Targets with a short notice", Long.toString(result.shortNotices()));
         figures.put("Impossible targets", Long.toString(result.impossibleTargets()));
         figures.put("Impossible, no short notice", Long.toString(result.impossibleWithoutShortNotice()));
+        figures.put("Delivered, with a notice", percent(result.noticeShare()));
         figures.put("Needless notices", percent(result.needlessNoticeShare()));
         figures.put("Energy error", percent(result.energyError()));
         figures.put("Overshoot", percent(result.overshoot()));
         figures.put("Time to cover", figure("%.1f s", result.timeToCoverSeconds()));
+        figures.put("Time outside the corridor", percent(result.timeOutsideShare()));
+        figures.put("Stray power", percent(result.strayPower()));
         figures.put("Dispatch latency, p50", figure("%,.0f ms", result.dispatchP50Ms()));
         figures.put("Dispatch p99, outside faults", figure("%,.0f ms", result.dispatchP99MsOutsideFaults()));
         figures.put("Dispatch p99, in faults", figure("%,.0f ms", result.dispatchP99MsInFaults()));
         figures.put("Units for each busy core", figure("%,.0f", result.unitsPerCore()));
+        figures.put("Commands a unit and second", figure("%.2f", result.commandsPerUnitSecond()));
         Result.Simulators simulators = result.simulators();
         if (simulators != null) {
             figures.put("Simulators' worst lag", figure("%,.0f ms", (double) simulators.worstLagMs()));

@@ -14,6 +14,7 @@ import static tidewell.checker.Promise.SETTLED;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -72,6 +73,36 @@ class CheckerTest {
                     h.add("notices", "p1", 3, "short", 100, at(8.001));
                 }),
                 damage(ACCOUNTED, "target at 12 s was a silent miss", h -> h.setPower("delivered_kw", 12, 16, 640)),
+                damage(ACCOUNTED, "outside the corridor for 6.2 s from 13.9 s", CheckerTest::loseHeldTarget),
+                damage(ACCOUNTED, "outside the corridor", h -> {
+                    loseHeldTarget(h);
+                    h.add("notices", "p1", 5, "short", 100, at(9.8));
+                    h.add("notices", "p1", 5, "short", 100, at(18));
+                    h.add("notices", "p1", 4, "short", 100, at(15));
+                }),
+                damage(FENCED, "fenced-out shard_token", h -> {
+                    h.shard();
+                    h.row("commands", 15).set("handled_us", at(28.2));
+                    h.add("commands", "u298", "p1", 2, 15, 0, 2500, at(28), at(28.1), "late", 0, 0, 6);
+                }),
+                damage(MAJORITY, "p1/0 epoch 12 revision 0 was proposed and sent while node 2", h -> {
+                    h.shard();
+                    h.shardRow(12).set("node", 2);
+                }),
+                damage(MAJORITY, "p1 epoch 12 revision 0 was proposed and sent while node 2", h -> {
+                    h.shard();
+                    h.row("epochs", 12).set("node", 2);
+                }),
+                damage(MAJORITY, "its pool has no such epoch", h -> {
+                    h.shard();
+                    h.remove("epochs", 3);
+                    h.row("operator", 3).set("answer", "unknown");
+                }),
+                damage(MAJORITY, "cut off from its pool for 3 s", h -> {
+                    strandShard(h);
+                    h.shardRow(13).set("node", 2);
+                }),
+                damage(MAJORITY, "after the shard's majority had lost its pool's", CheckerTest::strandShard),
                 damage(SETTLED, "epoch 3", h -> h.remove("settlement", 3)),
                 damage(SETTLED, "settled twice", h -> h.copy("settlement", 3)),
                 damage(SETTLED, "epoch 3", h -> h.row("settlement", 3).set("setpoint_w", 2101)),
@@ -181,6 +212,25 @@ class CheckerTest {
                         "energy",
                         "differ from power",
                         h -> h.rows("reports").forEach(row -> row.set("in_force_ms", 1700))),
+                damage("gap", "4200 setpoints were changed within", h -> h.hardware.put("command_gap_ms", 2_100)),
+                damage("energy", "differ from power", h -> h.hardware.put("sim_meter_gain", 1.15)),
+                damage("lag", "target at 6 s was accepted in less than", h -> addLag(h, 0, 1)),
+                damage("shards", "u0 epoch 3 revision 1", h -> {
+                    h.shard();
+                    h.copy("commands", 3).set("revision", 1).set("shard", 1);
+                }),
+                damage("nodes", "p1/1 does not have 3", h -> {
+                    h.shard();
+                    h.rows("nodes").getFirst().set("pools", "p1 p1/0");
+                }),
+                damage("revisions", "twice", h -> {
+                    h.shard();
+                    h.rows("epochs").add(h.shardRow(3));
+                }),
+                damage("revisions", "who proposed it", h -> {
+                    h.shard();
+                    h.shardRow(3).set("node", "");
+                }),
                 damage("ramp", "at 15.0 s", h -> h.setPower("delivered_kw", 15, 40, 1500)));
     }
 
@@ -212,6 +262,92 @@ class CheckerTest {
         });
         assertThat(results)
                 .allSatisfy(result -> assertThat(result.ok()).as(result.text()).isTrue());
+    }
+
+    static Stream<Arguments> allowed() {
+        return Stream.of(
+                damage("shards", "each with tokens of its own", h -> {
+                    h.shard();
+                    h.rows("commands").stream()
+                            .filter(row -> row.get("shard").equals("1"))
+                            .forEach(row -> row.set("shard_token", 9));
+                }),
+                damage("shards", "a unit moves to a new one", h -> {
+                    h.shard();
+                    h.row("commands", 15).set("shard", 2);
+                    h.copy("epochs", 15).set("shard", 2);
+                }),
+                damage("lag", "beside a quick majority", h -> addLag(h, 2)),
+                damage("gap", "kept", h -> h.hardware.put("command_gap_ms", 2_000)),
+                damage("gain", "in every record", h -> {
+                    h.hardware.put("sim_meter_gain", 1.15);
+                    Stream.concat(h.rows("reports").stream(), h.rows("settlement").stream())
+                            .forEach(row -> row.set("delivered_w", Math.round(1.15 * row.number("delivered_w"))));
+                }));
+    }
+
+    @ParameterizedTest(name = "{0}: {1}")
+    @MethodSource
+    void allowed(String subject, String how, Consumer<ModelHistory> change) throws IOException {
+        assertThat(wholeAndInParts(change))
+                .allSatisfy(result -> assertThat(result.ok()).as(result.text()).isTrue());
+    }
+
+    @Test
+    void aLapseThatIsToldInTimeIsNoBreach() throws IOException {
+        ModelHistory history = new ModelHistory(folder);
+        loseHeldTarget(history);
+        history.add("notices", "p1", 5, "short", 100, at(17.9));
+        Result result = history.check();
+
+        assertThat(result.verdict(ACCOUNTED).ok()).isTrue();
+        assertThat(result.timeOutsideShare()).isCloseTo(6.161 / 20, within(1e-4));
+    }
+
+    @Test
+    void strayPowerIsMeasuredOnlyOnceThePoolHasComeToRest() throws IOException {
+        ModelHistory history = new ModelHistory(folder);
+        for (int simulator = 0; simulator < 2; simulator++) {
+            history.add("power", at(32.1), "p1", 380, 750, 750, simulator);
+            history.add("power", at(32.2), "p1", -60, 750, 750, simulator);
+        }
+        assertThat(history.check().strayPower()).isNull();
+        history.add("power", at(32.3), "p1", 0, 750, 750, 0);
+        history.add("power", at(32.3), "p1", 0, 750, 750, 1);
+        assertThat(history.check().strayPower()).isEqualTo(0.12);
+    }
+
+    @Test
+    void aTargetThatNeededNoMoveIsTimedToItsAnswer() throws IOException {
+        ModelHistory history = new ModelHistory(folder);
+        for (String table : List.of("commands", "reports", "settlement")) {
+            history.rows(table).stream()
+                    .filter(row -> row.get("epoch").equals("7"))
+                    .forEach(row -> row.set("revision", 1).set("arrived_us", at(12.5)));
+        }
+        assertThat(history.check().dispatchP99Ms()).isEqualTo(12.99);
+        history.add("settlement", "p1", 7, 0, 1, "u0", 5, "", "");
+        assertThat(history.check().dispatchP99Ms())
+                .as("its first commands were lost")
+                .isEqualTo(500);
+        history.rows("settlement").removeLast();
+        history.setPower("delivered_kw", 12, 12, 640);
+        assertThat(history.check().dispatchP99Ms()).as("it was not yet met").isEqualTo(500);
+    }
+
+    @Test
+    void theReportOpensWithEachMissItsSizeAndItsFault() throws IOException {
+        ModelHistory history = new ModelHistory(folder);
+        history.setPower("delivered_kw", 22.5, 23, 600);
+        history.setPower("delivered_kw", 12, 16, 640);
+        history.check();
+
+        assertThat(Files.readString(folder.resolve(Checker.REPORT)))
+                .containsSubsequence(
+                        "4 of 10 targets were missed",
+                        "<td>-30.0 kW (4.5%)</td><td>not reached in time, with no notice in time</td><td>no fault</td>",
+                        "<td>-79.0 kW (11.0%)</td><td>reached, but power left the corridor</td><td>partition at 21.0 s (node 2)",
+                        "Delivery rate");
     }
 
     @Test
@@ -248,6 +384,8 @@ class CheckerTest {
         assertThat(result.impossibleWithoutShortNotice()).isEqualTo(1);
         assertThat(result.silentMisses()).isZero();
         assertThat(result.shortNotices()).isEqualTo(1);
+        assertThat(result.noticeShare()).isEqualTo(1.0 / 6);
+        assertThat(result.commandsPerUnitSecond()).isEqualTo(15.0 / 28);
         assertThat(result.deliveryRateInFaults()).isEqualTo(0.75);
         assertThat(result.dispatchP99Ms()).isInfinite();
     }
@@ -363,6 +501,23 @@ class CheckerTest {
 
     private Result merge() {
         return Checker.merge(Scenario.load(folder.resolve("scenario.yaml")), folder);
+    }
+
+    private static void loseHeldTarget(ModelHistory history) {
+        history.holdFifthTarget();
+        history.setPower("delivered_kw", 14, 20, 550);
+    }
+
+    /** Shard 0 has only node 2, which is cut off from the pool's majority from 19 s on. */
+    private static void strandShard(ModelHistory history) {
+        history.shard();
+        history.rows("nodes").subList(0, 2).forEach(row -> row.set("pools", "p1 p1/1"));
+        history.rows("events").getFirst().set("start_us", at(19));
+    }
+
+    private static void addLag(ModelHistory history, int... nodes) {
+        history.events.add("{at_s: 5, do: lag, node: " + Arrays.toString(nodes) + ", delay_ms: 100, for_s: 2}");
+        Arrays.stream(nodes).forEach(node -> history.add("events", "lag", node, "", at(5), at(7), ""));
     }
 
     private static void addReplay(ModelHistory history) {

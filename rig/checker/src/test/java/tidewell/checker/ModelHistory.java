@@ -30,17 +30,22 @@ final class ModelHistory {
             "notices", "pool,epoch,kind,kw,received_us",
             "events", "do,node,pool,start_us,end_us,detail",
             "nodes", "node,pools,cpu_s",
-            "epochs", "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us",
+            "epochs", "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,shard",
             "power", "t_us,pool,delivered_kw,up_kw,down_kw,simulator",
-            "commands", "unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome,simulator",
+            "commands",
+                    "unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome,simulator,shard,shard_token",
             "reports", "unit,pool,epoch,revision,delivered_w,in_force_ms,simulator",
             "settlement", "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms");
 
     final List<String> events = new ArrayList<>(List.of("{at_s: 21, do: partition, node: 2, for_s: 4}"));
 
+    /** More columns of the fleet, which are the same for every unit. */
+    final Map<String, Object> hardware = new LinkedHashMap<>();
+
     long lagMillis;
     long recordsWithoutReceipt;
 
+    private boolean holdsTarget;
     private final Path folder;
     private final Map<String, List<Row>> tables = new LinkedHashMap<>();
 
@@ -97,6 +102,39 @@ final class ModelHistory {
                 row.set("handled_us", (long) row.number("handled_us") + aheadMicros);
             }
         }
+    }
+
+    /** Gives the even units to shard 0 and the odd ones to shard 1. Each has the pool's replicas and leader. */
+    void shard() {
+        rows("commands")
+                .forEach(row -> row.set(
+                                "shard", Integer.parseInt(row.get("unit").substring(1)) % 2)
+                        .set("shard_token", 5));
+        for (int epoch = 1; epoch <= EPOCHS; epoch++) {
+            for (int shard = 0; shard < 2; shard++) {
+                copy("epochs", epoch).set("shard", shard).set("seq", "").set("target_kw", 1);
+            }
+        }
+        rows("nodes").forEach(row -> row.set("pools", "p1 p1/0 p1/1"));
+    }
+
+    /** Shard 0's revision. */
+    Row shardRow(int epoch) {
+        return rows("epochs").stream()
+                .filter(row ->
+                        row.get("epoch").equals("" + epoch) && row.get("shard").equals("0"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** From the target at 8 s on, the operator sends no other until the last, at 28 s. */
+    void holdFifthTarget() {
+        for (String table : List.of("operator", "epochs", "commands", "reports", "settlement")) {
+            String key = table.equals("operator") ? "seq" : "epoch";
+            rows(table).removeIf(row -> row.number(key) > 5 && row.number(key) < EPOCHS);
+        }
+        holdsTarget = true;
+        setPower("delivered_kw", 8.1, 28, targetKw(5));
     }
 
     private void dispatch(int epoch) {
@@ -216,12 +254,21 @@ final class ModelHistory {
 
     private Scenario writeScenario() throws IOException {
         StringBuilder fleet =
-                new StringBuilder("unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,sim_ramp_pct_s\n");
+                new StringBuilder("unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,sim_ramp_pct_s");
+        hardware.keySet().forEach(column -> fleet.append(",").append(column));
+        fleet.append("\n");
         for (int unit = 0; unit < UNITS; unit++) {
-            fleet.append("u").append(unit).append(",p1,m1,cloud,5,5,10,500\n");
+            fleet.append("u").append(unit).append(",p1,m1,cloud,5,5,10,500");
+            hardware.values().forEach(value -> fleet.append(",").append(value));
+            fleet.append("\n");
         }
         StringBuilder targets = new StringBuilder("at_s,pool,target_kw\n");
         for (int epoch = 1; epoch <= EPOCHS; epoch++) {
+            String seq = Integer.toString(epoch);
+            if (holdsTarget
+                    && rows("operator").stream().noneMatch(row -> row.get("seq").equals(seq))) {
+                continue;
+            }
             targets.append(2 * (epoch - 1))
                     .append(",p1,")
                     .append(targetKw(epoch))

@@ -120,7 +120,7 @@ public final class ClusterWatch implements AutoCloseable {
                         + nodes.get(node).address() + lastProblems.getOrDefault(node, ""));
     }
 
-    private boolean answers(int node) {
+    boolean answers(int node) {
         return sighting(node).isPresent();
     }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import tidewell.drill.support.Tasks;
 import tidewell.drill.support.WallClock;
 import tidewell.input.TableWriter;
@@ -30,18 +31,35 @@ final class Notices implements AutoCloseable {
     /** Nodes send a heartbeat. A stream without one may lead to a machine that has lost its power. */
     private static final Duration SILENCE_LIMIT = Duration.ofSeconds(3);
 
+    private static final long MISSED_HEARTBEAT_MICROS = 1_300_000;
+    /** In the node column. */
+    private static final int OPERATOR = -1;
+
     /** A shortfall that lasts, or comes back, is told again with a higher {@code repeat}. */
     private record Subject(String pool, long epoch, String kind, long repeat) {}
 
     private record Notice(Subject subject, double kw, long receivedMicros, int node, String cause) {}
 
     private final Map<Subject, Notice> heard = new ConcurrentHashMap<>();
+    private final AtomicLongArray heardMicros;
     private final Tasks tasks = Tasks.light("notices");
 
     Notices(List<NodeClient> nodes) {
+        heardMicros = new AtomicLongArray(nodes.size());
         for (int node = 0; node < nodes.size(); node++) {
             tasks.start(new Subscription(node, nodes.get(node))::keepUp);
         }
+    }
+
+    /** The operator's own word on a target that no node can speak of. Each {@code round} makes one notice at most. */
+    void doubt(String pool, long epoch, long round) {
+        var subject = new Subject(pool, epoch, "unconfirmed", -round);
+        heard.putIfAbsent(subject, new Notice(subject, Double.NaN, WallClock.nowMicros(), OPERATOR, "no_replica"));
+    }
+
+    /** Its stream has missed a heartbeat. */
+    boolean isSilent(int node) {
+        return WallClock.nowMicros() - heardMicros.get(node) > MISSED_HEARTBEAT_MICROS;
     }
 
     void write(Path file) {
@@ -98,6 +116,7 @@ final class Notices implements AutoCloseable {
                 var lines = new BufferedReader(new InputStreamReader(stream, UTF_8));
                 for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                     silentAtMicros.set(WallClock.after(SILENCE_LIMIT));
+                    heardMicros.set(node, WallClock.nowMicros());
                     if (line.startsWith("id:")) {
                         lastEventId = line.substring("id:".length()).strip();
                     } else if (line.startsWith("data:")) {

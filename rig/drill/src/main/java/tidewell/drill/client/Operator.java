@@ -32,6 +32,8 @@ public final class Operator implements AutoCloseable {
     private final ClusterWatch watch;
     private final Supplier<? extends Collection<Set<Integer>>> cutOffSides;
     private final Notices notices;
+    private final SilenceAlarm alarm;
+    private final Tasks lookout = Tasks.light("silence-alarm");
     private final Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
     private final Map<String, Long> acceptedSeqs = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable String> firstMistake = new AtomicReference<>();
@@ -44,6 +46,8 @@ public final class Operator implements AutoCloseable {
         this.watch = watch;
         this.cutOffSides = cutOffSides;
         notices = new Notices(nodes);
+        alarm = new SilenceAlarm(watch, notices);
+        lookout.start(alarm::keepWatch);
     }
 
     /** Returns when every attempt has ended. */
@@ -104,10 +108,12 @@ public final class Operator implements AutoCloseable {
         return answered;
     }
 
-    void record(Attempt attempt) {
+    synchronized void record(Attempt attempt) {
         attempts.add(attempt);
-        if (attempt.outcome() instanceof Attempt.Accepted) {
-            acceptedSeqs.merge(attempt.target().pool(), attempt.target().seq(), Math::max);
+        if (attempt.outcome() instanceof Attempt.Accepted(long epoch)
+                && attempt.target().seq() > newestAcceptedSeq(attempt.target().pool())) {
+            acceptedSeqs.put(attempt.target().pool(), attempt.target().seq());
+            alarm.accepted(attempt.target(), epoch);
         }
     }
 
@@ -129,6 +135,7 @@ public final class Operator implements AutoCloseable {
     @Override
     public void close() {
         tasks.close();
+        lookout.close();
         notices.close();
     }
 }

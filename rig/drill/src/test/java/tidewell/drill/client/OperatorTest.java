@@ -162,6 +162,26 @@ class OperatorTest {
     }
 
     @Test
+    void itRaisesANoticeOfItsOwnOnlyOnceEveryReplicaIsGone() throws Exception {
+        node(() -> ACCEPTED);
+        node(() -> ACCEPTED);
+        try (var watch = new ClusterWatch(clients);
+                var operator = new Operator(clients, watch, List::of)) {
+            DrillFailure.unlessSupplied(Duration.ofSeconds(20), watch::lackOfNodes);
+            operator.send(List.of(new Target(0, "p", 100)), WallClock.nowMicros());
+            servers.removeFirst().close();
+            Thread.sleep(2_000);
+            operator.writeHistory(history);
+            assertThat(rows("notices.csv", "kind", "epoch")).containsExactly("short 7");
+            servers.removeFirst().close();
+            while (!rows("notices.csv", "kind", "epoch").contains("unconfirmed 7")) {
+                Thread.sleep(100);
+                operator.writeHistory(history);
+            }
+        }
+    }
+
+    @Test
     void theSecondOperatorRepeatsAndContradictsAndObjectsWhenAConflictIsAccepted() throws Exception {
         node(() -> ACCEPTED);
         var targets = IntStream.range(0, 30)
