@@ -9,7 +9,8 @@ groups:
         annotations:
           summary: "{{ $labels.pool }} refuses targets. Run `tidewell status`, and bring its replicas back."
       - alert: PoolFallsShort
-        expr: max by (pool) (increase(tidewell_notices_total{kind="short"}[1m])) > 2
+        expr: max by (pool) (tidewell_pool_condition{condition="short"}) == 1
+        for: 10s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.pool }} is missing targets. Check silent units and charge."
@@ -52,7 +53,8 @@ groups:
         annotations:
           summary: "{{ $labels.pool }} could not hold what it sold for 45 minutes without its largest maker. Trade energy, or sell less."
       - alert: OperatorSilent
-        expr: min by (pool) (tidewell_pool_target_age_seconds) > 60
+        expr: min by (pool) (tidewell_pool_condition{condition="operator_silent"}) == 1
+        for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.pool }} has had no target for a minute. Check the operator's connection."

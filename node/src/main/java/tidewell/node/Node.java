@@ -151,7 +151,7 @@ public final class Node implements AutoCloseable {
         var selfCheck = new SelfCheck(parts);
         var targets = new Targets(parts.pools(), calls, clock, watchForStalls(), metrics::answered);
         new TargetRoute(whereabouts, targets).mount(router);
-        station.serve(new ClusterPlant(catalog, parts.pools(), premises.notices(), targets, calls, clock));
+        station.serve(new ClusterPlant(catalog, parts.pools(), targets, calls, clock));
         new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool)).mount(router);
         new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
         metrics.mount(router, selfCheck);

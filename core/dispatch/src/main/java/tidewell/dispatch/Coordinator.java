@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.Plan;
+import tidewell.protocol.Award;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
@@ -145,12 +146,13 @@ final class Coordinator {
                 .setOffBeatMs(offBeatMillis)
                 .setDeadlineMs(pool.getDeadlineMs())
                 .setOutdated(outdated);
+        long aimWatts = withinAward(allocation);
         Plan plan = new Plan(Setpoints.getDefaultInstance(), 0, 0, attempt.targetWatts());
         if (!outdated) {
-            parts.target().aim(allocation.getEpoch(), attempt.targetWatts(), attempt.latestDueMillis());
+            parts.target().aim(allocation.getEpoch(), aimWatts, attempt.latestDueMillis());
             plan = parts.planner().plan(world.nowMillis());
         }
-        if (propose(allocation, plan, attempt.dueMillis(), 0)) {
+        if (propose(allocation, plan, attempt.dueMillis(), allocation.getBeyondAwardW())) {
             proposed = attempt;
             proposedMillis = world.nowMillis();
             acceptedAny = true;
@@ -173,7 +175,7 @@ final class Coordinator {
             carryOn(revision, ageMillis);
             dueMillis = nowMillis;
         }
-        long aimWatts = Math.round(last.getTargetW() * TargetInForce.shareToFollow(pool, ageMillis));
+        long aimWatts = Math.round(withinAward(revision) * TargetInForce.shareToFollow(pool, ageMillis));
         if (aimWatts != last.getTargetW()) {
             watch.close(last.getEpoch(), nowMillis);
         }
@@ -191,6 +193,16 @@ final class Coordinator {
         if (plan.isPresent()) {
             propose(revision, plan.get(), dueMillis, last.getTargetW() - aimWatts);
         }
+    }
+
+    /** The part of its target that the pool follows now. The revision notes the rest. */
+    private long withinAward(Allocation.Builder revision) {
+        PoolSettings pool = state.settings();
+        long watts = pool.getLimitToAward()
+                ? Award.at(pool, world.clock().wallSeconds()).limit(revision.getTargetW())
+                : revision.getTargetW();
+        revision.setBeyondAwardW(revision.getTargetW() - watts);
+        return watts;
     }
 
     /** An epoch has only so many revisions. A target that outlasts them goes on as the next epoch. */

@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import java.util.Optional;
 import tidewell.planner.Outlook;
 import tidewell.planner.Planner;
 import tidewell.planner.Standing;
@@ -89,6 +90,10 @@ final class LapseWatch {
                     ? new Outlook.Shortfall(last.getTargetW(), cause)
                     : new Outlook.Unconfirmed(
                             last.getTargetW(), "this node has restarted, and cannot judge the target");
+        }
+        Optional<Outlook> cut = TargetInForce.beyondAward(last);
+        if (cut.isPresent()) {
+            return cut.get();
         }
         Standing standing = planner.standing(nowMillis);
         if (standing.insideMillis() != Standing.NEVER) {

@@ -183,7 +183,8 @@ public final class PoolReplica implements StateMachine {
                 feed.unitsWithUnstoredRecords(),
                 figures(nowMillis),
                 notices.trouble(),
-                target.hasRunOut(nowMillis)));
+                target.hasRunOut(nowMillis),
+                world.clock().wallSeconds()));
     }
 
     private Figures figures(long nowMillis) {

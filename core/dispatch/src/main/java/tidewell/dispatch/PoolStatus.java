@@ -2,7 +2,9 @@ package tidewell.dispatch;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import tidewell.planner.Figures;
+import tidewell.protocol.Award;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 
@@ -13,6 +15,7 @@ import tidewell.protocol.log.PoolSettings;
  * @param unstoredUnits units whose newest report holds records that are not yet in the log
  * @param trouble the shortfall or doubt that stands now, or that was told in the last few seconds
  * @param operatorSilent the last target has run out, so the pool is ramping to zero or at rest
+ * @param wallSeconds when it was taken
  */
 public record PoolStatus(
         PoolSettings settings,
@@ -29,4 +32,35 @@ public record PoolStatus(
         int unstoredUnits,
         Figures figures,
         Optional<Notice> trouble,
-        boolean operatorSilent) {}
+        boolean operatorSilent,
+        long wallSeconds) {
+
+    public Award award() {
+        return Award.at(settings, wallSeconds);
+    }
+
+    /** What is missing while the pool is short, signed like a target. */
+    public long shortWatts() {
+        return trouble.filter(notice -> notice.getKind() == Notice.Kind.SHORT)
+                .map(Notice::getWatts)
+                .orElse(0L);
+    }
+
+    /** Worst first, and never empty. */
+    public Set<Condition> conditions() {
+        return Condition.of(this);
+    }
+
+    /**
+     * Whether the pool could lose its worst failure domain and still hold the target in force, and every award that
+     * there is no longer time to trade energy for. It must also be quick enough for them.
+     *
+     * @param sign 1 for upward, -1 for downward
+     */
+    public boolean covered(int sign) {
+        Award ahead = Award.most(settings, wallSeconds, wallSeconds + Figures.COVER_MINUTES * 60L);
+        Figures.Direction way = sign > 0 ? figures.up() : figures.down();
+        return way.firmWatts() >= (operatorSilent ? 0 : sign * targetWatts)
+                && Math.min(way.lastingWatts(), way.inTimeWatts()) >= (sign > 0 ? ahead.upWatts() : ahead.downWatts());
+    }
+}

@@ -1,7 +1,9 @@
 package tidewell.dispatch;
 
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tidewell.planner.Outlook;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.PoolSettings;
@@ -27,7 +29,10 @@ final class TargetInForce {
     /** @param arrivedMillis when it reached this process, from a peer, the disk or a snapshot */
     void committed(Allocation allocation, long arrivedMillis) {
         Due dated = dating.of(allocation, arrivedMillis);
-        boolean known = due != null && due.isDated() && allocation.getEpoch() == newest.getEpoch();
+        boolean known = due != null
+                && due.isDated()
+                && allocation.getEpoch() == newest.getEpoch()
+                && allocation.getBeyondAwardW() == newest.getBeyondAwardW();
         due = due != null && allocation.getEpoch() == newest.getEpoch() ? due.narrowedBy(dated) : dated;
         newest = allocation.toBuilder().clearSetpoints().build();
         if (!known) {
@@ -46,7 +51,10 @@ final class TargetInForce {
     private void follow(Due since) {
         if (since.isDated() && !newest.getOutdated()) {
             double share = shareToFollow(state.settings(), newest.getKeptMs());
-            aim(newest.getEpoch(), Math.round(newest.getTargetW() * share), since.latestMillis());
+            aim(
+                    newest.getEpoch(),
+                    Math.round((newest.getTargetW() - newest.getBeyondAwardW()) * share),
+                    since.latestMillis());
         }
     }
 
@@ -81,6 +89,13 @@ final class TargetInForce {
         }
         double rampedMillis = (double) Math.ceilDiv(silentMillis, RAMP_STEP_MILLIS) * RAMP_STEP_MILLIS;
         return Math.max(0, 1 - rampedMillis / Math.max(1, pool.getRampDownMs()));
+    }
+
+    /** The planner knows only the part of a target that is followed, so it cannot judge one that is cut to the award. */
+    static Optional<Outlook> beyondAward(Allocation revision) {
+        return revision.getBeyondAwardW() == 0
+                ? Optional.empty()
+                : Optional.of(new Outlook.Shortfall(revision.getBeyondAwardW(), "the pool is limited to its award"));
     }
 
     /** Says whether the aim changed. */

@@ -144,7 +144,8 @@ final class Watch {
             return false;
         }
         Outlook outlook = committed
-                ? planner.outlook(first.getEpoch(), nowMillis, lastCall)
+                ? TargetInForce.beyondAward(first)
+                        .orElseGet(() -> planner.outlook(first.getEpoch(), nowMillis, lastCall))
                 : new Outlook.Unconfirmed(first.getTargetW(), OUT_OF_TOUCH);
         return speak(first, outlook, lastCall, role);
     }

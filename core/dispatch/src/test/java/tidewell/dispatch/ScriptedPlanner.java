@@ -103,7 +103,7 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public Figures figures(long nowMillis) {
-        var none = new Figures.Direction(0, 0, 0, false, 0, 0, 0);
+        var none = new Figures.Direction(0, 0, 0, 0, 0, 0, 0, 0);
         return new Figures(0, 0, 0, 0, 0, none, none, List.of());
     }
 }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import tidewell.planner.estimate.Maker;
+import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.TrackedUnit;
 
 /** Works out a pool's figures for the people who watch it. */
@@ -18,6 +19,7 @@ final class Census {
     private final Collection<Maker> makers;
     private final double nowSeconds;
     private final double listenedSeconds;
+    private final double deadlineSeconds;
     private final int[] answering;
     private final int[] silent;
     private final int[] setAside;
@@ -35,6 +37,7 @@ final class Census {
         private final Reserve coverTime;
         private final Reserve fourHours;
         private double usableWatts;
+        private double inTimeWatts;
         private double joules;
 
         Side(int sign, int makers) {
@@ -45,10 +48,15 @@ final class Census {
             fourHours = new Reserve(makers);
         }
 
-        void add(TrackedUnit unit, double dropoutChance) {
+        void add(TrackedUnit unit, double dropoutChance, double deadlineSeconds) {
             double watts = unit.usableWatts(sign);
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
+            Response response = unit.response;
+            double movingSeconds = deadlineSeconds - unit.link.latencySeconds() - response.deadSeconds();
+            inTimeWatts += watts > 0 && movingSeconds > 0
+                    ? Response.approach(0, watts, movingSeconds, response.tauSeconds(), response.rampWattsPerSecond())
+                    : 0;
             joules += unitJoules;
             now.add(unit.maker.number, watts, dropoutChance);
             quarterHour.add(unit.maker.number, Math.min(watts, unitJoules * (1 / QUARTER_HOUR_SECONDS)), dropoutChance);
@@ -56,20 +64,27 @@ final class Census {
             fourHours.add(unit.maker.number, Math.min(watts, unitJoules * (0.25 / HOUR_SECONDS)), dropoutChance);
         }
 
-        Figures.Direction figures(double targetWatts, long soldWatts) {
+        Figures.Direction figures(double targetWatts) {
             double usedWatts = Math.max(0, sign * targetWatts);
             return new Figures.Direction(
                     Math.round(usableWatts),
                     now.firmWatts(),
                     Math.round(Math.max(0, usableWatts - usedWatts)),
-                    now.firmWatts() >= Math.round(usedWatts) && coverTime.firmWatts() >= soldWatts,
+                    coverTime.firmWatts(),
+                    Math.round(inTimeWatts),
                     Math.round(joules / HOUR_SECONDS),
                     quarterHour.firmWatts(),
                     fourHours.firmWatts());
         }
     }
 
-    Census(List<TrackedUnit> units, Collection<Maker> makers, double nowSeconds, double listenedSeconds) {
+    Census(
+            List<TrackedUnit> units,
+            Collection<Maker> makers,
+            double nowSeconds,
+            double listenedSeconds,
+            double deadlineSeconds) {
+        this.deadlineSeconds = deadlineSeconds;
         this.makers = makers;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;
@@ -90,7 +105,7 @@ final class Census {
         return deliveredWatts;
     }
 
-    Figures figures(double heldWatts, double targetWatts, long soldWatts) {
+    Figures figures(double heldWatts, double targetWatts) {
         List<Figures.Maker> byMaker = makers.stream()
                 .map(maker -> new Figures.Maker(
                         maker.name, answering[maker.number], silent[maker.number], setAside[maker.number]))
@@ -103,8 +118,8 @@ final class Census {
                 Math.round(deliveredWatts),
                 Math.round(baselineWatts),
                 Math.round(heldWatts),
-                up.figures(targetWatts, soldWatts),
-                down.figures(targetWatts, soldWatts),
+                up.figures(targetWatts),
+                down.figures(targetWatts),
                 byMaker,
                 List.copyOf(suspects));
     }
@@ -129,8 +144,8 @@ final class Census {
             outOfReach++;
         } else {
             double chance = unit.link.trusted(nowSeconds) ? DROPOUT_CHANCE : PROBATION_DROPOUT_CHANCE;
-            up.add(unit, chance);
-            down.add(unit, chance);
+            up.add(unit, chance, deadlineSeconds);
+            down.add(unit, chance, deadlineSeconds);
         }
     }
 

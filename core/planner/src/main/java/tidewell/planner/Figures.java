@@ -56,13 +56,15 @@ public record Figures(
      *
      * @param firmWatts what is left after losing the worst failure domain and random dropouts
      * @param reserveWatts headroom beyond the target in force
-     * @param covered whether firm power reaches the target now, and what was sold for {@link #COVER_MINUTES}
+     * @param lastingWatts the firm power that the energy sustains for {@link #COVER_MINUTES}
+     * @param inTimeWatts how far the answering units get from rest within the deadline
      */
     public record Direction(
             long usableWatts,
             long firmWatts,
             long reserveWatts,
-            boolean covered,
+            long lastingWatts,
+            long inTimeWatts,
             long energyWattHours,
             long sellableQuarterHourWatts,
             long sellableFourHoursWatts) {}

@@ -274,15 +274,15 @@ final class PredictivePlanner implements Planner {
         double nowSeconds = seconds(nowMillis);
         batch.read();
         makers.judge(listenedSeconds(nowSeconds));
-        var census = new Census(units, makers.byName(), nowSeconds, listenedSeconds(nowSeconds));
+        var census = new Census(
+                units, makers.byName(), nowSeconds, listenedSeconds(nowSeconds), settings.getDeadlineMs() / 1e3);
         boolean calm = Math.max(census.outOfReach(), survey.absentees.all.count()) <= FEW_OUT_OF_REACH * units.size();
         survey(nowSeconds, calm ? FIGURES_SURVEY_SECONDS : OUTLOOK_SURVEY_SECONDS);
         if (nowSeconds > survey.nowSeconds() + OUTLOOK_SURVEY_SECONDS) {
             // A successor must know which of the open targets have been reached.
             targets.observe(census.deliveredWatts(), nowSeconds);
         }
-        return census.figures(
-                survey.absentees.heldWatts(), targets.isEmpty() ? 0 : targets.newest().watts, settings.getSoldW());
+        return census.figures(survey.absentees.heldWatts(), targets.isEmpty() ? 0 : targets.newest().watts);
     }
 
     private void survey(double nowSeconds, double oldestSeconds) {

@@ -109,7 +109,8 @@ class PlannerTest {
     void aPoolWhoseUnitsDoNotAnswerCoversNothing() {
         Figures figures = planner.figures(START_MILLIS);
 
-        assertThat(List.of(figures.up().covered(), figures.down().covered())).containsOnly(false);
+        assertThat(List.of(figures.up().lastingWatts(), figures.down().lastingWatts()))
+                .containsOnly(0L);
     }
 
     @Test
@@ -120,8 +121,20 @@ class PlannerTest {
         Figures figures = planner.figures(START_MILLIS + 10);
 
         assertThat(figures.up().firmWatts()).isGreaterThan(SOLD_WATTS);
-        assertThat(figures.up().covered()).isFalse();
-        assertThat(figures.down().covered()).isTrue();
+        assertThat(figures.up().lastingWatts()).isLessThan(SOLD_WATTS);
+        assertThat(figures.down().lastingWatts()).isGreaterThan(SOLD_WATTS);
+    }
+
+    @Test
+    void aShortDeadlineLeavesLessThatCanBeFollowed() {
+        planFor(0);
+        Figures.Direction usual = planner.figures(START_MILLIS + 20).up();
+        planner.enrol(
+                Pools.defaults("p", SOLD_WATTS).toBuilder().setDeadlineMs(1_000).build(), List.of());
+        Figures.Direction hurried = planner.figures(START_MILLIS + 20).up();
+
+        assertThat(usual.inTimeWatts()).isBetween(usual.usableWatts() * 9 / 10, usual.usableWatts());
+        assertThat(hurried.inTimeWatts()).isLessThan(usual.usableWatts() / 2);
     }
 
     @Test
@@ -133,7 +146,7 @@ class PlannerTest {
         assertThat(up.usableWatts()).isEqualTo(200_000);
         assertThat(up.reserveWatts()).isEqualTo(40_000);
         assertThat(up.firmWatts()).isCloseTo(140_080, within(10L));
-        assertThat(up.covered()).isFalse();
+        assertThat(up.lastingWatts()).isEqualTo(up.firmWatts());
         assertThat(up.sellableQuarterHourWatts()).isEqualTo(up.firmWatts());
         // Each unit can give 4.75 kWh, so a little under 1.2 kW for four hours.
         assertThat(up.sellableFourHoursWatts()).isCloseTo(33_270, within(30L));

@@ -22,6 +22,6 @@ class RebalanceTest {
     }
 
     private static Figures.Direction side(long firmWatts, long wattHours) {
-        return new Figures.Direction(firmWatts, firmWatts, 0, true, wattHours, 0, 0);
+        return new Figures.Direction(firmWatts, firmWatts, 0, firmWatts, firmWatts, wattHours, 0, 0);
     }
 }

@@ -23,7 +23,7 @@ import tidewell.web.Router;
 /** Serves the control room page, and the overview that it polls. It changes nothing in the cluster. */
 public final class Dashboard implements AutoCloseable {
     private static final long SAMPLE_MILLIS = 1_000;
-    /** Enough that each of a node's pools has its current notices among them. */
+    /** More than the page shows, since an operator sees only those of its own pools. */
     private static final int MAX_NOTICES_SENT = 1_000;
 
     private static final Pattern FILE = Pattern.compile("[a-z]+\\.(html|css|js|svg)");

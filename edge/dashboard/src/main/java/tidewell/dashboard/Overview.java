@@ -13,14 +13,18 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.Condition;
 
 /** The whole cluster, put together from the nodes that answered. Its size depends on pools and makers, not on units. */
 record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeView> notices) {
     static final int MAX_NOTICES = 200;
 
+    /** A status older than this says nothing about now. */
+    private static final long STALE_MILLIS = 5_000;
+
     /** A deposed coordinator may still believe in itself, so the newest token counts before that belief. */
     private static final Comparator<PoolView> TRUST = Comparator.comparing(
-                    (PoolView view) -> view.ageMs() <= Condition.STALE_MILLIS)
+                    (PoolView view) -> view.ageMs() <= STALE_MILLIS)
             .thenComparing(PoolView::ready)
             .thenComparingLong(PoolView::token)
             .thenComparing(view -> view.coordinator() == view.node());
@@ -32,16 +36,20 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
 
     static Overview of(Site site, List<NodeView> answers, Predicate<String> mayRead) {
         List<NoticeView> notices = distinctNotices(answers, mayRead);
-        Map<String, List<NoticeView>> noticesByPool = notices.stream().collect(groupingBy(NoticeView::pool));
-        Map<String, List<PoolView>> views =
-                answers.stream().flatMap(answer -> answer.pools().stream()).collect(groupingBy(PoolView::pool));
+        Map<String, List<PoolView>> views = answers.stream()
+                .flatMap(answer -> answer.pools().stream())
+                .filter(view -> view.condition() != null)
+                .collect(groupingBy(PoolView::pool));
         List<Pool> pools = site.pools().stream()
                 .filter(mayRead)
                 .sorted()
                 .map(name -> {
                     PoolView best = best(views.getOrDefault(name, List.of()));
-                    Condition condition = Condition.of(best, noticesByPool.getOrDefault(name, List.of()));
-                    return new Pool(name, condition.name().toLowerCase(Locale.ROOT), best);
+                    Condition condition = best == null || best.ageMs() > STALE_MILLIS ? null : best.condition();
+                    return new Pool(
+                            name,
+                            condition == null ? "no_data" : condition.name().toLowerCase(Locale.ROOT),
+                            best);
                 })
                 .toList();
         List<Node> nodes = new TreeMap<>(site.nodes())
@@ -85,7 +93,7 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
                 answer.isPresent(),
                 replicas.size(),
                 (int) replicas.stream()
-                        .filter(view -> !view.ready() || view.ageMs() > Condition.STALE_MILLIS)
+                        .filter(view -> !view.ready() || view.ageMs() > STALE_MILLIS)
                         .count(),
                 pools.stream()
                         .filter(pool -> pool.view != null && pool.view.ready() && pool.view.coordinator() == id)

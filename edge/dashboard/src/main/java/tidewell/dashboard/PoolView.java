@@ -1,6 +1,8 @@
 package tidewell.dashboard;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.Condition;
 import tidewell.planner.Figures;
 
 /**
@@ -8,6 +10,7 @@ import tidewell.planner.Figures;
  *
  * @param node the replica that saw it
  * @param coordinator negative if there is none
+ * @param condition the worst that holds. A peer of 0.3.0 gives none, and its view is not used
  */
 public record PoolView(
         String pool,
@@ -18,10 +21,16 @@ public record PoolView(
         long token,
         boolean ready,
         long epoch,
+        @Nullable Condition condition,
+        Cover up,
+        Cover down,
         long soldWatts,
         long targetWatts,
         Figures figures,
         List<Sample> history) {
+
+    /** What is sold one way now, and whether the pool covers it. */
+    public record Cover(long soldWatts, boolean covered) {}
 
     /** Delivery is metered, and held power is what silent units are expected still to deliver. */
     public record Sample(long ageMs, long targetWatts, long bandWatts, long deliveredWatts, long heldWatts) {}
@@ -37,6 +46,9 @@ public record PoolView(
                 status.token(),
                 status.ready(),
                 status.epoch(),
+                status.conditions().iterator().next(),
+                new Cover(status.award().upWatts(), status.covered(1)),
+                new Cover(status.award().downWatts(), status.covered(-1)),
                 status.settings().getSoldW(),
                 status.targetWatts(),
                 status.figures(),
@@ -45,6 +57,20 @@ public record PoolView(
 
     PoolView withHistory(List<Sample> other) {
         return new PoolView(
-                pool, node, ageMs, replicas, coordinator, token, ready, epoch, soldWatts, targetWatts, figures, other);
+                pool,
+                node,
+                ageMs,
+                replicas,
+                coordinator,
+                token,
+                ready,
+                epoch,
+                condition,
+                up,
+                down,
+                soldWatts,
+                targetWatts,
+                figures,
+                other);
     }
 }

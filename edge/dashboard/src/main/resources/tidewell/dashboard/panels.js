@@ -14,7 +14,7 @@ const CONDITIONS = {
   unconfirmed: { words: "Unconfirmed", level: "warning" },
   operator_silent: { words: "Operator silent", level: "warning" },
   uncovered: { words: "Reserve low", level: "warning" },
-  idle: { words: "No target yet", level: "calm" },
+  idle: { words: "Idle", level: "calm" },
   normal: { words: "Normal", level: "calm" },
 };
 const MAX_MAKERS = 30;

@@ -66,18 +66,21 @@ function history(points, soldWatts) {
 }
 
 /** @param {PoolView} view */
-function reserve({ figures: { up, down }, sold_watts }) {
+function reserve(view) {
+  const { figures: { up, down }, sold_watts } = view;
   /** @type {(label: string, watts: (side: Direction) => number, unit?: string) => string[]} */
   const row = (label, watts, unit = "") => [label, ...[up, down].map((side) => power(watts(side), sold_watts) + unit)];
-  const cover = [up, down].map((side) => (side.covered ? "Yes" : el("span.badge.warning", "No")));
+  const cover = [view.up, view.down].map((side) => (side.covered ? "Yes" : el("span.badge.warning", "No")));
   return panel(
     "Reserve",
     table(["", ">Upward", ">Downward"], [
-      row("Sold", () => sold_watts),
+      ["Sold now", ...[view.up, view.down].map((side) => power(side.sold_watts, sold_watts))],
       row("Usable now", (side) => side.usable_watts),
+      row("Reached from rest by the deadline", (side) => side.in_time_watts),
       row("Firm: after losing the largest maker", (side) => side.firm_watts),
       row("Reserve beyond the target", (side) => side.reserve_watts),
-      ["Firm power covers what is sold for 45 minutes", ...cover],
+      row("Firm for 45 minutes", (side) => side.lasting_watts),
+      ["Covers the target, and the next 45 minutes' awards", ...cover],
       row("Energy", (side) => side.energy_watt_hours, "h"),
       row("Safe to sell for 15 minutes", (side) => side.sellable_quarter_hour_watts),
       row("Safe to sell for 4 hours", (side) => side.sellable_four_hours_watts),

@@ -4,6 +4,7 @@
 /** @typedef {Sample & {at: number}} Point A sample on this page's own clock. */
 /** @typedef {{name: string, answering: number, silent: number, set_aside: number}} Maker */
 /** @typedef {{pool: string, epoch: number, kind: string, watts: number, cause: string, age_ms: number}} Notice */
+/** @typedef {{sold_watts: number, covered: boolean}} Cover */
 /** @typedef {{name: string, condition: string, view?: PoolView}} Pool */
 /** @typedef {{served_by: number, pools: Pool[], nodes: ClusterNode[], notices: Notice[]}} Overview */
 
@@ -12,7 +13,8 @@
  * @property {number} usable_watts
  * @property {number} firm_watts
  * @property {number} reserve_watts
- * @property {boolean} covered
+ * @property {number} lasting_watts
+ * @property {number} in_time_watts
  * @property {number} energy_watt_hours
  * @property {number} sellable_quarter_hour_watts
  * @property {number} sellable_four_hours_watts
@@ -37,6 +39,8 @@
  * @property {number} coordinator
  * @property {number} token
  * @property {number} epoch
+ * @property {Cover} up
+ * @property {Cover} down
  * @property {number} sold_watts
  * @property {number} target_watts
  * @property {Figures} figures

@@ -28,12 +28,16 @@ final class FakeCluster implements Site {
 
     /** In epoch 7, with a target of 1.5 MW. */
     static Seen seen(String pool, int coordinator, long token, boolean covered, long ageMillis) {
-        return seen(pool, coordinator, token, covered, ageMillis, 1_500_000, 1_480_000);
+        return seen(pool, coordinator, token, covered, ageMillis, 1_500_000, 1_480_000, Optional.empty(), false);
+    }
+
+    static Seen troubled(String pool, Optional<Notice.Kind> trouble, boolean silent) {
+        return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, trouble, silent);
     }
 
     /** It takes 0.2 MW of the 0.9 MW that it should. */
     static Seen downward(String pool) {
-        return seen(pool, 0, 1, true, 0, -900_000, -200_000);
+        return seen(pool, 0, 1, true, 0, -900_000, -200_000, Optional.empty(), false);
     }
 
     private static Seen seen(
@@ -43,8 +47,18 @@ final class FakeCluster implements Site {
             boolean covered,
             long ageMillis,
             long targetWatts,
-            long deliveredWatts) {
-        var side = new Figures.Direction(4_000_000, 3_000_000, 2_500_000, covered, 5_000_000, 2_900_000, 1_100_000);
+            long deliveredWatts,
+            Optional<Notice.Kind> trouble,
+            boolean silent) {
+        var side = new Figures.Direction(
+                4_000_000,
+                3_000_000,
+                2_500_000,
+                covered ? 2_900_000 : 1_000_000,
+                3_900_000,
+                5_000_000,
+                2_900_000,
+                1_100_000);
         var figures =
                 new Figures(100, 90, deliveredWatts, 0, 0, side, side, List.of(new Figures.Maker(MAKER, 90, 10, 2)));
         var status = new PoolStatus(
@@ -61,8 +75,9 @@ final class FakeCluster implements Site {
                 0,
                 0,
                 figures,
-                Optional.empty(),
-                false);
+                trouble.map(kind -> notice(pool, kind, 7, 0).notice()),
+                silent,
+                0);
         return new Seen(status, ageMillis);
     }
 

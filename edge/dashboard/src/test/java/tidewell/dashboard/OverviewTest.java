@@ -3,8 +3,10 @@ package tidewell.dashboard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidewell.dashboard.FakeCluster.notice;
 import static tidewell.dashboard.FakeCluster.seen;
+import static tidewell.dashboard.FakeCluster.troubled;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice.Kind;
@@ -31,14 +33,11 @@ class OverviewTest {
         assertThat(condition(seen("a", 0, 1, true, 5_001))).isEqualTo("no_data");
         assertThat(condition(seen("a", -1, 1, true, 0), notice("a", Kind.SHORT, 7, 0)))
                 .isEqualTo("no_coordinator");
-        assertThat(condition(healthy, notice("a", Kind.UNCONFIRMED, 7, 0), notice("a", Kind.SHORT, 6, 2_000)))
-                .isEqualTo("short");
-        assertThat(condition(healthy, notice("a", Kind.SHORT, 2, 10_000), notice("b", Kind.SHORT, 7, 0)))
-                .isEqualTo("normal");
-        assertThat(condition(healthy, notice("a", Kind.OPERATOR_SILENT, 7, 600_000)))
-                .isEqualTo("operator_silent");
-        assertThat(condition(healthy, notice("a", Kind.OPERATOR_SILENT, 6, 100)))
-                .isEqualTo("normal");
+        assertThat(condition(troubled("a", Optional.of(Kind.SHORT), true))).isEqualTo("short");
+        assertThat(condition(troubled("a", Optional.of(Kind.UNCONFIRMED), false)))
+                .isEqualTo("unconfirmed");
+        assertThat(condition(troubled("a", Optional.empty(), true))).isEqualTo("operator_silent");
+        assertThat(condition(healthy, notice("a", Kind.SHORT, 2, 0))).isEqualTo("normal");
         assertThat(condition(seen("a", 0, 1, false, 0))).isEqualTo("uncovered");
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tidewell.dashboard.FakeCluster.notice;
 import static tidewell.dashboard.FakeCluster.seen;
+import static tidewell.dashboard.FakeCluster.troubled;
 
 import java.io.File;
 import java.io.IOException;
@@ -61,7 +62,7 @@ class PageTest {
     Path folder;
 
     PageTest() throws IOException {
-        cluster.replicas.add(seen("a", 0, 1, true, 0));
+        cluster.replicas.add(troubled("a", Optional.of(Kind.SHORT), false));
         cluster.notices.add(notice("a", Kind.SHORT, 7, 0));
         Router router = new Router()
                 .get("/v1/units/{unit}", Access.READ, request -> slotsOf(request.path("unit")))
@@ -150,6 +151,22 @@ class PageTest {
         assertThat(page("/#/unit/u%2C%221", 3))
                 .contains("Unit u,\"1", "4,321", "unheard", "2027-01-15 08:00:00", "#/epoch/a/7/u%2C%221");
         assertThat(page("/#/epoch/b/7", 3)).contains("This node does not hold the record");
+    }
+
+    @Test
+    void aShortfallAndASilentOperatorStayWhateverTheNoticesAre() throws Exception {
+        cluster.replicas.add(troubled("b", Optional.empty(), true));
+        cluster.notices.clear();
+        assertThat(page("/", 10)).contains("badge alarm\">Short", "badge warning\">Operator silent");
+    }
+
+    @Test
+    void anOldNoticeIsNoAlarmAndTroubledPoolsComeFirst() throws Exception {
+        cluster.replicas.set(0, seen("a", 0, 1, true, 0));
+        cluster.replicas.add(seen("b", 0, 1, false, 0));
+        assertThat(page("/", 3))
+                .containsSubsequence("<h3>b</h3>", "Reserve low", "<h3>a</h3>", "Normal", "<b>Short</b>")
+                .doesNotContain("alarm\">Short");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package tidewell.iec104;
 
+import tidewell.dispatch.Condition;
+
 /** The information objects of a pool. Every pool has the same, under its own common address. */
 enum Point {
     SETPOINT(1, Kind.COMMAND, "kW", "The pool's target"),
@@ -60,10 +62,10 @@ enum Point {
             case UNITS_ANSWERING -> figures.answering();
             case HEARTBEAT -> Math.floorMod(Math.floorDiv(readMillis, 1_000), 60);
             case READY -> bit(feed.ready());
-            case SHORT -> bit(feed.isShort());
-            case UNCONFIRMED -> bit(feed.unconfirmed());
-            case OPERATOR_SILENT -> bit(feed.operatorSilent());
-            case COVER_LOST -> bit(!figures.up().covered() || !figures.down().covered());
+            case SHORT -> bit(feed.conditions().contains(Condition.SHORT));
+            case UNCONFIRMED -> bit(feed.conditions().contains(Condition.UNCONFIRMED));
+            case OPERATOR_SILENT -> bit(feed.conditions().contains(Condition.OPERATOR_SILENT));
+            case COVER_LOST -> bit(feed.conditions().contains(Condition.UNCOVERED));
         };
     }
 

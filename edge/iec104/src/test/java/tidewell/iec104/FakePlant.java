@@ -3,9 +3,11 @@ package tidewell.iec104;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import tidewell.dispatch.Answer;
+import tidewell.dispatch.Condition;
 import tidewell.dispatch.Offer;
 import tidewell.planner.Figures;
 import tidewell.protocol.Pools;
@@ -40,10 +42,16 @@ final class FakePlant implements Plant {
 
     @Override
     public CompletableFuture<Optional<Feed>> read(String pool) {
-        var up = new Figures.Direction(2_400_000, 1_900_000, 1_000_000, true, 5_000_000, 0, 0);
+        var up = new Figures.Direction(2_400_000, 1_900_000, 1_000_000, 1_900_000, 2_400_000, 5_000_000, 0, 0);
         var figures = new Figures(100, 97, 250_000, -40_000, 0, up, up, List.of());
         long target = accepted.isEmpty() ? 0 : accepted.getLast().targetWatts();
-        var feed = new Feed(ready, accepted.size(), target, false, isShort, isShort ? 90_000 : 0, false, figures);
+        var feed = new Feed(
+                ready,
+                accepted.size(),
+                target,
+                Set.of(isShort ? Condition.SHORT : Condition.NORMAL),
+                isShort ? 90_000 : 0,
+                figures);
         return reply.thenApply(_ -> Optional.of(feed).filter(_ -> reachable));
     }
 

@@ -20,11 +20,8 @@ import tidewell.node.api.Targets;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
-import tidewell.node.pool.NoticeBoard;
 import tidewell.node.pool.Sighting;
 import tidewell.protocol.Clock;
-import tidewell.protocol.log.Notice;
-import tidewell.protocol.log.PoolSettings;
 
 /** Every pool of the cluster, for the station. For one that this node does not replicate, it asks those that do. */
 public final class ClusterPlant implements Plant {
@@ -34,21 +31,19 @@ public final class ClusterPlant implements Plant {
 
     private record SeqReply(@Nullable Long seq) {}
 
-    private static final Calls.Kind<String, FeedReply> FEED = new Calls.Kind<>("feed", String.class, FeedReply.class);
+    private static final Calls.Kind<String, FeedReply> FEED =
+            new Calls.Kind<>("conditions_feed", String.class, FeedReply.class);
     private static final Calls.Kind<String, SeqReply> SEQ = new Calls.Kind<>("seq", String.class, SeqReply.class);
 
     private final Catalog catalog;
     private final HostedPools pools;
-    private final NoticeBoard notices;
     private final Targets targets;
     private final Calls calls;
     private final Clock clock;
 
-    public ClusterPlant(
-            Catalog catalog, HostedPools pools, NoticeBoard notices, Targets targets, Calls calls, Clock clock) {
+    public ClusterPlant(Catalog catalog, HostedPools pools, Targets targets, Calls calls, Clock clock) {
         this.catalog = catalog;
         this.pools = pools;
-        this.notices = notices;
         this.targets = targets;
         this.calls = calls;
         this.clock = clock;
@@ -111,16 +106,8 @@ public final class ClusterPlant implements Plant {
                 .flatMap(HostedPool::sighting)
                 .filter(seen -> clock.nowMillis() - seen.takenMillis() < Sighting.STALE_MILLIS)
                 .flatMap(Sighting::pool);
-        return CompletableFuture.completedFuture(new FeedReply(
-                status.map(known -> Feed.of(known, recentNotices(known.settings())))
-                        .orElse(null)));
-    }
-
-    private List<Notice> recentNotices(PoolSettings pool) {
-        return notices.within(Feed.noticeLife(pool)).stream()
-                .filter(posted -> posted.pool().equals(pool.getName()))
-                .map(NoticeBoard.Posted::notice)
-                .toList();
+        return CompletableFuture.completedFuture(
+                new FeedReply(status.map(Feed::of).orElse(null)));
     }
 
     private CompletableFuture<SeqReply> seqHere(String pool) {

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
+import tidewell.dispatch.Condition;
 import tidewell.planner.Figures;
-import tidewell.protocol.log.PoolSettings;
 
 /** Works out from the nodes' own words what is wrong with the cluster. */
 final class Diagnosis {
@@ -80,6 +80,7 @@ final class Diagnosis {
         List<Seen> seen = seenByPool.getOrDefault(pool.pool(), List.of());
         Optional<PoolView> best = seen.stream()
                 .max(Comparator.comparing((Seen it) -> it.view().ready())
+                        .thenComparing(it -> !it.view().conditions().isEmpty())
                         .thenComparingLong(it -> it.view().token())
                         .thenComparing(it -> it.view().coordinator() == it.node())
                         .thenComparingLong(it -> it.view().epoch()))
@@ -98,33 +99,51 @@ final class Diagnosis {
                     "Restart no other node until the missing replica is back.",
                     pool.pool()));
         }
-        best.ifPresent(view -> checkDelivery(pool.settings(), view));
+        best.ifPresent(this::checkDelivery);
         return best;
     }
 
-    private void checkDelivery(PoolSettings settings, PoolView view) {
-        if (view.units() == 0) {
-            return;
-        }
-        double reachKw = (view.targetKw() < 0 ? view.down() : view.up()).usableKw() + Math.abs(view.heldKw());
-        boolean inForce = view.epoch() > 0 && view.targetAgeMs() <= settings.getKeepTargetMs();
-        if (inForce && Math.abs(view.targetKw()) > reachKw + view.bandKw()) {
+    private void checkDelivery(PoolView view) {
+        if (view.is(Condition.SHORT)) {
             found.add(Finding.critical(
-                    "the target is more than the answering units can deliver",
-                    "The operator gets notices. Bring silent units back, or have the sold power lowered.",
-                    view.pool()));
-        } else if (inForce && !view.covered()) {
-            found.add(Finding.warning(
-                    "the reserve would not cover the loss of the largest maker",
-                    "Check charge and silent units. If it lasts, enrol more units or sell less.",
+                    "a target is not being met",
+                    "The operator gets notices, which give the cause. Bring silent units back, or have the target lowered.",
                     view.pool()));
         }
-        if (view.epoch() > 0 && !inForce) {
+        if (view.is(Condition.UNCONFIRMED)) {
+            found.add(Finding.warning(
+                    "a target cannot be shown to be met",
+                    "If it lasts, look for silent units and bad meters with `tidewell troubles`.",
+                    view.pool()));
+        }
+        if (view.is(Condition.OPERATOR_SILENT)) {
             found.add(Finding.warning(
                     "the operator has fallen silent, and power is ramped to zero",
                     "Check the operator's connection, unless no activation is expected.",
                     view.pool()));
         }
+        if (view.is(Condition.UNCOVERED)) {
+            found.add(lackOfCover(view.up().covered() ? view.down() : view.up(), view.pool()));
+        }
+    }
+
+    private static Finding lackOfCover(PoolView.Direction way, String pool) {
+        if (way.firmKw() >= way.soldKw() && way.inTimeKw() < way.soldKw()) {
+            return Finding.warning(
+                    "the units are too slow to reach what is sold by the deadline",
+                    "Sell no more than in_time_kw, enrol quicker units, or agree a longer deadline.",
+                    pool);
+        }
+        if (way.firmKw() >= way.soldKw() && way.lastingKw() < way.firmKw()) {
+            return Finding.warning(
+                    "the charge would not hold what is sold for " + Figures.COVER_MINUTES + " minutes",
+                    "Trade energy now: rebalance_kw says how much.",
+                    pool);
+        }
+        return Finding.warning(
+                "the reserve would not cover the loss of the largest maker",
+                "Check charge and silent units. If it lasts, enrol more units or sell less.",
+                pool);
     }
 
     private void checkMakers(List<PoolView> views) {

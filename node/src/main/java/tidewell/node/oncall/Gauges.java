@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import tidewell.dispatch.Condition;
+import tidewell.input.Words;
 
 /** The gauges of one status of a node. */
 final class Gauges {
@@ -54,11 +56,21 @@ final class Gauges {
         add("pool_target_watts", "The last accepted target, positive upward", pool, view.targetKw() * 1_000);
         add("pool_target_age_seconds", "Since it was due", pool, view.targetAgeMs() / 1_000.0);
         add("pool_delivered_watts", "Metered delivery of answering units", pool, view.deliveredKw() * 1_000);
-        add("pool_sold_watts", "Sold in each direction", pool, view.soldKw() * 1_000);
+        add("pool_sold_watts", "The most that is ever sold in each direction", pool, view.soldKw() * 1_000);
         add("pool_unstored_units", "Units with records not yet in the log", pool, view.unstoredUnits());
+        add("pool_short_watts", "What is missing while the pool is short", pool, view.shortKw() * 1_000);
+        for (Condition condition : Condition.values()) {
+            add(
+                    "pool_condition",
+                    "1 while it holds",
+                    pool.add("condition", Words.of(condition)),
+                    one(view.is(condition)));
+        }
         Map.of("up", view.up(), "down", view.down()).forEach((direction, way) -> {
             Labels labels = pool.add("direction", direction);
+            add("pool_award_watts", "What is sold now", labels, way.soldKw() * 1_000);
             add("pool_usable_watts", "What answering units can deliver", labels, way.usableKw() * 1_000);
+            add("pool_in_time_watts", "What they reach from rest by the deadline", labels, way.inTimeKw() * 1_000);
             add("pool_firm_watts", "What is left after losing the worst failure domain", labels, way.firmKw() * 1_000);
             add("pool_reserve_watts", "Headroom beyond the target", labels, way.reserveKw() * 1_000);
             add("pool_covered", "1 if firm power lasts for what was sold", labels, one(way.covered()));

@@ -1,13 +1,17 @@
 package tidewell.node.oncall;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import tidewell.dispatch.Condition;
 import tidewell.dispatch.PoolStatus;
 import tidewell.input.Words;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.Sighting;
 import tidewell.planner.Figures;
 import tidewell.planner.Rebalance;
+import tidewell.protocol.Award;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.PoolSettings;
@@ -17,6 +21,7 @@ import tidewell.replication.ReplicaStatus;
  * A pool as one replica sees it. Power is positive for upward regulation, whatever the operator's convention.
  *
  * @param coordinator a node, or -1
+ * @param conditions each {@link Condition} that holds, worst first
  * @param phase starting, asking (the restart rule), catching_up or current
  * @param waitingFor the nodes whose answer the restart rule still needs
  * @param whole the replica holds every sealed segment
@@ -26,6 +31,7 @@ public record PoolView(
         List<Integer> replicas,
         int coordinator,
         boolean ready,
+        List<String> conditions,
         String phase,
         List<Integer> waitingFor,
         boolean whole,
@@ -44,14 +50,20 @@ public record PoolView(
         double deliveredKw,
         double baselineKw,
         double heldKw,
+        double shortKw,
         double rebalanceKw,
         Direction up,
         Direction down,
         List<Figures.Maker> makers,
         List<Suspect> suspects) {
 
-    private static final Figures.Direction NOTHING = new Figures.Direction(0, 0, 0, false, 0, 0, 0);
+    private static final Figures.Direction NOTHING = new Figures.Direction(0, 0, 0, 0, 0, 0, 0, 0);
     private static final Figures NO_FIGURES = new Figures(0, 0, 0, 0, 0, NOTHING, NOTHING, List.of());
+
+    /** A peer of 0.3.0 gives no conditions. */
+    public PoolView {
+        conditions = Objects.requireNonNullElse(conditions, List.of());
+    }
 
     /** See {@link Figures.Suspect}. */
     public record Suspect(String unit, String trouble) {
@@ -62,19 +74,25 @@ public record PoolView(
 
     /** See {@link Figures.Direction}. */
     public record Direction(
+            double soldKw,
             double usableKw,
+            double inTimeKw,
             double firmKw,
             double reserveKw,
+            double lastingKw,
             boolean covered,
             double energyKwh,
             double sellableQuarterHourKw,
             double sellableFourHoursKw) {
-        static Direction of(Figures.Direction way) {
+        static Direction of(Figures.Direction way, long soldWatts, boolean covered) {
             return new Direction(
+                    kilo(soldWatts),
                     kilo(way.usableWatts()),
+                    kilo(way.inTimeWatts()),
                     kilo(way.firmWatts()),
                     kilo(way.reserveWatts()),
-                    way.covered(),
+                    kilo(way.lastingWatts()),
+                    covered,
                     kilo(way.energyWattHours()),
                     kilo(way.sellableQuarterHourWatts()),
                     kilo(way.sellableFourHoursWatts()));
@@ -89,11 +107,15 @@ public record PoolView(
                 status.map(PoolStatus::settings).orElse(hosted.placement().settings());
         Figures figures = status.map(PoolStatus::figures).orElse(NO_FIGURES);
         long targetWatts = status.map(PoolStatus::targetWatts).orElse(0L);
+        Award award = status.map(PoolStatus::award).orElse(new Award(settings.getSoldW(), settings.getSoldW()));
         return new PoolView(
                 settings.getName(),
                 hosted.placement().replicas(),
                 log.map(ReplicaStatus::leader).orElse(ReplicatedLog.NOBODY),
                 seen.filter(it -> it.ready(nowMillis)).isPresent(),
+                status.map(PoolStatus::conditions).orElse(Set.of(Condition.NO_COORDINATOR)).stream()
+                        .map(Words::of)
+                        .toList(),
                 log.map(it -> Words.of(it.phase())).orElse("starting"),
                 log.map(ReplicaStatus::waitingFor).orElse(List.of()),
                 seen.filter(Sighting::whole).isPresent(),
@@ -112,11 +134,22 @@ public record PoolView(
                 kilo(figures.deliveredWatts()),
                 kilo(figures.baselineWatts()),
                 kilo(figures.heldWatts()),
+                kilo(status.map(PoolStatus::shortWatts).orElse(0L)),
                 kilo(Rebalance.watts(figures.up(), figures.down(), settings.getSoldW())),
-                Direction.of(figures.up()),
-                Direction.of(figures.down()),
+                Direction.of(
+                        figures.up(),
+                        award.upWatts(),
+                        status.filter(it -> it.covered(1)).isPresent()),
+                Direction.of(
+                        figures.down(),
+                        award.downWatts(),
+                        status.filter(it -> it.covered(-1)).isPresent()),
                 figures.makers(),
                 figures.suspects().stream().map(Suspect::of).toList());
+    }
+
+    boolean is(Condition condition) {
+        return conditions.contains(Words.of(condition));
     }
 
     boolean covered() {

@@ -15,7 +15,7 @@ final class StatusScreen {
     private static final int MAX_NODES = 6;
     private static final int MAX_POOLS = 12;
     private static final String NODE_ROW = "%4s  %-22s %-9s %8s %11s %7s %9s  %s";
-    private static final String POOL_ROW = "%-12s %11s %8s %10s %12s %17s  %s";
+    private static final String POOL_ROW = "%-12s %11s %8s %10s %12s %17s  %-7s  %s";
 
     private final Overview overview;
     private final boolean all;
@@ -45,7 +45,8 @@ final class StatusScreen {
                     "target kW",
                     "delivered kW",
                     "units answering",
-                    "reserve"));
+                    "reserve",
+                    "condition"));
             Set<String> troubled = overview.findings().stream()
                     .flatMap(it -> it.pools().stream())
                     .collect(Collectors.toSet());
@@ -129,7 +130,8 @@ final class StatusScreen {
                 format("%,d", Math.round(pool.targetKw())),
                 format("%,d", Math.round(pool.deliveredKw())),
                 format("%,d/%,d", pool.answering(), pool.units()),
-                pool.covered() ? "covers" : "thin");
+                pool.covered() ? "covers" : "thin",
+                pool.conditions().stream().findFirst().orElse("-"));
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for this one line.

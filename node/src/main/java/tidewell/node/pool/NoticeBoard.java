@@ -1,6 +1,5 @@
 package tidewell.node.pool;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import tidewell.protocol.Clock;
@@ -53,10 +52,5 @@ public final class NoticeBoard {
     /** At most this many warnings, newest first. */
     public List<Posted> newest(int most) {
         return warnings.newest(most);
-    }
-
-    /** The warnings that are younger than this, oldest first. */
-    public List<Posted> within(Duration age) {
-        return warnings.within(age).stream().filter(Posted::isNews).toList();
     }
 }

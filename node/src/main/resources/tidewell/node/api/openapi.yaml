@@ -865,10 +865,13 @@ components:
       required: [usable_kw, firm_kw, reserve_kw, covered, energy_kwh, sellable_quarter_hour_kw,
         sellable_four_hours_kw]
       properties:
+        sold_kw: {type: number, description: "The award in force."}
         usable_kw: {type: number}
+        in_time_kw: {type: number, description: "How far the answering units get from rest within the deadline."}
+        lasting_kw: {type: number, description: "The firm power that the energy sustains for 45 minutes."}
         firm_kw: {type: number, description: "What is left after losing the worst failure domain."}
         reserve_kw: {type: number}
-        covered: {type: boolean, description: "Firm power reaches the target now, and what was sold for 45 minutes."}
+        covered: {type: boolean, description: "firm_kw reaches the target, and lasting_kw and in_time_kw every award of the next 45 minutes."}
         energy_kwh: {type: number}
         sellable_quarter_hour_kw: {type: number}
         sellable_four_hours_kw: {type: number}
@@ -891,6 +894,10 @@ components:
         replicas: {type: array, items: {type: integer}}
         coordinator: {type: integer, description: "A node, or -1."}
         ready: {type: boolean, description: "This replica has caught up, and hears a coordinator."}
+        conditions:
+          type: array
+          description: Each that holds, worst first.
+          items: {enum: [no_coordinator, short, unconfirmed, operator_silent, uncovered, idle, normal]}
         phase: {enum: [starting, asking, catching_up, current]}
         waiting_for: {type: array, items: {type: integer}, description: "Those it must hear from after a restart."}
         whole: {type: boolean, description: "It holds every sealed segment."}
@@ -909,6 +916,7 @@ components:
         delivered_kw: {type: number}
         baseline_kw: {type: number}
         held_kw: {type: number}
+        short_kw: {type: number, description: "What is missing while the pool is short."}
         rebalance_kw:
           type: number
           description: The change of baseline that would even out the pool's energy each way in an hour. Advice only.
@@ -999,6 +1007,7 @@ components:
         band_pct: {type: number}
         band_floor_pct: {type: number}
         offtake_positive: {type: boolean}
+        limit_to_award: {type: boolean}
         keep_target_ms: {type: integer}
         ramp_down_ms: {type: integer}
         fence_ms: {type: integer}

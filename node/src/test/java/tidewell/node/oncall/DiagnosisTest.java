@@ -17,7 +17,7 @@ import tools.jackson.databind.DeserializationFeature;
 
 class DiagnosisTest {
     private static final List<Integer> NODES = List.of(0, 1, 2);
-    private static final Map<String, Object> AMPLE = way(900, true);
+    private static final Map<String, Object> AMPLE = way(900, 900, 900);
 
     private List<String> pools = List.of("p1", "p2");
     private final Map<String, Object> view = new HashMap<>(Map.of(
@@ -77,13 +77,18 @@ class DiagnosisTest {
 
     @Test
     void lostCoverWarnsAndAShortfallIsCritical() {
-        view.put("up", way(550, false));
+        view.put("conditions", List.of("uncovered"));
+        view.put("up", way(400, 400, 900));
         assertThat(screen(0, 1, 2))
                 .contains("WARNING   the reserve would not cover")
-                .doesNotContain("CRITICAL");
-        view.put("up", way(400, false));
-        assertThat(screen(0, 1, 2)).contains("CRITICAL  the target is more than");
-        view.put("target_age_ms", 3_600_000);
+                .doesNotContain("CRITICAL", "covers");
+        view.put("up", way(900, 100, 900));
+        assertThat(screen(0, 1, 2)).contains("the charge would not hold what is sold for 45 minutes");
+        view.put("up", way(900, 900, 100));
+        assertThat(screen(0, 1, 2)).contains("too slow");
+        view.put("conditions", List.of("short"));
+        assertThat(screen(0, 1, 2)).contains("CRITICAL  a target is not being met");
+        view.put("conditions", List.of("operator_silent"));
         assertThat(screen(0, 1, 2)).contains("the operator has fallen silent").doesNotContain("CRITICAL");
     }
 
@@ -96,8 +101,10 @@ class DiagnosisTest {
                 .satisfies(text -> assertThat(text.lines()).hasSizeLessThan(36));
     }
 
-    private static Map<String, Object> way(double usableKw, boolean covered) {
-        return Map.of("usable_kw", usableKw, "covered", covered);
+    private static Map<String, Object> way(double firmKw, double lastingKw, double inTimeKw) {
+        boolean covered = Math.min(lastingKw, inTimeKw) >= 500;
+        return Map.of(
+                "sold_kw", 500, "firm_kw", firmKw, "lasting_kw", lastingKw, "in_time_kw", inTimeKw, "covered", covered);
     }
 
     private String screen(int... answering) {

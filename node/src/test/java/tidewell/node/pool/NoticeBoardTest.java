@@ -35,7 +35,6 @@ class NoticeBoardTest {
 
         assertThat(board.verdicts().count()).isEqualTo(2);
         assertThat(board.warnings().count()).isEqualTo(1);
-        assertThat(board.within(Duration.ofSeconds(10))).isEmpty();
         assertThat(board.newest(10)).isEmpty();
     }
 }

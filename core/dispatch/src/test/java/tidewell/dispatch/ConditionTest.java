@@ -1,0 +1,102 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tidewell.planner.Figures;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
+import tidewell.protocol.log.Steps;
+
+class ConditionTest {
+    private static final long HOUR = 3_600;
+    private static final PoolSettings ALWAYS = Pools.defaults("p", 1_000);
+    /** 800 W upward from hour 1 to 2, and from hour 4 to 5. */
+    private static final PoolSettings AWARDED = ALWAYS.toBuilder()
+            .setSchedule(Schedule.newBuilder()
+                    .setUp(Steps.newBuilder()
+                            .addAllFromS(List.of(HOUR, 2 * HOUR, 4 * HOUR, 5 * HOUR))
+                            .addAllWatts(List.of(800L, 0L, 800L, 0L))))
+            .build();
+
+    private Figures.Direction up = way(2_000, 2_000, 2_000);
+    private Figures.Direction down = up;
+    private long epoch = 7;
+    private long targetWatts;
+    private boolean silent;
+    private Optional<Notice> trouble = Optional.empty();
+
+    @Test
+    void coverIsJudgedAgainstWhatIsSoldAndNotOnlyTheTarget() {
+        assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.NORMAL);
+        for (var lacking : List.of(way(0, 0, 0), way(2_000, 999, 2_000), way(2_000, 2_000, 999))) {
+            down = lacking;
+            assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.UNCOVERED);
+        }
+        epoch = 0;
+        assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.UNCOVERED, Condition.IDLE);
+    }
+
+    @Test
+    void aTargetBeyondFirmPowerIsUncoveredOnlyWhileItIsInForce() {
+        targetWatts = -2_001;
+        assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.UNCOVERED);
+        silent = true;
+        assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.OPERATOR_SILENT);
+    }
+
+    @Test
+    void aShortfallComesBeforeLostCover() {
+        up = way(0, 0, 0);
+        trouble = Optional.of(Notice.newBuilder().setKind(Notice.Kind.SHORT).build());
+        assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.SHORT, Condition.UNCOVERED);
+    }
+
+    @Test
+    void betweenAwardsAnEmptyPoolIsIdleUntilTheNextComesTooNearToTradeFor() {
+        up = down = way(0, 0, 0);
+        silent = true;
+        assertThat(conditions(AWARDED, 2 * HOUR)).containsExactly(Condition.IDLE);
+        assertThat(conditions(AWARDED, 4 * HOUR - 46 * 60)).containsExactly(Condition.IDLE);
+        assertThat(conditions(AWARDED, 4 * HOUR - 45 * 60)).containsExactly(Condition.UNCOVERED, Condition.IDLE);
+        assertThat(conditions(AWARDED, 4 * HOUR)).containsExactly(Condition.OPERATOR_SILENT, Condition.UNCOVERED);
+    }
+
+    @Test
+    void aDirectionThatIsNotSoldNeedsNoCoverOnceAwardsHaveBegun() {
+        down = way(0, 0, 0);
+        assertThat(conditions(AWARDED, HOUR - 1)).containsExactly(Condition.UNCOVERED);
+        assertThat(conditions(AWARDED, HOUR)).containsExactly(Condition.NORMAL);
+    }
+
+    private static Figures.Direction way(long firmWatts, long lastingWatts, long inTimeWatts) {
+        return new Figures.Direction(firmWatts, firmWatts, 0, lastingWatts, inTimeWatts, 0, 0, 0);
+    }
+
+    private Set<Condition> conditions(PoolSettings pool, long second) {
+        var figures = new Figures(10, 10, 0, 0, 0, up, down, List.of());
+        return new PoolStatus(
+                        pool,
+                        1,
+                        List.of(0),
+                        0,
+                        1,
+                        true,
+                        epoch,
+                        0,
+                        epoch,
+                        targetWatts,
+                        0,
+                        0,
+                        figures,
+                        trouble,
+                        silent,
+                        second)
+                .conditions();
+    }
+}

@@ -1,0 +1,66 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static tidewell.protocol.log.Notice.Kind.MET;
+import static tidewell.protocol.log.Notice.Kind.SHORT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.Schedule;
+import tidewell.protocol.log.Steps;
+
+class LimitToAwardTest {
+    @Test
+    void whatLiesBeyondTheAwardIsNotDeliveredAndIsNeverCalledMet() {
+        Bench bench = awarded(true);
+
+        bench.answer(0, 1, 40_100);
+        bench.run(2_000);
+        bench.answer(0, 2, -5_000);
+        bench.run(2_000);
+
+        assertThat(bench.allocations())
+                .extracting(Allocation::getTargetW, Allocation::getAllocatedW)
+                .containsOnly(tuple(40_100L, 40_000L), tuple(-5_000L, 0L));
+        assertThat(bench.node(1).verdicts)
+                .extracting(Notice::getKind, Notice::getWatts)
+                .containsExactly(tuple(SHORT, 100L), tuple(SHORT, -5_000L));
+    }
+
+    @Test
+    void aStandingTargetIsCutAndToldWhenItsAwardEnds() {
+        Bench bench = awarded(true);
+
+        bench.answer(0, 1, 30_000);
+        bench.run(26_000);
+
+        assertThat(bench.allocations().getLast().getAllocatedW()).isZero();
+        assertThat(bench.node(1).verdicts).extracting(Notice::getKind).startsWith(MET, SHORT);
+        assertThat(bench.node(1).status().shortWatts()).isEqualTo(30_000);
+    }
+
+    @Test
+    void withoutTheLimitTheWholeTargetIsFollowed() {
+        Bench bench = awarded(false);
+
+        bench.answer(0, 1, 90_000);
+
+        assertThat(bench.allocations().getLast().getAllocatedW()).isEqualTo(90_000);
+    }
+
+    /** 40 kW upward for the next 20 s, and nothing downward. */
+    private static Bench awarded(boolean limited) {
+        long nowSecond = new Bench().node(0).wallSeconds();
+        var up = Steps.newBuilder()
+                .addAllFromS(List.of(nowSecond - 1, nowSecond + 20))
+                .addAllWatts(List.of(40_000L, 0L));
+        return new Bench(Bench.POOL.toBuilder()
+                .setKeepTargetMs(120_000)
+                .setLimitToAward(limited)
+                .setSchedule(Schedule.newBuilder().setUp(up))
+                .build());
+    }
+}
