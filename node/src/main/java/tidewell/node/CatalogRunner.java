@@ -18,7 +18,7 @@ final class CatalogRunner implements AutoCloseable {
 
     CatalogRunner(NodeConfig config, Premises premises, HostedPools pools) {
         var settings = new Catalog.Config(
-                premises.node(),
+                config.self(),
                 config.founders(),
                 config.replicas(),
                 config.data().resolve("catalog"));

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -43,6 +44,9 @@ public record NodeConfig(
         int maxLinks,
         Optional<Integer> iec104Port) {
 
+    private static final String NAME = "[A-Za-z0-9._-]{1,64}";
+    private static final String NAME_RULE = "use at most 64 of A-Z, a-z, digits, '.', '_' and '-'.";
+
     private record Keys(
             @Range(max = NodeAddress.MAX_ID) int node,
             String data,
@@ -63,13 +67,14 @@ public record NodeConfig(
             String host,
             @Range(min = 1, max = MAX_PORT) int peerPort,
             @Range(min = 1, max = MAX_PORT) int httpPort,
-            @Range(min = 1, max = MAX_PORT) int mqttPort) {}
+            @Range(min = 1, max = MAX_PORT) int mqttPort,
+            @Nullable String site) {}
 
     public static NodeConfig read(Path file) {
         Yaml yaml = Yaml.read(file);
         Keys keys = yaml.as(Keys.class);
-        if (!keys.cluster().matches("[A-Za-z0-9._-]{1,64}")) {
-            throw yaml.get("cluster").error("use at most 64 of A-Z, a-z, digits, '.', '_' and '-'.");
+        if (!keys.cluster().matches(NAME)) {
+            throw yaml.get("cluster").error(NAME_RULE);
         }
         var taken = new HashSet<String>();
         List<NodeAddress> founders = founders(keys, taken);
@@ -134,7 +139,8 @@ public record NodeConfig(
     }
 
     private static NodeAddress address(int id, Ports ports, Yaml place, Keys keys, Set<String> taken) {
-        var address = new NodeAddress(id, ports.host(), ports.peerPort(), ports.httpPort(), ports.mqttPort());
+        var address = new NodeAddress(
+                id, ports.host(), ports.peerPort(), ports.httpPort(), ports.mqttPort(), site(place, ports.site()));
         hostAndPort(place, address.peer(), keys);
         for (String endpoint : List.of(address.peer(), address.http(), address.mqtt())) {
             if (!taken.add(endpoint)) {
@@ -142,6 +148,14 @@ public record NodeConfig(
             }
         }
         return address;
+    }
+
+    /** Sites that differ only in case would be taken for two, and a majority could then be placed in one. */
+    private static String site(Yaml place, @Nullable String site) {
+        if (site != null && !site.matches(NAME)) {
+            throw place.get("site").error(NAME_RULE);
+        }
+        return site == null ? "" : site.toLowerCase(Locale.ROOT);
     }
 
     private static InetSocketAddress route(Yaml route, Keys keys) {

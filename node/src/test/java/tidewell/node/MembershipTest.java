@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tidewell.catalog.desk.NodesCommand;
+import tidewell.input.Folders;
+import tidewell.settlement.cli.BackupCommand;
+import tidewell.settlement.cli.RestoreCommand;
 
 /** The membership commands against three real nodes. */
 @Timeout(180)
@@ -54,6 +57,29 @@ class MembershipTest {
         assertThat(cluster.accepted(3, "up", 1, 12.5)).isEqualTo(epoch);
         assertThat(cluster.accepted(3, "up", 2, 13)).isEqualTo(epoch + 1);
         assertThat(nodes(3, List.of(), "list")).isZero();
+    }
+
+    @Test
+    void aBackupIsRestoredWithTheConfigsThatAReplacementLeft(@TempDir Path backup) throws Exception {
+        long epoch = cluster.accepted(0, "up", 1, 12.5);
+        cluster.stop(0);
+        List<String> address = cluster.configureJoiner(3);
+        cluster.start(3);
+        assertThat(nodes(1, address, "replace", "0", "3")).isZero();
+        assertThat(new CommandLine(new BackupCommand()).execute(backup.toString(), "--node=" + cluster.address(1)))
+                .isZero();
+        for (int node : List.of(1, 2, 3)) {
+            cluster.stop(node);
+            Folders.delete(NodeConfig.read(cluster.config(node)).data());
+        }
+        cluster.start(1, 2, 3);
+
+        assertThat(new CommandLine(new RestoreCommand()).execute(backup.toString(), "--node=" + cluster.address(3)))
+                .isZero();
+
+        assertThat(cluster.accepted(3, "up", 2, 13)).isGreaterThan(epoch);
+        assertThat(TestCluster.json(cluster.get(3, "/v1/nodes")).findValuesAsString("id"))
+                .containsExactly("1", "2", "3");
     }
 
     @Test

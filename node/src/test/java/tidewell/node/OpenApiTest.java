@@ -84,6 +84,7 @@ class OpenApiTest {
                         call("post", "/v1/units", "dry_run", "text/csv", TestCluster.UNITS),
                         call("post", "/v1/nodes", "dry_run", JSON, node),
                         call("post", "/v1/nodes/rebalance", "dry_run", JSON, ""),
+                        call("post", "/v1/nodes/refound", "dry_run", JSON, ""),
                         call("post", "/v1/nodes/{node}/resume", "dry_run", JSON, ""),
                         call("post", "/v1/nodes/{node}/vouch", "", JSON, "")))
                 .extracting(HttpResponse::statusCode)

@@ -36,6 +36,7 @@ class StartTest {
             data:        | date:                            | line 2: unknown key
             id: 1        | id: 0                            | line 5, nodes: two nodes have the id 0
             7201         | 7200                             | line 5, nodes: 127.0.0.1:7200 is used twice
+            7301         | 7301, site: a b                  | line 5, site
             7301         | 73010                            | line 5, mqtt_port
             127.0.0.1    | 192.0.2.1                        | is not a loopback address, so this node needs TLS
             127.0.0.1    | 127.0.0.1:80                     | is not a host and a port

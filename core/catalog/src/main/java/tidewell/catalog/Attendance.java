@@ -15,12 +15,16 @@ final class Attendance {
     private final Clock clock;
     private final Map<Integer, Heard> heard = new HashMap<>();
 
+    /** Since a node was last heard, or first missed. */
+    private final Map<Integer, Long> silentSinceMillis = new HashMap<>();
+
     Attendance(Clock clock) {
         this.clock = clock;
     }
 
     void heard(int node, Poll poll) {
         heard.put(node, new Heard(poll, clock.nowMillis()));
+        silentSinceMillis.put(node, clock.nowMillis());
     }
 
     void tick() {
@@ -41,7 +45,11 @@ final class Attendance {
                 .map(NodeRow::getId)
                 .filter(node -> ledMillis > Census.ABSENT_MILLIS && !heard.containsKey(node))
                 .collect(Collectors.toSet());
-        return new Census(now, polls, absent, List.copyOf(seated));
+        var dead = absent.stream()
+                .filter(node -> Math.min(ledMillis, now - silentSinceMillis.computeIfAbsent(node, _ -> now))
+                        > Census.DEAD_MILLIS)
+                .collect(Collectors.toSet());
+        return new Census(now, polls, absent, dead, List.copyOf(seated));
     }
 
     boolean anyKnowsLaterThan(long version) {

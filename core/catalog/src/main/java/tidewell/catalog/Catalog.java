@@ -40,7 +40,11 @@ public final class Catalog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
     /** {@code dir} is a folder of the catalog's own. */
-    public record Config(int self, List<NodeAddress> founders, int defaultReplicas, Path dir) {}
+    public record Config(NodeAddress address, List<NodeAddress> founders, int defaultReplicas, Path dir) {
+        int self() {
+            return address.id();
+        }
+    }
 
     /** What the catalog runs on. {@code worker} takes the work that is too long for the loop. */
     record Means(
@@ -113,6 +117,15 @@ public final class Catalog implements AutoCloseable {
         onLoop(() -> withReplica(own -> own.log().vouch()));
     }
 
+    /**
+     * A person's word that the cluster is lost, and that the founders which do not run will never bring its data back. If none that runs has any either, they found the catalog without the others.
+     */
+    public void refound() {
+        onLoop(() -> directory()
+                .seats()
+                .forEach(node -> send(node, Envelope.newBuilder().setRefound(true))));
+    }
+
     /** The outcome comes once this node's directory shows the change, or once no leader has answered for 8 s. */
     public CompletableFuture<Outcome> submit(CatalogRequest request) {
         var outcome = new CompletableFuture<Outcome>();
@@ -152,7 +165,14 @@ public final class Catalog implements AutoCloseable {
             case HAND_OVER ->
                 host.handOver(
                         envelope.getHandOver().getPool(), envelope.getHandOver().getNode());
+            case REFOUND -> withReplica(this::refound);
             case KIND_NOT_SET -> LOG.debug("Node {} sent a catalog message of a later release", from);
+        }
+    }
+
+    private void refound(CatalogReplica own) {
+        if (own.refound()) {
+            sender.submit(CatalogRequest.newBuilder().setEnlist(true).build().toByteString(), _ -> {});
         }
     }
 
@@ -183,6 +203,9 @@ public final class Catalog implements AutoCloseable {
                 .setProcessId(processId)
                 .setKnowsShards(true)
                 .setSeated(replica != null && replica.log().caughtUp());
+        if (!config.founders().contains(config.address())) {
+            poll.setJoiner(config.address().row());
+        }
         host.replicas().forEach(view -> poll.addReplicas(view.report()));
         return poll;
     }

@@ -121,6 +121,14 @@ final class CatalogReplica implements AutoCloseable {
         }
     }
 
+    /** Of the members that run, only the first does it. */
+    boolean refound() {
+        var census = census();
+        boolean first = state.contents().directory().seats().stream()
+                .noneMatch(node -> node < config.self() && census.heard(node));
+        return first && !attendance.anyKnowsLaterThan(0) && log.foundAlone();
+    }
+
     void heard(int from, Poll poll) {
         attendance.heard(from, poll);
     }

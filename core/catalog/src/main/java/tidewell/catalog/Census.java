@@ -17,13 +17,17 @@ import tidewell.catalog.wire.ReplicaReport;
  *
  * @param polls of the nodes that were heard within {@link #FRESH_MILLIS}
  * @param absent the nodes that this leader has not heard for {@link #ABSENT_MILLIS}
+ * @param dead those that it has not heard for {@link #DEAD_MILLIS}
  * @param seated the members of the catalog's own Raft group
  */
-record Census(long nowMillis, Map<Integer, Poll> polls, Set<Integer> absent, List<Integer> seated) {
+record Census(long nowMillis, Map<Integer, Poll> polls, Set<Integer> absent, Set<Integer> dead, List<Integer> seated) {
     static final long FRESH_MILLIS = 2_000;
 
     /** Longer than a restart, so that one does not leave a node without its share of new pools. */
     static final long ABSENT_MILLIS = 15_000;
+
+    /** Longer than a reboot or a passing partition, and short enough to have all copied again within five minutes. */
+    static final long DEAD_MILLIS = 180_000;
 
     boolean heard(int node) {
         return polls.containsKey(node);

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import tidewell.catalog.wire.Move;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.PoolRowOrBuilder;
@@ -35,7 +34,10 @@ public final class Loads {
     private final SortedSet<Integer> lightestFirst =
             new TreeSet<>(Comparator.comparingLong(this::on).thenComparingInt(node -> node));
 
+    private final Sites sites;
+
     public Loads(Directory directory) {
+        sites = new Sites(directory);
         for (var pool : directory.poolRows()) {
             var nodes = destined(pool);
             nodes.forEach(node -> add(pool, node));
@@ -71,16 +73,25 @@ public final class Loads {
 
     /** Chooses a new pool's replicas, with its first coordinator in front. Heavy pools should come first. */
     List<Integer> place(PoolRowOrBuilder pool, Set<Integer> candidates) {
-        var chosen = new ArrayList<>(bestHomes(pool, candidates, pool.getWantedReplicas()));
+        var chosen = new ArrayList<Integer>();
+        for (int i = 0; i < pool.getWantedReplicas(); i++) {
+            bestHome(pool, chosen, candidates).ifPresent(chosen::add);
+        }
         chosen.sort(Comparator.comparingLong(node -> founded.getOrDefault(node, 0L)));
         chosen.forEach(node -> add(pool, node));
         founded.merge(chosen.getFirst(), weight(pool), Long::sum);
         return chosen;
     }
 
-    /** The best home for one more replica of the pool. */
-    Optional<Integer> homeFor(PoolRow pool, Set<Integer> candidates) {
-        return bestHomes(pool, candidates, 1).stream().findFirst();
+    /** The best home for one more replica of the pool, or for the successor of the one on {@code leaver}. */
+    Optional<Integer> homeFor(PoolRow pool, Optional<Integer> leaver, Set<Integer> candidates) {
+        var staying = new ArrayList<>(pool.getReplicasList());
+        leaver.ifPresent(staying::remove);
+        return bestHome(pool, staying, candidates);
+    }
+
+    Sites sites() {
+        return sites;
     }
 
     /** How much lighter the heavier of two nodes gets if the pool's replica moves between them. */
@@ -107,15 +118,23 @@ public final class Loads {
         sockets.merge(node, socketsPerReplica(pool), Long::sum);
     }
 
-    /** The lightest, and those that would run out of sockets only for lack of others. */
-    private List<Integer> bestHomes(PoolRowOrBuilder pool, Set<Integer> candidates, int count) {
-        return Stream.concat(
-                        lightestFirst.stream().filter(node -> !overflows(pool, node)),
-                        lightestFirst.stream().filter(node -> overflows(pool, node)))
-                .filter(node ->
-                        candidates.contains(node) && !pool.getReplicasList().contains(node))
-                .limit(count)
-                .toList();
+    /** The lightest. One that would run out of sockets comes only for lack of others, and one in a full site last. */
+    private Optional<Integer> bestHome(PoolRowOrBuilder pool, List<Integer> fellows, Set<Integer> candidates) {
+        Optional<Integer> best = Optional.empty();
+        int leastFlaws = Integer.MAX_VALUE;
+        for (var nodes = lightestFirst.iterator(); leastFlaws > 0 && nodes.hasNext(); ) {
+            int node = nodes.next();
+            if (candidates.contains(node)
+                    && !fellows.contains(node)
+                    && !pool.getReplicasList().contains(node)) {
+                int flaws = 2 * sites.added(fellows, node, pool.getWantedReplicas()) + (overflows(pool, node) ? 1 : 0);
+                if (flaws < leastFlaws) {
+                    best = Optional.of(node);
+                    leastFlaws = flaws;
+                }
+            }
+        }
+        return best;
     }
 
     private static boolean copying(PoolRow pool) {

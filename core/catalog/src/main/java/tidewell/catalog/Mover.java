@@ -42,7 +42,7 @@ final class Mover {
                 continue;
             }
             if (move.getStage() == Stage.COPYING) {
-                if (!stays(directory, move.getNode())) {
+                if (!stays(directory, move.getNode()) || census.dead().contains(move.getNode())) {
                     draft.pool(name).setMove(move(Stage.RELEASING, move.getNode()));
                 } else if (copied(pool, census)) {
                     takeOverShards(draft, pool);
@@ -98,7 +98,7 @@ final class Mover {
         return witnesses > pool.getReplicasCount() / 2;
     }
 
-    /** Starts one move, if one is called for: first those that were asked for, then those that fill a node. */
+    /** Starts one move, if one is called for: first those that were asked for, then those that replace a dead replica or spread a group over the sites, and last those that fill a node. */
     void start(Draft draft, Census census) {
         var directory = draft.directory();
         var loads = new Loads(directory);
@@ -113,6 +113,10 @@ final class Mover {
             if (startWanted(draft, directory, pool, loads, homeIds, census)) {
                 return;
             }
+        }
+        if (idle.stream().anyMatch(pool -> replaceDead(draft, pool, loads, homeIds, census))
+                || idle.stream().anyMatch(pool -> spread(draft, pool, loads, homeIds, census))) {
+            return;
         }
         if (directory.poolRows().stream()
                 .anyMatch(pool -> evicted(directory, pool).isPresent())) {
@@ -134,13 +138,44 @@ final class Mover {
         if (evicted.isEmpty() && pool.getReplicasCount() == pool.getWantedReplicas()) {
             return false;
         }
-        var home = loads.homeFor(pool, homes).filter(node -> loads.copiesTo(node) < MAX_COPIES_TO_A_NODE);
-        home.ifPresent(node -> {
-            var move = move(Stage.COPYING, node);
-            evicted.ifPresent(move::setReplaces);
-            draft.pool(pool.getSettings().getName()).setMove(move);
-        });
-        return home.isPresent();
+        return loads.homeFor(pool, evicted, homes)
+                .filter(home -> copy(draft, pool, evicted, home, loads))
+                .isPresent();
+    }
+
+    /** Never into a site that has its share already, so the loss of a whole site sets off no copying. */
+    private static boolean replaceDead(Draft draft, PoolRow pool, Loads loads, Set<Integer> homes, Census census) {
+        return pool.getReplicasList().stream()
+                .filter(census.dead()::contains)
+                .anyMatch(dead -> moveWithin(0, draft, pool, dead, loads, homes));
+    }
+
+    private static boolean spread(Draft draft, PoolRow pool, Loads loads, Set<Integer> homes, Census census) {
+        return loads.sites().excess(pool.getReplicasList()) > 0
+                && allReady(pool, census)
+                && pool.getReplicasList().stream()
+                        .sorted(Comparator.comparingLong(loads::on).reversed())
+                        .anyMatch(from -> moveWithin(-1, draft, pool, from, loads, homes));
+    }
+
+    /** Moves a replica to its best home, unless that adds more than {@code mostExcess} to the pool's sites. */
+    private static boolean moveWithin(
+            int mostExcess, Draft draft, PoolRow pool, int from, Loads loads, Set<Integer> homes) {
+        return loads.homeFor(pool, Optional.of(from), homes)
+                .filter(home -> loads.sites().moved(pool.getReplicasList(), from, home) <= mostExcess)
+                .filter(home -> copy(draft, pool, Optional.of(from), home, loads))
+                .isPresent();
+    }
+
+    /** False if the node is receiving enough already. */
+    private static boolean copy(Draft draft, PoolRow pool, Optional<Integer> replaced, int home, Loads loads) {
+        if (loads.copiesTo(home) >= MAX_COPIES_TO_A_NODE) {
+            return false;
+        }
+        var move = move(Stage.COPYING, home);
+        replaced.ifPresent(move::setReplaces);
+        draft.pool(pool.getSettings().getName()).setMove(move);
+        return true;
     }
 
     private static boolean shrink(Draft draft, PoolRow pool, Optional<Integer> evicted, Loads loads, Census census) {
@@ -148,10 +183,10 @@ final class Mover {
         int leaver = evicted.orElseGet(() -> pool.getReplicasList().stream()
                 .filter(node -> node != coordinator)
                 .max(Comparator.<Integer, Boolean>comparing(node -> !census.ready(pool, node))
+                        .thenComparingInt(node -> -loads.sites().excess(without(pool, node), pool.getWantedReplicas()))
                         .thenComparingLong(loads::on))
                 .orElseThrow());
-        var rest =
-                pool.getReplicasList().stream().filter(node -> node != leaver).toList();
+        var rest = without(pool, leaver);
         if (leaver == coordinator || !rest.stream().allMatch(node -> census.ready(pool, node))) {
             return false;
         }
@@ -159,10 +194,15 @@ final class Mover {
         return true;
     }
 
+    private static List<Integer> without(PoolRow pool, int leaver) {
+        return pool.getReplicasList().stream().filter(node -> node != leaver).toList();
+    }
+
     private static void fill(Draft draft, Directory directory, int node, Loads loads, Census census) {
         var best = directory.poolRows().stream()
                 .filter(pool -> !pool.hasMove() && !pool.getReplicasList().contains(node))
                 .flatMap(pool -> pool.getReplicasList().stream()
+                        .filter(from -> loads.sites().moved(pool.getReplicasList(), from, node) <= 0)
                         .map(from -> new Candidate(pool, from, loads.gain(pool, from, node))))
                 .filter(candidate -> candidate.gain() > MIN_GAIN * loads.on(candidate.from()))
                 .max(Comparator.comparingLong(Candidate::gain));
@@ -170,9 +210,8 @@ final class Mover {
             if (directory.poolRows().stream().noneMatch(PoolRow::hasMove)) {
                 draft.node(node).setState(State.ACTIVE);
             }
-        } else if (allReady(best.get().pool(), census) && loads.copiesTo(node) < MAX_COPIES_TO_A_NODE) {
-            draft.pool(best.get().pool().getSettings().getName())
-                    .setMove(move(Stage.COPYING, node).setReplaces(best.get().from()));
+        } else if (allReady(best.get().pool(), census)) {
+            copy(draft, best.get().pool(), Optional.of(best.get().from()), node, loads);
         }
     }
 

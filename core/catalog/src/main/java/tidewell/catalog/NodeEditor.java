@@ -36,7 +36,7 @@ final class NodeEditor {
     private void add(NodeRow row) {
         var directory = draft.directory();
         var address = NodeAddress.in(row);
-        if (directory.node(row.getId()).equals(Optional.of(address))) {
+        if (directory.node(row.getId()).map(NodeEditor::listeners).equals(Optional.of(listeners(address)))) {
             tally.unchanged();
             return;
         }

@@ -29,6 +29,7 @@ final class Requests {
                                         pool, request.getListUnits().getFromSlot())
                                 .limit(MAX_UNITS_LISTED))
                         .forEach(outcome::addUnits);
+            case ENLIST -> Refounding.enlist(draft, census, tally);
             case SURVEY -> outcome.addAllNodes(census.survey(contents.directory()));
             case KIND_NOT_SET ->
                 throw new InputException("the catalog's leader does not know this request. Upgrade it.");

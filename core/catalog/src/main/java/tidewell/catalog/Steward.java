@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ final class Steward {
 
     /** Adds the next steps to the draft, and returns the handovers to ask for. */
     List<Coordinators.Order> step(Draft draft, Census census) {
+        noteSites(draft, census);
         mover.advance(draft, census);
         mover.start(draft, census);
         transfers.step(draft, census);
@@ -29,22 +31,45 @@ final class Steward {
         return coordinators.step(draft.base().directory(), census);
     }
 
-    /** Keeps the catalog's own group on nodes that stay. A member is released only once it has a successor. */
+    /** A node that was added later is the only one whose config names its site. */
+    private static void noteSites(Draft draft, Census census) {
+        census.polls()
+                .forEach((node, poll) -> draft.base()
+                        .directory()
+                        .nodeRow(node)
+                        .filter(row -> poll.hasJoiner()
+                                && !row.getSite().equals(poll.getJoiner().getSite()))
+                        .ifPresent(
+                                _ -> draft.node(node).setSite(poll.getJoiner().getSite())));
+    }
+
+    /** Keeps the catalog's own group on nodes that stay and run, and spread over the sites. A member is released only once it has a successor. */
     private static void reseat(Draft draft, Census census) {
         var nodes = draft.base().directory().nodeRows();
         var homes = nodes.stream().filter(Directory::stays).toList();
-        var chosen = homes.stream()
+        var candidates = homes.stream()
                 .filter(node -> node.getSeat() == Seat.MEMBER || census.heard(node.getId()))
-                .sorted(Comparator.<NodeRow, Boolean>comparing(node -> node.getSeat() != Seat.MEMBER)
-                        .thenComparing(node -> !census.heard(node.getId())))
-                .limit(Directory.seatsAmong(homes.size()))
                 .toList();
-        if (chosen.size() < Directory.seatsAmong(homes.size())) {
+        int size = Directory.seatsAmong(homes.size());
+        if (candidates.size() < size) {
             return;
+        }
+        var sites = new Sites(draft.directory());
+        var chosen = new ArrayList<Integer>();
+        var bestFirst = Comparator.<NodeRow>comparingInt(node -> sites.added(chosen, node.getId(), size))
+                .thenComparing(node -> census.dead().contains(node.getId()))
+                .thenComparing(node -> node.getSeat() != Seat.MEMBER)
+                .thenComparing(node -> !census.heard(node.getId()));
+        while (chosen.size() < size) {
+            chosen.add(candidates.stream()
+                    .filter(node -> !chosen.contains(node.getId()))
+                    .min(bestFirst)
+                    .orElseThrow()
+                    .getId());
         }
         for (var node : nodes) {
             boolean held = node.getSeat() == Seat.MEMBER || census.seated().contains(node.getId());
-            var seat = chosen.contains(node) ? Seat.MEMBER : held ? Seat.RELEASED : Seat.NONE;
+            var seat = chosen.contains(node.getId()) ? Seat.MEMBER : held ? Seat.RELEASED : Seat.NONE;
             if (seat != node.getSeat()) {
                 draft.node(node.getId())
                         .setSeat(seat)

@@ -52,7 +52,7 @@ public final class Cluster {
                     this,
                     folder -> new Folder(files.computeIfAbsent(folder, _ -> new TreeMap<>()), this),
                     random.split());
-            catalog = Catalog.start(new Catalog.Config(id, founders, 3, dir), means, this);
+            catalog = Catalog.start(new Catalog.Config(sited(id), founders, 3, dir), means, this);
         }
 
         public Catalog catalog() {
@@ -136,6 +136,7 @@ public final class Cluster {
 
     double lossShare;
 
+    private final List<String> sites;
     private final Path root;
     private final List<NodeAddress> founders;
     private final SplittableRandom random;
@@ -145,14 +146,26 @@ public final class Cluster {
     private final VirtualTime time = new VirtualTime(0);
 
     public Cluster(Path root, int size, long seed) {
+        this(root, size, seed, List.of());
+    }
+
+    /** {@code sites} are by node number. */
+    Cluster(Path root, int size, long seed, List<String> sites) {
+        this.sites = sites;
         this.root = root;
         random = new SplittableRandom(seed);
-        founders = IntStream.range(0, size).mapToObj(Cluster::address).toList();
+        founders = IntStream.range(0, size).mapToObj(this::sited).toList();
         founders.forEach(node -> start(node.id()));
     }
 
     static NodeAddress address(int id) {
         return new NodeAddress(id, "host" + id, 7100, 7200, 7300);
+    }
+
+    private NodeAddress sited(int id) {
+        return NodeAddress.in(address(id).row().toBuilder()
+                .setSite(id < sites.size() ? sites.get(id) : "")
+                .build());
     }
 
     public Node node(int id) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
@@ -23,7 +24,7 @@ class PlacementTest {
 
     private static Contents after(Contents base, CatalogRequest.Builder request, int usualReplicas) {
         var draft = new Draft(base);
-        Requests.judge(request.build(), draft, new Census(0, Map.of(), Set.of(), List.of()), usualReplicas);
+        Requests.judge(request.build(), draft, new Census(0, Map.of(), Set.of(), Set.of(), List.of()), usualReplicas);
         return base.with(draft.delta().orElseThrow());
     }
 
@@ -75,7 +76,7 @@ class PlacementTest {
         var pool = directory.poolRow("p0").orElseThrow();
         assertThat(loads.socketsOn(0)).isEqualTo(13_334);
         assertThat(loads.gain(pool, 0, 3)).isZero();
-        assertThat(loads.homeFor(pool, Set.of(0, 3, 6))).contains(6);
+        assertThat(loads.homeFor(pool, Optional.empty(), Set.of(0, 3, 6))).contains(6);
     }
 
     @Test

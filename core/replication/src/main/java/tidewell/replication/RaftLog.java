@@ -162,6 +162,20 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         rollCall.vouch();
     }
 
+    /**
+     * A person's word that the founders who do not answer will never bring a log. This replica founds the group by itself, and adds the others as any leader would. Tell only one replica.
+     *
+     * @return false, with nothing done, if it or any that has answered has a log
+     */
+    public boolean foundAlone() {
+        boolean founded = rollCall.foundAlone();
+        if (founded) {
+            LOG.warn("{} is founded anew, without the founders that do not answer", group.name);
+            steps.endSoon();
+        }
+        return founded;
+    }
+
     public ReplicaStatus status() {
         Phase phase = rollCall.engine() == null ? Phase.ASKING : caughtUp() ? Phase.CURRENT : Phase.CATCHING_UP;
         return new ReplicaStatus(

@@ -87,9 +87,13 @@ final class RestartRule {
                 noHistory() ? Stream.concat(wanted.stream(), callers.stream()).toList() : List.of());
     }
 
-    /** Others are asked too, because the members that this replica remembers may all have left. */
-    List<Integer> toAsk(Collection<Integer> others) {
-        return unanswered(Stream.concat(wanted.stream(), others.stream()).toList());
+    /**
+     * Others are asked too, because the members that this replica remembers may all have left. So are those that run and have answered, because the member that it waits for may have left since.
+     */
+    List<Integer> toAsk(Collection<Integer> running) {
+        return Stream.concat(unanswered(wanted).stream(), running.stream())
+                .distinct()
+                .toList();
     }
 
     /** Nothing rests on a replica with no vote, so it need not wait for the dead member that it is to replace. */

@@ -1,10 +1,13 @@
 package tidewell.replication;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tidewell.replication.format.Ballot;
 import tidewell.replication.format.Envelope;
+import tidewell.replication.format.LogItem;
 import tidewell.replication.format.Standing;
 
 /** Asks and answers under the {@link RestartRule}, and starts the {@link Engine} once the rule is passed. */
@@ -56,6 +59,26 @@ final class RollCall {
 
     void vouch() {
         vouched = mustAsk();
+    }
+
+    /** The founders stay what every replica takes them for, and the first entry is a roster of this replica alone. */
+    boolean foundAlone() {
+        if (engine != null || !rule.noHistory()) {
+            return false;
+        }
+        int term = rule.outcome().term() + 1;
+        List<Integer> self = List.of(parts.group().self());
+        var roster = LogItem.newBuilder()
+                .setIndex(1)
+                .setTerm(term)
+                .setRoster(Codec.roster(1, self, self))
+                .build();
+        parts.store().ballot(Ballot.newBuilder().setTerm(term).build());
+        parts.store().append(roster);
+        parts.store().committed(roster.getIndex());
+        stored = new Stored(term, Optional.empty(), List.of(roster), roster.getIndex());
+        rule.begin(standing().build());
+        return true;
     }
 
     List<Integer> waitingFor() {

@@ -321,6 +321,20 @@ paths:
           description: What changed, or in a dry run would change.
           content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/refound:
+    post:
+      operationId: refound
+      tags: [cluster]
+      x-access: administer
+      summary: Before a restore, makes a cluster with no pool of the nodes that run
+      description: Send it only if no node of the lost cluster can come back with its data.
+      parameters:
+        - $ref: "#/components/parameters/dryRun"
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{node}/drain:
     post:
       operationId: drainNode
@@ -1061,6 +1075,7 @@ components:
         peer_port: {type: integer}
         http_port: {type: integer}
         mqtt_port: {type: integer}
+        site: {type: string}
         state: {type: string}
         catalog_member: {type: boolean}
         heard: {type: boolean}
@@ -1077,6 +1092,7 @@ components:
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         moves: {type: array, items: {type: string}}
+        need_one_site: {type: array, items: {type: string}, description: "What the loss of some one site would stop."}
     Revision:
       type: object
       required: [revision, token, node, proposed, target_kw, allocated_kw, held_kw, short_kw]

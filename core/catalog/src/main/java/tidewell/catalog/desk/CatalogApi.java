@@ -82,6 +82,7 @@ public final class CatalogApi {
                 .get("/v1/units/{unit}", Access.READ, api::findUnit)
                 .get("/v1/nodes", Access.READ, _ -> api.listNodes())
                 .post("/v1/nodes", Access.ADMINISTER, api::addNode)
+                .post("/v1/nodes/refound", Access.ADMINISTER, api::refound)
                 .post(
                         "/v1/nodes/rebalance",
                         Access.ADMINISTER,
@@ -226,6 +227,19 @@ public final class CatalogApi {
             edits.putStates(inRange("replaces", node.replaces(), 0, NodeAddress.MAX_ID), State.LEAVING);
         }
         return editNodes(request, edits);
+    }
+
+    /** Founders that are only slow to start have as long as any request waits for a leader. */
+    private Response refound(Request request) throws InterruptedException {
+        try {
+            return change(request, question().setEnlist(true), List.of());
+        } catch (HttpException noLeader) {
+            if (catalog.directory().version() > 0 || request.flag("dry_run")) {
+                throw noLeader;
+            }
+            catalog.refound();
+            return change(request, question().setEnlist(true), List.of());
+        }
     }
 
     private Response editNodes(Request request, NodeEdits.Builder edits) throws InterruptedException {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Directory;
 import tidewell.catalog.Loads;
 import tidewell.catalog.NodeAddress;
+import tidewell.catalog.Sites;
 import tidewell.catalog.wire.Move;
 import tidewell.catalog.wire.NodeReport;
 import tidewell.catalog.wire.NodeRow;
@@ -29,6 +30,7 @@ record NodeJson(
         int peerPort,
         int httpPort,
         int mqttPort,
+        @Nullable String site,
         String state,
         boolean catalogMember,
         boolean heard,
@@ -41,8 +43,14 @@ record NodeJson(
         long directSockets) {
     private static final String SILENT = "silent";
 
-    /** {@code moves} words the replicas that are on their way. */
-    record Listing(List<NodeJson> nodes, List<String> moves) {
+    /**
+     * @param moves words the replicas that are on their way
+     * @param needOneSite the groups that the loss of some one site would stop. A node of 0.3.0 does not say.
+     */
+    record Listing(
+            List<NodeJson> nodes,
+            List<String> moves,
+            @Nullable List<String> needOneSite) {
         NodeJson node(int id) {
             return nodes.stream()
                     .filter(node -> node.id() == id)
@@ -123,7 +131,7 @@ record NodeJson(
                                 pools.getOrDefault(row.getId(), List.of()),
                                 loads)))
                 .toList();
-        return new Listing(nodes, moves);
+        return new Listing(nodes, moves, new Sites(directory).exposedIn(directory));
     }
 
     private static String name(PoolRow pool) {
@@ -147,6 +155,7 @@ record NodeJson(
                 address.peerPort(),
                 address.httpPort(),
                 address.mqttPort(),
+                address.site().isEmpty() ? null : address.site(),
                 Words.of(row.getState()),
                 row.getSeat() != NodeRow.Seat.NONE,
                 report.getHeard(),

@@ -51,7 +51,16 @@ public final class NodesCommand implements Subcommand {
         try (var client = options.client()) {
             var listing = client.get(ROUTE, Listing.class);
             var header = List.of(
-                    "node", "http", "state", "health", "catalog", "pools", "coordinates", "load", "direct_sockets");
+                    "node",
+                    "http",
+                    "state",
+                    "health",
+                    "catalog",
+                    "pools",
+                    "coordinates",
+                    "load",
+                    "direct_sockets",
+                    "site");
             var rows = listing.nodes().stream()
                     .map(node -> Stream.of(
                                     node.id(),
@@ -62,12 +71,19 @@ public final class NodesCommand implements Subcommand {
                                     node.pools().size(),
                                     node.coordinates().size(),
                                     node.load(),
-                                    node.directSockets())
+                                    node.directSockets(),
+                                    Objects.requireNonNullElse(node.site(), ""))
                             .map(Columns::text)
                             .toList())
                     .toList();
             Columns.print(spec.commandLine().getOut(), header, rows);
             listing.moves().forEach(spec.commandLine().getOut()::println);
+            if (listing.needOneSite() != null && !listing.needOneSite().isEmpty()) {
+                spec.commandLine()
+                        .getOut()
+                        .println("The loss of one site would stop: " + String.join(", ", listing.needOneSite())
+                                + ". Have nodes on three sites or more.");
+            }
         }
     }
 

@@ -49,6 +49,7 @@ public final class RestoreCommand extends ClusterCommand {
         List<Backup> backups = Backup.readAll(folder);
         Optional<Upload> pools = upload("/v1/pools?", poolsNow);
         Optional<Upload> units = upload("/v1/units?move=true&", unitsNow);
+        refound(client);
         refuseOtherRecords(client, backups);
         for (Backup backup : backups) {
             restore(new RemotePool(client, backup.pool()), backup);
@@ -57,6 +58,13 @@ public final class RestoreCommand extends ClusterCommand {
         LockSupport.parkNanos(SLOT_RECALL.toNanos());
         units.ifPresent(table -> table.send(client));
         say("Restored. The operator may send targets. Keep the backup until every node is ready.");
+    }
+
+    /** The nodes' configs may name founders that were replaced long ago. */
+    private void refound(NodeClient client) {
+        JsonNode outcome = client.post("/v1/nodes/refound", Map.of(), JsonNode.class);
+        outcome.path("changes").forEach(change -> say(change.asString()));
+        outcome.path("warnings").forEach(warning -> say("warning: " + warning.asString()));
     }
 
     private static Optional<Upload> upload(String route, @Nullable Path table) {

@@ -67,6 +67,17 @@ class DeadMemberTest {
     }
 
     @Test
+    void aReplicaThatWaitsForASilentMemberGoesOnOnceThatHasLeft() {
+        var stage = new Stage(5);
+        stage.cluster.kill(4);
+        stage.restart(3, () -> {});
+        stage.time.run(29_000);
+        assertThat(stage.log(3).status().waitingFor()).containsExactly(4);
+
+        stage.await(stage.log(3)::caughtUp, 2_000);
+    }
+
+    @Test
     void aMemberThatIsOnlySilentStaysForHalfAMinute() {
         var stage = new Stage(3);
         var cut = stage.cluster.cut(Set.of(2), false);
