@@ -6,11 +6,12 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
+import tidewell.catalog.wire.ReplicaReport;
 import tidewell.protocol.Clock;
 
 /** Each node's last poll, from which a leader takes its {@link Census}. */
 final class Attendance {
-    private record Heard(Poll poll, long atMillis) {}
+    private record Heard(Poll poll, Map<String, ReplicaReport> reports, long atMillis) {}
 
     private final Clock clock;
     private final Map<Integer, Heard> heard = new HashMap<>();
@@ -23,7 +24,9 @@ final class Attendance {
     }
 
     void heard(int node, Poll poll) {
-        heard.put(node, new Heard(poll, clock.nowMillis()));
+        var reports = poll.getReplicasList().stream()
+                .collect(Collectors.toMap(ReplicaReport::getPool, report -> report, (first, _) -> first));
+        heard.put(node, new Heard(poll, reports, clock.nowMillis()));
         silentSinceMillis.put(node, clock.nowMillis());
     }
 
@@ -35,10 +38,12 @@ final class Attendance {
     /** Nodes poll only the leader, so none is absent to one that has not led for long. */
     Census census(Directory directory, List<Integer> seated, long ledMillis) {
         var polls = new HashMap<Integer, Poll>();
+        var reports = new HashMap<Integer, Map<String, ReplicaReport>>();
         long now = clock.nowMillis();
         heard.forEach((node, last) -> {
             if (now - last.atMillis() <= Census.FRESH_MILLIS) {
                 polls.put(node, last.poll());
+                reports.put(node, last.reports());
             }
         });
         var absent = directory.nodeRows().stream()
@@ -49,7 +54,7 @@ final class Attendance {
                 .filter(node -> Math.min(ledMillis, now - silentSinceMillis.computeIfAbsent(node, _ -> now))
                         > Census.DEAD_MILLIS)
                 .collect(Collectors.toSet());
-        return new Census(now, polls, absent, dead, List.copyOf(seated));
+        return new Census(now, polls, reports, absent, dead, List.copyOf(seated));
     }
 
     boolean anyKnowsLaterThan(long version) {

@@ -16,11 +16,18 @@ import tidewell.catalog.wire.ReplicaReport;
  * What the catalog's leader has lately heard from each node.
  *
  * @param polls of the nodes that were heard within {@link #FRESH_MILLIS}
+ * @param reports what those polls say, by node and group
  * @param absent the nodes that this leader has not heard for {@link #ABSENT_MILLIS}
  * @param dead those that it has not heard for {@link #DEAD_MILLIS}
  * @param seated the members of the catalog's own Raft group
  */
-record Census(long nowMillis, Map<Integer, Poll> polls, Set<Integer> absent, Set<Integer> dead, List<Integer> seated) {
+record Census(
+        long nowMillis,
+        Map<Integer, Poll> polls,
+        Map<Integer, Map<String, ReplicaReport>> reports,
+        Set<Integer> absent,
+        Set<Integer> dead,
+        List<Integer> seated) {
     static final long FRESH_MILLIS = 2_000;
 
     /** Longer than a restart, so that one does not leave a node without its share of new pools. */
@@ -41,10 +48,10 @@ record Census(long nowMillis, Map<Integer, Poll> polls, Set<Integer> absent, Set
 
     /** Empty unless the node has seen the pool's row as it is now, so that nothing rests on an outdated report. */
     Optional<ReplicaReport> report(PoolRow pool, int node) {
-        return Optional.ofNullable(polls.get(node)).filter(poll -> poll.getVersion() >= pool.getVersion()).stream()
-                .flatMap(poll -> poll.getReplicasList().stream())
-                .filter(report -> report.getPool().equals(pool.getSettings().getName()))
-                .findAny();
+        return Optional.ofNullable(polls.get(node))
+                .filter(poll -> poll.getVersion() >= pool.getVersion())
+                .map(_ -> reports.getOrDefault(node, Map.of())
+                        .get(pool.getSettings().getName()));
     }
 
     /** The replica has caught up, with its sealed segments too. */
@@ -65,11 +72,11 @@ record Census(long nowMillis, Map<Integer, Poll> polls, Set<Integer> absent, Set
     }
 
     List<NodeReport> survey(Directory directory) {
-        var reports = new TreeMap<Integer, NodeReport.Builder>();
+        var byNode = new TreeMap<Integer, NodeReport.Builder>();
         for (var node : directory.nodeRows()) {
             var poll = polls.getOrDefault(node.getId(), Poll.getDefaultInstance());
             boolean seatReady = node.getSeat() != NodeRow.Seat.MEMBER || poll.getSeated();
-            reports.put(
+            byNode.put(
                     node.getId(),
                     NodeReport.newBuilder()
                             .setId(node.getId())
@@ -79,7 +86,7 @@ record Census(long nowMillis, Map<Integer, Poll> polls, Set<Integer> absent, Set
         }
         for (var pool : directory.poolRows()) {
             for (int node : Directory.hosts(pool)) {
-                var report = Objects.requireNonNull(reports.get(node));
+                var report = Objects.requireNonNull(byNode.get(node));
                 report.setReady(report.getReady() && ready(pool, node));
                 if (report(pool, node)
                         .filter(own -> own.getCoordinator() == node)
@@ -88,6 +95,6 @@ record Census(long nowMillis, Map<Integer, Poll> polls, Set<Integer> absent, Set
                 }
             }
         }
-        return reports.values().stream().map(NodeReport.Builder::build).toList();
+        return byNode.values().stream().map(NodeReport.Builder::build).toList();
     }
 }

@@ -17,6 +17,7 @@ import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftGroupMembers;
 import io.microraft.transport.Transport;
 import java.time.ZoneOffset;
 import java.util.Comparator;
@@ -27,9 +28,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Background;
 import tidewell.protocol.Loop;
 import tidewell.replication.Membership.Step;
+import tidewell.replication.RaftTime.Pace;
 import tidewell.replication.format.Ballot;
 import tidewell.replication.format.Envelope;
 import tidewell.replication.format.Roster;
@@ -51,6 +54,9 @@ final class Engine implements RaftNodeExecutor, Transport {
 
     /** A member that is only silent may be paused or cut off, and may be needed as soon as it is back. */
     private static final long ABSENT_MILLIS = 30_000;
+
+    /** Longer than any hold, so a pool that steers a unit never rests. */
+    private static final long REST_AFTER_MILLIS = 15_000;
 
     /** What a replica keeps across the start of its engine. */
     record Parts(
@@ -76,6 +82,10 @@ final class Engine implements RaftNodeExecutor, Transport {
     private final Elections elections;
     private final Followers followers;
     private final Watchdog watchdog;
+    private @Nullable RaftGroupMembers rosterSource;
+    private Roster roster = Roster.getDefaultInstance();
+    private long grownToIndex = -1;
+    private long grownMillis;
     private int heldMessages;
     private boolean replyUnwanted;
 
@@ -161,8 +171,15 @@ final class Engine implements RaftNodeExecutor, Transport {
         }
     }
 
-    boolean follows() {
-        return watchdog.follows();
+    Pace pace() {
+        if (last().index() != grownToIndex || state.commitIndex() < grownToIndex) {
+            grownToIndex = last().index();
+            grownMillis = time.runMillis();
+        }
+        if (leading()) {
+            return time.runMillis() - grownMillis >= REST_AFTER_MILLIS ? Pace.RESTING : Pace.BUSY;
+        }
+        return watchdog.pace();
     }
 
     boolean propose(ByteString entry) {
@@ -194,14 +211,13 @@ final class Engine implements RaftNodeExecutor, Transport {
     }
 
     void reconcile(List<Integer> wanted) {
-        Roster roster = roster();
-        if (roster.getIndex() != state.committedGroupMembers().getLogIndex()
+        if (roster().getIndex() != state.committedGroupMembers().getLogIndex()
                 || state.leadershipTransferState() != null) {
             return;
         }
         Predicate<Integer> current =
                 member -> followers.matchIndex(member) >= Math.max(1, state.commitIndex() - CURRENT_WITHIN_ENTRIES);
-        new Membership(group.self(), roster, wanted, presence::alive, current, this::dead)
+        new Membership(group.self(), roster(), wanted, presence::alive, current, this::dead)
                 .next()
                 .ifPresent(step -> {
                     switch (step) {
@@ -229,8 +245,13 @@ final class Engine implements RaftNodeExecutor, Transport {
         return RestartRule.standing(state.term(), last(), Codec.roster(state.committedGroupMembers()), roster());
     }
 
+    @SuppressWarnings("ReferenceEquality") // MicroRaft makes a new one for each change.
     Roster roster() {
-        return Codec.roster(state.effectiveGroupMembers());
+        if (rosterSource != state.effectiveGroupMembers()) {
+            rosterSource = state.effectiveGroupMembers();
+            roster = Codec.roster(rosterSource);
+        }
+        return roster;
     }
 
     Elections elections() {

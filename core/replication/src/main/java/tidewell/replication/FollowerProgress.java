@@ -24,6 +24,7 @@ final class FollowerProgress {
     private long largeSentMillis = NEVER;
     private long allowanceMillis = LEAST_ALLOWANCE_MILLIS;
     private long toldCommitIndex;
+    private boolean toldOfRest;
     private long askedTick;
     private long unansweredSinceMillis = NEVER;
 
@@ -47,6 +48,7 @@ final class FollowerProgress {
 
     void sent(Envelope request) {
         toldCommitIndex = Math.max(toldCommitIndex, Envelopes.commitIndexTold(request));
+        toldOfRest = request.getResting();
         if (!request.getWantsNoReply()) {
             askedTick = time.tickNumber();
             unansweredSinceMillis = Math.min(unansweredSinceMillis, time.runMillis());
@@ -81,7 +83,7 @@ final class FollowerProgress {
     }
 
     boolean heartbeatDue(long tickNumber) {
-        return tickNumber - askedTick >= HEARTBEAT_TICKS;
+        return tickNumber - askedTick >= HEARTBEAT_TICKS || toldOfRest != (time.pace() == RaftTime.Pace.RESTING);
     }
 
     /** Where the follower's log ends once it has all that it was sent. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import tidewell.replication.RaftTime.Pace;
 import tidewell.replication.format.Envelope;
 
 /**
@@ -173,8 +174,11 @@ final class Followers {
     }
 
     private void send(RaftEndpoint peer, FollowerProgress progress, Envelope request) {
-        progress.sent(request);
-        post.send(Peer.nodeOf(peer), request);
+        Envelope paced = time.pace() == Pace.RESTING
+                ? request.toBuilder().setResting(true).build()
+                : request;
+        progress.sent(paced);
+        post.send(Peer.nodeOf(peer), paced);
     }
 
     /** There is none unless this replica leads the peer. */

@@ -40,14 +40,14 @@ final class Patience {
         waryUntilMillis = nowMillis + COLD_MILLIS;
     }
 
-    /** The other end spoke in this term, which may be over. */
-    void heard(int term, long nowMillis) {
+    /** The other end spoke in this term, which may be over. Of its silence, it had announced {@code excusedMillis}. */
+    void heard(int term, long nowMillis, long excusedMillis) {
         Long beforeMillis = heardMillisByTerm.put(term, nowMillis);
         if (beforeMillis == null) {
             heardMillisByTerm.values().removeIf(heard -> nowMillis - heard > MOST_MILLIS);
             return;
         }
-        long gapMillis = nowMillis - beforeMillis;
+        long gapMillis = nowMillis - beforeMillis - excusedMillis;
         if (gapMillis > LATE_GAP_MILLIS && gapMillis <= MOST_MILLIS) {
             waryUntilMillis = nowMillis + MEMORY_MILLIS;
         }

@@ -17,6 +17,7 @@ import tidewell.protocol.Loop;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.StateMachine;
 import tidewell.protocol.Wire;
+import tidewell.replication.RaftTime.Pace;
 import tidewell.replication.ReplicaStatus.Phase;
 import tidewell.replication.format.Envelope;
 import tidewell.replication.format.Roster;
@@ -286,10 +287,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     private void tick() {
         Engine engine = rollCall.engine();
-        boolean calm = engine != null && engine.follows() && !rollCall.mustAsk() && reads.idle();
+        Pace pace = engine == null || rollCall.mustAsk() || !reads.idle() ? Pace.BUSY : engine.pace();
         long nowMillis = time.realMillis();
         long lateMillis = nowMillis - tickDueMillis;
-        long gapMillis = time.millisToTick(calm);
+        long gapMillis = time.millisToTick(pace);
         tickDueMillis = nowMillis + gapMillis;
         steps.schedule(this::tick, gapMillis);
         rollCall.tick();

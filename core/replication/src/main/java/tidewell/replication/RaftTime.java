@@ -12,11 +12,20 @@ import tidewell.protocol.Clock;
 final class RaftTime implements InstantSource {
     static final long TICK_MILLIS = 100;
 
-    /** A follower with nothing to wait for skips every other tick. */
-    static final long CALM_TICK_MILLIS = 2 * TICK_MILLIS;
+    /** How often a replica ticks. */
+    enum Pace {
+        BUSY(TICK_MILLIS),
+        /** A follower with nothing to wait for. */
+        CALM(2 * TICK_MILLIS),
+        /** Any replica of a group that has long had no entry. A follower of 0.3.0 waits for 800 ms. */
+        RESTING(5 * TICK_MILLIS);
 
-    /** The clock is read at every tick, so a longer gap than this was a pause. */
-    private static final long MAX_STEP_MILLIS = CALM_TICK_MILLIS + 2 * TICK_MILLIS;
+        final long millis;
+
+        Pace(long millis) {
+            this.millis = millis;
+        }
+    }
 
     /** MicroRaft takes time 0 for its last heartbeat, which must seem long ago. */
     private static final long ORIGIN_MILLIS = 3_600_000;
@@ -25,6 +34,7 @@ final class RaftTime implements InstantSource {
     private long readMillis;
     private long runMillis = ORIGIN_MILLIS;
     private long skippedMillis;
+    private Pace pace = Pace.BUSY;
 
     RaftTime(Clock clock) {
         this.clock = clock;
@@ -33,7 +43,8 @@ final class RaftTime implements InstantSource {
 
     long runMillis() {
         long now = clock.nowMillis();
-        runMillis += Math.min(now - readMillis, MAX_STEP_MILLIS);
+        // The clock is read at every tick, so a much longer gap was a pause.
+        runMillis += Math.min(now - readMillis, Math.max(pace.millis, Pace.CALM.millis) + 2 * TICK_MILLIS);
         readMillis = now;
         return runMillis;
     }
@@ -53,9 +64,15 @@ final class RaftTime implements InstantSource {
     }
 
     /** Ticks fall on round readings of the clock, so that a node's groups wake together and share their writes. */
-    long millisToTick(boolean calm) {
-        long periodMillis = calm ? CALM_TICK_MILLIS : TICK_MILLIS;
-        return periodMillis - Math.floorMod(clock.nowMillis(), periodMillis);
+    long millisToTick(Pace next) {
+        runMillis();
+        pace = next;
+        return next.millis - Math.floorMod(clock.nowMillis(), next.millis);
+    }
+
+    /** That of the tick which is next. */
+    Pace pace() {
+        return pace;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package tidewell.replication;
 
-import static tidewell.replication.RaftTime.CALM_TICK_MILLIS;
 import static tidewell.replication.RaftTime.TICK_MILLIS;
 
 import io.microraft.impl.RaftNodeImpl;
@@ -8,6 +7,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.HeartbeatTask;
 import java.util.Random;
 import tidewell.protocol.Loop;
+import tidewell.replication.RaftTime.Pace;
 import tidewell.replication.format.Envelope;
 
 /**
@@ -21,6 +21,9 @@ final class Watchdog {
     /** Longer than the longest round trip, since a link that turns slow at once leaves the leader that long unanswered. */
     private static final long LEADER_PATIENCE_MILLIS = 1_100;
 
+    /** What a leader that rests is given besides, so that it too may miss a heartbeat. */
+    private static final long RESTING_PATIENCE_MILLIS = 2 * (Pace.RESTING.millis - Pace.CALM.millis);
+
     private final RaftNodeImpl node;
     private final RaftState state;
     private final Elections elections;
@@ -32,6 +35,7 @@ final class Watchdog {
     private final Patience patience;
     private long leaderHeardMillis;
     private boolean leaderDisconnected;
+    private boolean leaderRests;
     private long tickedMillis;
 
     Watchdog(RaftNodeImpl node, Elections elections, Followers followers, Engine.Parts parts, Random random) {
@@ -63,10 +67,12 @@ final class Watchdog {
         boolean request = Envelopes.isRequest(incoming);
         if (request || Envelopes.isReply(incoming)) {
             long nowMillis = time.runMillis();
-            patience.heard(incoming.getTerm(), nowMillis);
+            boolean rested = request ? leaderRests : time.pace() == Pace.RESTING;
+            patience.heard(incoming.getTerm(), nowMillis, rested ? Pace.RESTING.millis - Pace.CALM.millis : 0);
             if (request && incoming.getTerm() == state.term()) {
                 leaderHeardMillis = nowMillis;
                 leaderDisconnected = false;
+                leaderRests = incoming.getResting();
             }
         }
     }
@@ -92,7 +98,11 @@ final class Watchdog {
         }
     }
 
-    boolean follows() {
+    Pace pace() {
+        return !follows() ? Pace.BUSY : leaderRests ? Pace.RESTING : Pace.CALM;
+    }
+
+    private boolean follows() {
         return state.leaderState() == null
                 && state.leader() != null
                 && state.committedGroupMembers().isKnownMember(state.leader());
@@ -100,7 +110,7 @@ final class Watchdog {
 
     private void watchLeader() {
         long leftMillis = follows() ? Math.max(0, patienceLeftMillis()) : 0;
-        if (leftMillis < CALM_TICK_MILLIS) {
+        if (leftMillis < Math.max(time.pace().millis, Pace.CALM.millis)) {
             long delayMillis = leftMillis + random.nextLong(1, MAX_JITTER_MILLIS);
             long dueMillis = time.realMillis() + delayMillis;
             loop.schedule(
@@ -133,6 +143,7 @@ final class Watchdog {
     /** An election takes three round trips, so on slow links it is worth waiting one more. */
     private long patienceLeftMillis() {
         long nowMillis = time.runMillis();
-        return leaderDisconnected ? 0 : leaderHeardMillis + patience.millis(nowMillis) + roundTrip.millis() - nowMillis;
+        long patienceMillis = patience.millis(nowMillis) + (leaderRests ? RESTING_PATIENCE_MILLIS : 0);
+        return leaderDisconnected ? 0 : leaderHeardMillis + patienceMillis + roundTrip.millis() - nowMillis;
     }
 }

@@ -3,7 +3,6 @@ package tidewell.node.peer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 
@@ -18,13 +17,14 @@ public record Message(Part part, String group, ByteString payload) {
 
     static final int MAX_FRAME_BYTES = MAX_PAYLOAD_BYTES + 1_024;
 
-    ByteBuf frame(ByteBufAllocator allocator) {
-        int length = 2 + group.length() + payload.size();
-        ByteBuf frame = allocator.ioBuffer(Integer.BYTES + length);
-        frame.writeInt(length).writeByte(part.code).writeByte(group.length());
-        frame.writeCharSequence(group, StandardCharsets.US_ASCII);
-        payload.asReadOnlyByteBufferList().forEach(frame::writeBytes);
-        return frame;
+    int frameBytes() {
+        return Integer.BYTES + 2 + group.length() + payload.size();
+    }
+
+    void writeFrame(ByteBuf frames) {
+        frames.writeInt(frameBytes() - Integer.BYTES).writeByte(part.code).writeByte(group.length());
+        frames.writeCharSequence(group, StandardCharsets.US_ASCII);
+        payload.asReadOnlyByteBufferList().forEach(frames::writeBytes);
     }
 
     /** From a frame without its length. The payload is a copy on the heap, which the receiver may keep. */

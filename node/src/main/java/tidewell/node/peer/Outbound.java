@@ -11,6 +11,7 @@ import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -38,6 +39,14 @@ final class Outbound {
     /** The first two are told as well, since the node's last messages may be read after the first. */
     private static final int REFUSALS_FOR_EACH_TOLD = 5;
 
+    /** Small messages share a buffer up to this size. */
+    private static final int SHARED_BUFFER_BYTES = 16 << 10;
+
+    /**
+     * The groups of a node tick together, and a write costs far more than a message. So what follows a write within this time shares the next.
+     */
+    private static final long WRITE_GAP_MICROS = 1_000;
+
     private final Peers peers;
     private final int node;
     private final Lane lane;
@@ -45,6 +54,7 @@ final class Outbound {
     private final Queue<Message> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicBoolean pumpDue = new AtomicBoolean();
+    private volatile long nextWriteNanos = System.nanoTime();
     private boolean dialling;
     private long refusals;
     private @Nullable Connection live;
@@ -64,7 +74,8 @@ final class Outbound {
         unsentBytes.addAndGet(weight(message));
         waiting.add(message);
         if (pumpDue.compareAndSet(false, true)) {
-            later(this::pump, lane.lingerMillis);
+            long gapMicros = (nextWriteNanos - System.nanoTime()) / 1_000;
+            laterByMicros(this::pump, Math.max(gapMicros, lane.lingerMillis * 1_000));
         }
     }
 
@@ -73,15 +84,19 @@ final class Outbound {
     }
 
     private void later(Runnable work, long delayMillis) {
+        laterByMicros(work, delayMillis * 1_000);
+    }
+
+    private void laterByMicros(Runnable work, long delayMicros) {
         Runnable task = Background.task("sending to other nodes", work);
         try {
-            if (delayMillis == 0) {
+            if (delayMicros == 0) {
                 thread.execute(task);
             } else {
-                var _ = thread.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+                var _ = thread.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
             }
         } catch (RejectedExecutionException stopping) {
-            waiting.clear();
+            // The node is closing, and sends nothing more.
         }
     }
 
@@ -176,12 +191,31 @@ final class Outbound {
 
         void writeWaiting() {
             idleTicks = 0;
-            for (Message message = waiting.poll(); message != null; message = waiting.poll()) {
-                long weight = weight(message);
-                peers.tally.add(Count.PEER_BYTES_SENT, message.payload().size());
-                channel.write(message.frame(channel.alloc())).addListener(_ -> unsentBytes.addAndGet(-weight));
+            nextWriteNanos = System.nanoTime() + WRITE_GAP_MICROS * 1_000;
+            while (!waiting.isEmpty()) {
+                writeBuffer();
             }
             channel.flush();
+        }
+
+        private void writeBuffer() {
+            var messages = new ArrayList<Message>();
+            int frameBytes = 0;
+            for (Message next = waiting.peek();
+                    next != null && (messages.isEmpty() || frameBytes + next.frameBytes() <= SHARED_BUFFER_BYTES);
+                    next = waiting.peek()) {
+                messages.add(waiting.remove());
+                frameBytes += next.frameBytes();
+            }
+            ByteBuf frames = channel.alloc().ioBuffer(frameBytes);
+            long payloadBytes = 0;
+            for (Message message : messages) {
+                message.writeFrame(frames);
+                payloadBytes += message.payload().size();
+            }
+            peers.tally.add(Count.PEER_BYTES_SENT, payloadBytes);
+            long weight = payloadBytes + (long) messages.size() * MESSAGE_OVERHEAD_BYTES;
+            channel.write(frames).addListener(_ -> unsentBytes.addAndGet(-weight));
         }
 
         private void tick() {

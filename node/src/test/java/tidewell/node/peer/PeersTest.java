@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -200,8 +199,10 @@ class PeersTest {
         new Calls(b.peers)
                 .answer(new Calls.Kind<>("echo", String.class, String.class), CompletableFuture::completedFuture);
         var call = new Message(Part.CALL, "echo", ByteString.copyFromUtf8("12345678\"text\""));
-        byte[] sample = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
-                a.peers.greeting(1).bytes(), call.frame(UnpooledByteBufAllocator.DEFAULT), Unpooled.copyInt(0)));
+        var frame = Unpooled.buffer();
+        call.writeFrame(frame);
+        byte[] sample =
+                ByteBufUtil.getBytes(Unpooled.wrappedBuffer(a.peers.greeting(1).bytes(), frame, Unpooled.copyInt(0)));
         var random = new Random(1);
         for (int round = 0; round < 600; round++) {
             byte[] bytes = sample.clone();

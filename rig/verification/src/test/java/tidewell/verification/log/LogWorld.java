@@ -14,6 +14,8 @@ public final class LogWorld {
     private static final long FAULTS_MILLIS = 20_000;
     private static final long RECOVERY_MILLIS = 30_000;
 
+    private static final long REST_MILLIS = 17_000;
+
     private LogWorld() {}
 
     static Cluster<Scribe> cluster(Timeline timeline, int replicas, RaftLog.Limits limits) {
@@ -31,8 +33,15 @@ public final class LogWorld {
         var limits = new RaftLog.Limits((int) timeline.spread(5, 400), timeline.spread(100, 50_000));
         var cluster = cluster(timeline, 3 + (int) (seed % 3), limits);
         var counts = new TreeMap<String, Long>();
+        // Some groups are left to rest before the faults, and get their next entry in the midst of them.
+        long restMillis = timeline.chance(0.15) ? REST_MILLIS : 0;
+        timeline.run(restMillis);
+        long quietUntilMillis =
+                restMillis == 0 ? 0 : restMillis + timeline.random().nextLong(FAULTS_MILLIS);
         timeline.every(timeline.spread(30, 500), () -> {
-            cluster.running().forEach(replica -> replica.life.execute(replica.tenant::write));
+            if (timeline.nowMillis() >= quietUntilMillis) {
+                cluster.running().forEach(replica -> replica.life.execute(replica.tenant::write));
+            }
             cluster.onLoop(timeline.anyOf(cluster.wanted()), replica -> read(cluster, replica, counts));
         });
         timeline.every(

@@ -28,6 +28,29 @@ class TrafficTest {
     }
 
     @Test
+    void aGroupThatHasLongHadNoEntryRestsUntilTheNext() {
+        stage.time.run(15_000);
+        packets.clear();
+        stage.time.run(10_000);
+        assertThat(packets).hasSizeBetween(FOLLOWERS * 2 * 19, FOLLOWERS * 2 * 21);
+
+        stage.cluster.replica(0).tenant.write();
+        stage.await(() -> stage.committed() == 1, 10);
+        stage.time.run(1_500);
+        assertThat(stage.cluster.chronicle.elections()).isOne();
+        stage.cluster.kill(0);
+        stage.await(() -> stage.cluster.leader().isPresent(), 460);
+    }
+
+    @Test
+    void aRestingGroupStillReplacesItsLeader() {
+        stage.time.run(20_000);
+        stage.cluster.kill(0);
+
+        stage.await(() -> stage.cluster.leader().isPresent(), 1_100);
+    }
+
+    @Test
     void aCommitIsAnAppendItsAnswerAndANoticeAndReplacesTheHeartbeat() {
         stage.writeFor(5_000);
 
