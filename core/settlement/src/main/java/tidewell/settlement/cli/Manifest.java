@@ -45,6 +45,6 @@ record Manifest(int format, Map<String, String> question, List<Document> documen
     void write(Path export, Document document, DoubleConsumer progress, OutputStream out) throws IOException {
         Chain chain = Chain.in(evidence(export));
         Scanner scanner = selection -> new Scan(chain, Optional.empty(), selection).reportingTo(progress);
-        document.write(scanner, new Question(question), Edition.values()[format - 1], out);
+        document.write(scanner, new Question(question), Edition.numbered(format), out);
     }
 }

@@ -16,4 +16,8 @@ public enum Edition {
     public int number() {
         return List.of(values()).indexOf(this) + 1;
     }
+
+    public static Edition numbered(int number) {
+        return List.of(values()).get(number - 1);
+    }
 }
