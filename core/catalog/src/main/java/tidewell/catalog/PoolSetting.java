@@ -1,7 +1,9 @@
 package tidewell.catalog;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tidewell.catalog.wire.PoolEdit;
 import tidewell.input.Numbers;
 import tidewell.input.Table;
@@ -12,7 +14,8 @@ import tidewell.protocol.log.PoolSettings;
 public enum PoolSetting {
     SOLD_KW(PoolSettings.SOLD_W_FIELD_NUMBER, 0.001, tidewell.input.PoolRow.MAX_SOLD_KW),
     PERIOD_MS(PoolSettings.PERIOD_MS_FIELD_NUMBER, 500, 60_000),
-    DEADLINE_MS(PoolSettings.DEADLINE_MS_FIELD_NUMBER, 1_000, 900_000),
+    /** A command, the inverter and two reports leave no time for a proof in less. */
+    DEADLINE_MS(PoolSettings.DEADLINE_MS_FIELD_NUMBER, 2_000, 900_000),
     BAND_PCT(PoolSettings.BAND_PCT_FIELD_NUMBER, 0.1, 50),
     BAND_FLOOR_PCT(PoolSettings.BAND_FLOOR_PCT_FIELD_NUMBER, 1, 100),
     OFFTAKE_POSITIVE(PoolSettings.OFFTAKE_POSITIVE_FIELD_NUMBER, 0, 1),
@@ -38,6 +41,18 @@ public enum PoolSetting {
 
     public String column() {
         return Words.of(this);
+    }
+
+    /** The least and the greatest value, as {@link #field} holds them. */
+    public List<Object> ends() {
+        return Stream.of(min, max)
+                .map(end -> switch (field().getJavaType()) {
+                    case BOOLEAN -> (Object) (end > 0);
+                    case INT -> end.intValue();
+                    case LONG -> Math.round(end * WATTS_PER_KW);
+                    default -> end;
+                })
+                .toList();
     }
 
     /** Adds this setting to the edit, if the row gives it. */
@@ -87,7 +102,7 @@ public enum PoolSetting {
         return Optional.empty();
     }
 
-    private FieldDescriptor field() {
+    public FieldDescriptor field() {
         return PoolSettings.getDescriptor().findFieldByNumber(fieldNumber);
     }
 }

@@ -237,7 +237,7 @@ class FleetDeskTest extends DeskFixture {
     @CsvSource(delimiter = '|', textBlock = """
             set    | north | period_ms=2         | period_ms: 2 is out of range
             set    | north | period_ms=60000     | must be at least twice period_ms
-            set    | north | deadline_ms=1200    | must be below deadline_ms
+            set    | north | deadline_ms=2000 fence_ms=2000 | must be below deadline_ms
             set    | north | replicas=5          | cannot have 5 replicas on 4 nodes
             set    | north | common_address=2    | would share common_address 2
             set    | nort  | sold_kw=5           | there is no pool "nort"
@@ -248,7 +248,9 @@ class FleetDeskTest extends DeskFixture {
             """)
     void aBadSettingIsRefused(String verb, String pool, String setting, String message) {
         String before = run("pools", "list", "--csv");
-        assertThat(run("pools", verb, pool, setting)).startsWith("refused: ").contains(message);
+        assertThat(run(String.join(" ", "pools", verb, pool, setting).split(" ")))
+                .startsWith("refused: ")
+                .contains(message);
         assertThat(run("pools", "list", "--csv")).isEqualTo(before);
     }
 

@@ -20,6 +20,8 @@ final class Audit {
     final Map<String, Long> counts = new TreeMap<>();
     final FenceChecker fence;
     final SilenceChecker neverSilent;
+    final LapseChecker lapses;
+    final Truth truth;
     final RecordChecker recorded;
 
     private final Cluster<?> cluster;
@@ -31,7 +33,9 @@ final class Audit {
         var record = new PoolRecord(cluster.chronicle);
         durable = new TargetChecker(cluster.timeline, record);
         fence = new FenceChecker(cluster.timeline, this::count);
-        neverSilent = new SilenceChecker(cluster.timeline, record, pool, this::count);
+        truth = new Truth(pool);
+        neverSilent = new SilenceChecker(cluster.timeline, record, truth, this::count);
+        lapses = new LapseChecker(cluster.timeline, truth, this::count);
         recorded = new RecordChecker(cluster.timeline, record, this::count);
     }
 
@@ -39,9 +43,9 @@ final class Audit {
         counts.merge(what, 1L, Long::sum);
     }
 
-    void offered(Target target) {
+    void offered(Target target, long unseenMicros) {
         durable.offered(target);
-        neverSilent.offered(target);
+        neverSilent.offered(target, unseenMicros);
     }
 
     void answered(Target target, int node, long offeredMicros, Answer answer) {
@@ -49,6 +53,7 @@ final class Audit {
         durable.answered(target, answer);
         if (answer instanceof Answer.Accepted(long epoch, var _)) {
             neverSilent.accepted(epoch);
+            truth.wasAccepted(target);
         }
         if (cluster.cutOffSince(node, offeredMicros)) {
             count("answers from a minority");
@@ -83,6 +88,7 @@ final class Audit {
     void finish() {
         durable.finish();
         neverSilent.finish();
+        lapses.finish();
         recorded.finish();
     }
 }

@@ -14,6 +14,7 @@ import tidewell.dispatch.Surroundings;
 import tidewell.dispatch.UnitLink;
 import tidewell.planner.Planner;
 import tidewell.protocol.Wire;
+import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Downlink;
 import tidewell.replication.RaftLog;
@@ -23,19 +24,22 @@ import tidewell.verification.world.Tenant;
 
 /** One process's production replica and planner, with its links to the units. */
 final class Host implements Tenant {
+    private static final long SIGHTED_EVERY_MILLIS = 500;
+
     final PoolReplica replica;
 
     private final Life life;
     private final Audit audit;
     private final StallWatch stalls;
     private final Map<Integer, UnitLink> links = new HashMap<>();
+    private long appliedSeq = -1;
 
     Host(int node, Life life, Wire wire, long processId, Audit audit) {
         this.life = life;
         this.audit = audit;
         stalls = new StallWatch(life);
         var world = new Surroundings(
-                node, processId, life, life, wire, notice -> audit.neverSilent.told(notice, life.trueMicros()));
+                node, processId, life, life, wire, notice -> audit.truth.told(notice, life.trueMicros()));
         replica = new PoolReplica(world, Planner.create(), new NoLedger());
     }
 
@@ -60,6 +64,14 @@ final class Host implements Tenant {
     public void start(RaftLog log) {
         replica.start(log);
         stalls.keepWatch(life);
+        keepSighting(log);
+    }
+
+    private void keepSighting(RaftLog log) {
+        if (log.caughtUp() && appliedSeq >= 0) {
+            audit.lapses.sighted(life, appliedSeq);
+        }
+        life.schedule(() -> keepSighting(log), SIGHTED_EVERY_MILLIS);
     }
 
     @Override
@@ -76,6 +88,10 @@ final class Host implements Tenant {
     @Override
     public void apply(long term, ByteString entry) {
         replica.apply(term, entry);
+        Entry applied = PoolRecord.parse(entry);
+        if (applied.hasAllocation() && applied.getToken() == term) {
+            appliedSeq = applied.getAllocation().getSeq();
+        }
     }
 
     @Override

@@ -18,6 +18,7 @@ final class Operator {
     private final PoolSettings pool;
     private final List<Target> sent = new ArrayList<>();
     private long acceptedSeq = -1;
+    private long largestStepWatts = Long.MAX_VALUE / 4;
     private boolean stopped;
 
     Operator(Cluster<Host> cluster, Audit audit, PoolSettings pool) {
@@ -32,6 +33,11 @@ final class Operator {
         timeline.every(timeline.spread(300, 5_000), this::meddle);
     }
 
+    /** A signal like a grid's, in place of jumps across the whole range. */
+    void moveBy(double shareOfSoldEachSecond) {
+        largestStepWatts = (long) (shareOfSoldEachSecond * PoolWorld.POOL.getSoldW() * pool.getPeriodMs() / 1_000);
+    }
+
     void stop() {
         stopped = true;
     }
@@ -43,9 +49,17 @@ final class Operator {
     private void sendNext() {
         if (!stopped) {
             // One in twenty is more than the units have.
-            long limitWatts = pool.getSoldW() * (timeline.chance(0.05) ? 4 : 1);
-            sent.add(
-                    new Target(sent.size(), timeline.random().nextLong(-limitWatts, limitWatts), timeline.nowMicros()));
+            long limitWatts = Math.min(pool.getSoldW(), PoolWorld.POOL.getSoldW()) * (timeline.chance(0.05) ? 4 : 1);
+            long lastWatts = sent.isEmpty() ? 0 : sent.getLast().watts();
+            long watts = Math.clamp(
+                    timeline.random().nextLong(-limitWatts, limitWatts),
+                    lastWatts - largestStepWatts,
+                    lastWatts + largestStepWatts);
+            sent.add(new Target(sent.size(), watts, timeline.nowMicros()));
+            audit.truth.due(sent.getLast());
+            if (Math.abs(sent.getLast().watts()) <= PoolWorld.POOL.getSoldW()) {
+                audit.count("targets that the units could meet");
+            }
             insist(sent.getLast());
         }
     }
@@ -69,7 +83,7 @@ final class Operator {
         long offeredMicros = timeline.nowMicros();
         var offer = new Offer(target.seq(), target.watts(), (offeredMicros - target.dueMicros()) / 1_000);
         cluster.onLoop(timeline.anyOf(cluster.wanted()), replica -> {
-            audit.offered(target);
+            audit.offered(target, replica.life.trueMicros() - offeredMicros);
             replica.tenant.offer(offer, answer -> {
                 audit.answered(target, replica.node, offeredMicros, answer);
                 if (answer instanceof Answer.Accepted) {

@@ -24,10 +24,11 @@ public final class PoolWorld {
     private static final long WARM_UP_MILLIS = 1_000;
     private static final long FAULTS_MILLIS = 24_000;
     private static final long RECOVERY_MILLIS = 60_000;
+    private static final int LONGEST_KEPT_MILLIS = 120_000;
     private static final long LAYOUT_EVERY_MILLIS = 500;
 
     /** A short wind-down ends each run sooner. */
-    private static final PoolSettings POOL = Pools.defaults("pool", UNITS * Battery.RATED_WATTS * 5L / 12).toBuilder()
+    static final PoolSettings POOL = Pools.defaults("pool", UNITS * Battery.RATED_WATTS * 5L / 12).toBuilder()
             .setKeepTargetMs(5_000)
             .setRampDownMs(1_000)
             .build();
@@ -49,11 +50,17 @@ public final class PoolWorld {
     final List<Site> sites;
 
     private final long seed;
+    private final PoolSettings pool;
     private final Audit audit;
-    private final Operator operator;
+    final Operator operator;
     private Layout layout = new Layout(0, List.of());
 
     PoolWorld(long seed) {
+        this(seed, POOL);
+    }
+
+    PoolWorld(long seed, PoolSettings pool) {
+        this.pool = pool;
         this.seed = seed;
         timeline = new Timeline(seed);
         cluster = new Cluster<>(
@@ -61,24 +68,27 @@ public final class PoolWorld {
                 seed % 2 == 0 ? 3 : 5,
                 new RaftLog.Limits((int) timeline.spread(10, 400), RaftLog.Limits.USUAL.bytes()),
                 this::host);
-        audit = new Audit(cluster, POOL);
-        operator = new Operator(cluster, audit, POOL);
+        audit = new Audit(cluster, pool);
+        operator = new Operator(cluster, audit, pool);
         sites = IntStream.range(0, UNITS)
                 .mapToObj(slot -> new Site(slot, timeline, audit, this::sendUp))
                 .toList();
     }
 
     public static Run run(long seed) {
-        var world = new PoolWorld(seed);
-        world.start();
-        var nodeFaults = new NodeFaults(world.cluster);
-        var unitFaults = new UnitFaults(world.cluster, world.sites);
-        nodeFaults.begin(world.timeline.spread(700, 6_000));
-        unitFaults.begin(world.timeline.spread(200, 4_000));
-        world.timeline.run(FAULTS_MILLIS);
+        return new PoolWorld(seed).runThroughFaults();
+    }
+
+    Run runThroughFaults() {
+        start();
+        var nodeFaults = new NodeFaults(cluster);
+        var unitFaults = new UnitFaults(cluster, sites);
+        nodeFaults.begin(timeline.spread(700, 6_000));
+        unitFaults.begin(timeline.spread(200, 4_000));
+        timeline.run(Math.max(FAULTS_MILLIS, 3L * pool.getPeriodMs()));
         nodeFaults.end();
         unitFaults.end();
-        return world.finish();
+        return finish();
     }
 
     void start() {
@@ -93,10 +103,19 @@ public final class PoolWorld {
     /** Waits until targets are accepted again, lets the pool wind down, and checks the record. */
     Run finish() {
         long calmMicros = timeline.nowMicros();
-        boolean accepts = timeline.runUntil(() -> operator.acceptedSince(calmMicros), RECOVERY_MILLIS);
+        boolean accepts =
+                timeline.runUntil(() -> operator.acceptedSince(calmMicros), RECOVERY_MILLIS + pool.getPeriodMs());
         timeline.require(accepts, Check.RECOVERS, "no target is accepted");
         operator.stop();
-        timeline.run(POOL.getKeepTargetMs() + POOL.getRampDownMs());
+        // A day is too long to sit out.
+        var last = pool.toBuilder()
+                .setKeepTargetMs(Math.min(pool.getKeepTargetMs(), LONGEST_KEPT_MILLIS))
+                .build();
+        if (!last.equals(pool)) {
+            cluster.running()
+                    .forEach(replica -> replica.life.execute(() -> replica.tenant.replica.define(2, last, FLEET)));
+        }
+        timeline.run(Math.max(pool.getDeadlineMs(), last.getKeepTargetMs() + pool.getRampDownMs()));
         boolean drains =
                 timeline.runUntil(() -> sites.stream().allMatch(Site::drained) && cluster.settled(), RECOVERY_MILLIS);
         timeline.require(drains, Check.RECOVERS, "the units are not drained, or the replicas have not caught up");
@@ -108,7 +127,7 @@ public final class PoolWorld {
     private Host host(int node, Life life, Wire wire) {
         var host = new Host(node, life, wire, timeline.random().nextLong(), audit);
         host.replica.layout(layout);
-        host.replica.define(1, POOL, FLEET);
+        host.replica.define(1, pool, FLEET);
         return host;
     }
 

@@ -1,60 +1,49 @@
 package tidewell.verification.pool;
 
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
-import tidewell.protocol.log.PoolSettings;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Life;
 import tidewell.verification.world.Timeline;
 
 /**
  * Promise 3. A notice needs someone to send it, so one is demanded in time only of a target with a watcher: a replica
- * that got it promptly, and then ran until its deadline. Any other miss must be told in the end.
+ * that got it, however late, and then ran until its deadline. Any other miss must be told in the end.
  */
 final class SilenceChecker {
-    /** Nobody can measure how long a message travelled, so a replica's deadline is late by this much at most. */
-    private static final long PROMPT_MICROS = 200_000;
+    /** Nobody can measure a wait before the first node, so a deadline may be late by this much. */
+    private static final long UNSEEN_MICROS = 200_000;
+    /** A tick or two, and the time in which a new process learns its peers' clocks. */
+    private static final long TIME_TO_SPEAK_MICROS = 400_000;
 
     private final Timeline timeline;
     private final PoolRecord record;
-    private final PoolSettings pool;
+    private final Truth truth;
     private final Consumer<String> count;
-    private final Map<Long, Long> dueMicrosBySeq = new HashMap<>();
+    private final Set<Long> heldUpSeqs = new HashSet<>();
     private final Set<Long> acceptedEpochs = new HashSet<>();
     private final Set<Allocation> watched = new HashSet<>();
-    private final Map<Long, NavigableMap<Long, Notice>> notices = new HashMap<>();
-    private final NavigableMap<Long, Long> wattsFromMicros = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
-    SilenceChecker(Timeline timeline, PoolRecord record, PoolSettings pool, Consumer<String> count) {
+    SilenceChecker(Timeline timeline, PoolRecord record, Truth truth, Consumer<String> count) {
         this.timeline = timeline;
         this.record = record;
-        this.pool = pool;
+        this.truth = truth;
         this.count = count;
     }
 
-    void offered(Target target) {
-        dueMicrosBySeq.put(target.seq(), target.dueMicros());
+    /** @param unseenMicros how long the attempt waited before any node could know of it */
+    void offered(Target target, long unseenMicros) {
+        if (unseenMicros > UNSEEN_MICROS) {
+            heldUpSeqs.add(target.seq());
+        }
     }
 
     void accepted(long epoch) {
         acceptedEpochs.add(epoch);
-    }
-
-    void powerChanged(long byWatts) {
-        wattsFromMicros.put(timeline.nowMicros(), wattsFromMicros.lastEntry().getValue() + byWatts);
-    }
-
-    void told(Notice notice, long trueMicros) {
-        if (notice.getKind() == Notice.Kind.SHORT || notice.getKind() == Notice.Kind.UNCONFIRMED) {
-            notices.computeIfAbsent(notice.getEpoch(), _ -> new TreeMap<>()).put(trueMicros, notice);
-        }
     }
 
     void appended(Allocation first, Life replica) {
@@ -62,9 +51,9 @@ final class SilenceChecker {
             return;
         }
         long appendedMicros = replica.trueMicros();
-        long believedDueMicros = appendedMicros - first.getAgeMs() * 1_000L;
-        if (believedDueMicros - dueMicros(first) <= PROMPT_MICROS
-                && appendedMicros < deadlineMicros(first) - 2 * PROMPT_MICROS) {
+        boolean ageKnown = !heldUpSeqs.contains(first.getSeq())
+                || appendedMicros - first.getAgeMs() * 1_000L - dueMicros(first) <= UNSEEN_MICROS;
+        if (ageKnown && appendedMicros < deadlineMicros(first) - TIME_TO_SPEAK_MICROS) {
             timeline.at(deadlineMicros(first), () -> {
                 if (replica.ranSince(appendedMicros)) {
                     watched.add(first);
@@ -86,29 +75,37 @@ final class SilenceChecker {
         record.targets().stream()
                 .filter(first -> acceptedEpochs.contains(first.getEpoch()))
                 .forEach(this::judge);
+        record.targets().forEach(this::checkGoodNews);
+        truth.told(Notice.Kind.RESTORED).forEach(_ -> count.accept("shortfalls said to have ended"));
     }
 
     private void judge(Allocation first) {
         boolean reached = reached(first);
+        if (reached) {
+            count.accept("targets reached");
+        }
+        List<Long> told = truth.warnings().stream()
+                .filter(each -> each.notice().getEpoch() == first.getEpoch())
+                .map(Truth.Told::atMicros)
+                .toList();
         if (reached && inBand(first.getAllocatedW(), first)) {
             count.accept("targets met");
         } else if (watched.contains(first)) {
             count.accept("targets owed a notice");
-            var told = notices.getOrDefault(first.getEpoch(), new TreeMap<>());
             timeline.require(
-                    told.floorKey(deadlineMicros(first)) != null,
+                    told.stream().anyMatch(atMicros -> atMicros <= deadlineMicros(first)),
                     Check.NEVER_SILENT,
                     "epoch %d (%d W), due at %d ms, was not %s: power was %s, and notices came at %s",
                     first.getEpoch(),
                     first.getTargetW(),
                     dueMicros(first) / 1_000,
                     reached ? "allocated" : "reached",
-                    power(first),
-                    told.keySet());
+                    truth.power(first.getSeq()),
+                    told);
         } else {
             count.accept("misses with no watcher");
             timeline.require(
-                    notices.containsKey(first.getEpoch()),
+                    !told.isEmpty(),
                     Check.NEVER_SILENT,
                     "epoch %d, due at %d ms, was missed and never got a notice",
                     first.getEpoch(),
@@ -116,32 +113,36 @@ final class SilenceChecker {
         }
     }
 
+    private void checkGoodNews(Allocation first) {
+        if (truth.told(Notice.Kind.MET).stream().anyMatch(met -> met.notice().getEpoch() == first.getEpoch())) {
+            count.accept("targets said to be met");
+            timeline.require(
+                    reached(first) || heldUpSeqs.contains(first.getSeq()),
+                    Check.NEVER_SILENT,
+                    "epoch %d (%d W) was said to be met, but power was %s",
+                    first.getEpoch(),
+                    first.getTargetW(),
+                    truth.power(first.getSeq()));
+        }
+    }
+
     /** Power that steps from one side of the band to the other has passed through it. */
     private boolean reached(Allocation first) {
-        var watts =
-                wattsFromMicros
-                        .subMap(wattsFromMicros.floorKey(dueMicros(first)), true, deadlineMicros(first), true)
-                        .values()
-                        .stream()
-                        .mapToLong(Long::longValue)
-                        .summaryStatistics();
+        var watts = truth.power(first.getSeq()).values().stream()
+                .mapToLong(Long::longValue)
+                .summaryStatistics();
         return inBand(Math.clamp(first.getTargetW(), watts.getMin(), watts.getMax()), first);
     }
 
-    private Map<Long, Long> power(Allocation first) {
-        return wattsFromMicros.subMap(wattsFromMicros.floorKey(dueMicros(first)), true, deadlineMicros(first), true);
-    }
-
     private boolean inBand(long watts, Allocation target) {
-        return Math.abs(watts - target.getTargetW())
-                <= 0.03 * Math.max((double) Math.abs(target.getTargetW()), pool.getSoldW() / 10.0);
+        return Math.abs(watts - target.getTargetW()) <= truth.bandWatts(target.getTargetW());
     }
 
     private long dueMicros(Allocation first) {
-        return dueMicrosBySeq.getOrDefault(first.getSeq(), first.getDueUs());
+        return truth.dueMicros(first.getSeq());
     }
 
     private long deadlineMicros(Allocation first) {
-        return dueMicros(first) + pool.getDeadlineMs() * 1_000L;
+        return dueMicros(first) + truth.deadlineMicros();
     }
 }

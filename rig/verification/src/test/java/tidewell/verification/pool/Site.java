@@ -45,7 +45,7 @@ final class Site {
         this.timeline = timeline;
         this.audit = audit;
         this.uplink = uplink;
-        battery = new Battery(timeline, audit.neverSilent::powerChanged);
+        battery = new Battery(timeline, watts -> audit.truth.powerChanged(watts, timeline.nowMicros()));
         crystal = Crystal.draw(timeline, 0);
     }
 
