@@ -15,6 +15,9 @@ public final class ClockPairs {
     /** No clock reads below this, so a unit refuses a command with it. */
     public static final long EXPIRED = 0;
 
+    /** A reading this far behind the last is from a clock that started again, as a 32-bit one does after 50 days. */
+    static final long WENT_BACK_MILLIS = 15_000;
+
     private static final int RECENT = 4;
 
     /** One more is kept: the best of all earlier pairs, for when the recent ones were all held up on their way. */
@@ -39,6 +42,10 @@ public final class ClockPairs {
     public void add(int slot, long bootId, long theirMillis, long ourMillis) {
         int row = slot * COLUMNS;
         int count = rows[row + BOOT_ID] == bootId ? (int) rows[row + COUNT] : 0;
+        if (count > 0 && theirMillis < rows[pair(slot, (count - 1) % RECENT)] - WENT_BACK_MILLIS) {
+            // The earlier pairs would give deadlines that such a clock never reaches.
+            count = 0;
+        }
         int at = pair(slot, count % RECENT);
         int kept = pair(slot, RECENT);
         if (count == RECENT || (count > RECENT && isBetter(at, kept))) {

@@ -76,7 +76,8 @@ final class ReportFeed {
         int at = report.getSlot() * COLUMNS;
         if (report.getBootId() == rows[at + BOOT_ID]) {
             if (report.getClockMs() <= rows[at + CLOCK_MILLIS]) {
-                return false;
+                // No copy is this late. The clock may have wrapped, and the planner is to name the unit.
+                return report.getClockMs() < rows[at + CLOCK_MILLIS] - ClockPairs.WENT_BACK_MILLIS;
             }
         } else if (report.getBootId() == rows[at + FORMER_BOOT_ID]) {
             // A straggler from before a reboot. It is excused once: if more follow, that boot is the living one.

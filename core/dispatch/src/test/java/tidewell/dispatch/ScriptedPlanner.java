@@ -9,7 +9,9 @@ import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.planner.Proof;
 import tidewell.planner.Standing;
+import tidewell.planner.Troubles;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
@@ -99,6 +101,16 @@ final class ScriptedPlanner implements Planner {
     public Standing standing(long nowMillis) {
         return new Standing(
                 lapse == null ? nowMillis - PROOF_AGE_MILLIS : Standing.NEVER, lapse == null ? outlook : lapse);
+    }
+
+    @Override
+    public Proof proof(long nowMillis) {
+        return Proof.NONE;
+    }
+
+    @Override
+    public Troubles troubles(long nowMillis, int offset, int limit) {
+        return Troubles.NONE;
     }
 
     @Override

@@ -1,9 +1,7 @@
 package tidewell.planner;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import tidewell.planner.estimate.Maker;
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.TrackedUnit;
@@ -23,7 +21,7 @@ final class Census {
     private final int[] answering;
     private final int[] silent;
     private final int[] setAside;
-    private final List<Figures.Suspect> suspects = new ArrayList<>();
+    private final Diagnosis diagnosis;
     private final Side up;
     private final Side down;
     private int outOfReach;
@@ -49,7 +47,7 @@ final class Census {
         }
 
         void add(TrackedUnit unit, double dropoutChance, double deadlineSeconds) {
-            double watts = unit.usableWatts(sign);
+            double watts = unit.dependableWatts(sign);
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
             Response response = unit.response;
@@ -88,6 +86,7 @@ final class Census {
         this.makers = makers;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;
+        diagnosis = new Diagnosis(listenedSeconds);
         answering = new int[makers.size()];
         silent = new int[makers.size()];
         setAside = new int[makers.size()];
@@ -121,13 +120,14 @@ final class Census {
                 up.figures(targetWatts),
                 down.figures(targetWatts),
                 byMaker,
-                List.copyOf(suspects));
+                diagnosis.suspects());
     }
 
     private void add(TrackedUnit unit) {
         if (unit.isRetired()) {
             return;
         }
+        diagnosis.add(unit);
         if (!unit.isAnswering(listenedSeconds)) {
             silent[unit.maker.number]++;
             outOfReach++;
@@ -137,9 +137,6 @@ final class Census {
         deliveredWatts += unit.watts();
         baselineWatts += unit.charge.baselineWatts();
         setAside[unit.maker.number] += unit.isSetAside() || unit.link.isDeaf() ? 1 : 0;
-        if (suspects.size() < Figures.MAX_SUSPECTS) {
-            trouble(unit).ifPresent(trouble -> suspects.add(new Figures.Suspect(unit.name(), trouble)));
-        }
         if (unit.link.isDeaf()) {
             outOfReach++;
         } else {
@@ -147,21 +144,5 @@ final class Census {
             up.add(unit, chance, deadlineSeconds);
             down.add(unit, chance, deadlineSeconds);
         }
-    }
-
-    private static Optional<Figures.Trouble> trouble(TrackedUnit unit) {
-        if (unit.meter.isFaulty(unit.link.reportSeconds())) {
-            return Optional.of(unit.meter.isStuck() ? Figures.Trouble.METER_STUCK : Figures.Trouble.METER_WRONG);
-        }
-        if (unit.meter.hasCeiling()) {
-            return Optional.of(Figures.Trouble.NOT_FOLLOWING);
-        }
-        if (unit.link.isDeaf()) {
-            return Optional.of(Figures.Trouble.COMMANDS_LOST);
-        }
-        if (unit.metersHigh()) {
-            return Optional.of(Figures.Trouble.METER_HIGH);
-        }
-        return unit.charge.isStale() ? Optional.of(Figures.Trouble.CHARGE_STALE) : Optional.empty();
     }
 }

@@ -17,7 +17,7 @@ public record Figures(
     /** Cover must last this long: half an hour's notice to trade energy, and the quarter-hour in which it comes. */
     public static final int COVER_MINUTES = 45;
 
-    /** No more suspects than this are named. */
+    /** No more suspects than this are named here. {@link Planner#troubles} lists them all. */
     public static final int MAX_SUSPECTS = 20;
 
     /** Figures that name no suspect. */
@@ -33,22 +33,33 @@ public record Figures(
         this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of());
     }
 
-    /** An answering unit that someone should look at. */
+    /** A unit that someone should look at. */
     public record Suspect(String unit, Trouble trouble) {}
 
+    /** Worst first. */
     public enum Trouble {
-        /** The meter repeats one value while the setpoint changes. The unit gets no load. */
+        /** Two devices report under its name. Neither gets load. */
+        NAME_SHARED,
+        /** Its clock started again under the same boot id, so no command to it could be fenced. It gets none. */
+        CLOCK_WENT_BACK,
+        /** The meter repeats one value. The unit gets no load. */
         METER_STUCK,
         /** The meter has the wrong sign or scale. The unit gets no load. */
         METER_WRONG,
-        /** The meter shows more than was asked. The excess does not count as proof of a target. */
-        METER_HIGH,
         /** It acknowledges commands, but delivers less. It is asked only for what it has metered. */
         NOT_FOLLOWING,
         /** It reports, but commands do not reach it. */
         COMMANDS_LOST,
+        /** Its reports are over 4 s old when they come. */
+        REPORTS_LATE,
+        /** The meter shows more than was asked. The excess does not count as proof of a target. */
+        METER_HIGH,
         /** Its charge readings do not follow its meter, so its charge is reckoned instead. */
-        CHARGE_STALE
+        CHARGE_STALE,
+        /** Its reports have stopped. */
+        SILENT,
+        /** This replica has had no report from it. */
+        NEVER_HEARD
     }
 
     /**

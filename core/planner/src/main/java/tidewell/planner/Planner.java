@@ -25,7 +25,10 @@ public interface Planner {
     /** Sets the pool's settings, and adds or changes units by slot. It comes before any other call. */
     void enrol(PoolSettings settings, List<Unit> changed);
 
-    /** A report of an enrolled unit, newer than any before it. A backed-up link can make it older than it looks. */
+    /**
+     * A report of an enrolled unit, newer than any before it unless its clock is far behind. A backed-up link can make it
+     * older than it looks.
+     */
     void heard(Report report, long heardMillis);
 
     /** A maker's cloud spoke, with or without reports. */
@@ -63,6 +66,12 @@ public interface Planner {
 
     /** Asked about once a second for as long as a target is in force, however old it is. */
     Standing standing(long nowMillis);
+
+    /** What the meters prove of the last 16 s. It may be a quarter of a second old. */
+    Proof proof(long nowMillis);
+
+    /** So many of the units that are suspect or silent, from a place in their list on. */
+    Troubles troubles(long nowMillis, int offset, int limit);
 
     /** Asked about once a second, for the people who watch the pool. */
     Figures figures(long nowMillis);

@@ -14,7 +14,7 @@ import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.SuddenLoss;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
-import tidewell.planner.proof.PowerBounds;
+import tidewell.planner.proof.Prover;
 import tidewell.planner.proof.Verdict;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
@@ -34,13 +34,14 @@ final class PredictivePlanner implements Planner {
      */
     private static final double LONGEST_STALL_SECONDS = 0.7;
 
-    private static final double CALM_SURVEY_SECONDS = 0.25;
+    /** A proof reads every unit, and good news can wait this long for the next. */
+    private static final double OUTLOOK_PROOF_SECONDS = 0.65;
 
     /** An outlook before the last call may rest on a survey this old. */
     private static final double OUTLOOK_SURVEY_SECONDS = 0.55;
 
     /** Before a target is this old, no reading can have proved it. */
-    private static final double PROVABLE_SECONDS = 0.75;
+    private static final double PROVABLE_SECONDS = 1.25;
 
     /** A replica that has not been asked for a plan for this long is no longer the coordinator. */
     private static final double LEADS_SECONDS = 1;
@@ -55,7 +56,7 @@ final class PredictivePlanner implements Planner {
     private final Targets targets = new Targets();
     private final CommandDelays delays = new CommandDelays();
     private final UnitTable table = new UnitTable(units, makers);
-    private final PowerBounds bounds = new PowerBounds();
+    private final Prover prover = new Prover(units);
     private final SuddenLoss suddenLoss = new SuddenLoss();
     private final Trajectory trajectory = new Trajectory();
     private final Response.Prediction prediction = new Response.Prediction();
@@ -70,7 +71,6 @@ final class PredictivePlanner implements Planner {
     private double commandedSeconds = Double.NEGATIVE_INFINITY;
 
     private double ledSeconds = Double.NEGATIVE_INFINITY;
-    private double reckonedSeconds = Double.NEGATIVE_INFINITY;
     private boolean surveyOutdated;
 
     /** How far the readings since the last survey were from their predictions, summed. */
@@ -118,11 +118,10 @@ final class PredictivePlanner implements Planner {
     private void read(Report report, double atSeconds) {
         if (atSeconds > heardSeconds) {
             heardSeconds = atSeconds;
-            bounds.advanceTo(atSeconds);
+            prover.advanceTo(atSeconds);
         }
         TrackedUnit unit = units.get(report.getSlot());
-        surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, bounds, suddenLoss);
-        unit.maker.unitHeard(unit.link);
+        surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, prover.evidence(), suddenLoss);
         table.changed(unit, atSeconds);
     }
 
@@ -145,27 +144,21 @@ final class PredictivePlanner implements Planner {
         controller.committed(commandedSeconds);
         table.inUse(commandedSeconds < ledSeconds + LEADS_SECONDS);
         delays.sent(setpoints.getFenceMs(), commandedSeconds);
-        bounds.commands.committed(stamp, commandedSeconds);
+        prover.commands.committed(stamp, commandedSeconds);
         for (int i = 0; i < setpoints.getSlotsCount(); i++) {
             if (i % ReportBatch.BATCH == 0) {
                 batch.fetchCommanded(
                         setpoints::getSlots, i, Math.min(i + ReportBatch.BATCH, setpoints.getSlotsCount()));
             }
             TrackedUnit unit = units.get(setpoints.getSlots(i));
-            unit.link.commandSent(commandedSeconds);
-            unit.commands.sent(
-                    stamp,
-                    setpoints.getWatts(i),
-                    setpoints.getHoldMs(i) / 1e3,
-                    commandedSeconds,
-                    unit.link.latencySeconds());
+            unit.commanded(stamp, setpoints.getWatts(i), setpoints.getHoldMs(i) / 1e3, commandedSeconds);
             table.changed(unit, commandedSeconds);
         }
     }
 
     @Override
     public void commandsMissed(long nowMillis) {
-        bounds.commands.missed(seconds(nowMillis));
+        prover.commands.missed(seconds(nowMillis));
     }
 
     @Override
@@ -213,7 +206,7 @@ final class PredictivePlanner implements Planner {
         }
         lead(nowSeconds);
         batch.read();
-        bounds.commands.coordinating(nowSeconds);
+        prover.commands.coordinating(nowSeconds);
         makers.judge(listenedSeconds(nowSeconds));
         if (!controller.wantsSurvey(nowSeconds, surprisedWatts)) {
             return Optional.empty();
@@ -241,14 +234,30 @@ final class PredictivePlanner implements Planner {
         }
         double nowSeconds = seconds(nowMillis);
         survey(nowSeconds, lastCall ? Math.min(survey.gapSeconds(), OUTLOOK_SURVEY_SECONDS) : OUTLOOK_SURVEY_SECONDS);
-        boolean news = nowSeconds > target.get().dueSeconds + PROVABLE_SECONDS
-                && nowSeconds > reckonedSeconds + Math.max(CALM_SURVEY_SECONDS, survey.gapSeconds());
-        if (lastCall || news) {
-            catchUp(nowSeconds);
-            bounds.reckon(table, nowSeconds, listenedSeconds(nowSeconds));
-            reckonedSeconds = nowSeconds;
-        }
-        return Verdict.of(target.get(), survey, bounds, lastCall);
+        boolean provable = lastCall || nowSeconds > target.get().dueSeconds + PROVABLE_SECONDS;
+        double oldestSeconds = lastCall ? 0 : Math.max(OUTLOOK_PROOF_SECONDS, survey.gapSeconds());
+        return Verdict.of(target.get(), survey, provable ? proof(nowSeconds, oldestSeconds) : Proof.NONE, lastCall);
+    }
+
+    @Override
+    public Proof proof(long nowMillis) {
+        return proof(seconds(nowMillis), Proof.TICK_MILLIS / 1e3).shifted(originMillis, originMillis);
+    }
+
+    private Proof proof(double nowSeconds, double oldestSeconds) {
+        batch.read();
+        makers.judge(listenedSeconds(nowSeconds));
+        return prover.proof(nowSeconds, listenedSeconds(nowSeconds), oldestSeconds);
+    }
+
+    @Override
+    public Troubles troubles(long nowMillis, int offset, int limit) {
+        double listenedSeconds = listenedSeconds(seconds(nowMillis));
+        batch.read();
+        makers.judge(listenedSeconds);
+        var diagnosis = new Diagnosis(listenedSeconds);
+        units.forEach(diagnosis::add);
+        return diagnosis.page(offset, limit);
     }
 
     @Override
@@ -258,12 +267,8 @@ final class PredictivePlanner implements Planner {
         }
         double nowSeconds = seconds(nowMillis);
         survey(nowSeconds, OUTLOOK_SURVEY_SECONDS);
-        if (nowSeconds > reckonedSeconds + Math.max(OUTLOOK_SURVEY_SECONDS, survey.gapSeconds())) {
-            catchUp(nowSeconds);
-            bounds.reckon(table, nowSeconds, listenedSeconds(nowSeconds));
-            reckonedSeconds = nowSeconds;
-        }
-        double insideSeconds = Verdict.insideSeconds(targets, bounds, nowSeconds);
+        Proof proof = proof(nowSeconds, Math.max(OUTLOOK_PROOF_SECONDS, survey.gapSeconds()));
+        double insideSeconds = Verdict.insideSeconds(targets, proof, nowSeconds);
         return new Standing(
                 Double.isFinite(insideSeconds) ? originMillis + (long) (insideSeconds * 1e3) : Standing.NEVER,
                 Verdict.ofLapse(targets, survey));

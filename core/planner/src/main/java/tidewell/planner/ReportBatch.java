@@ -67,7 +67,7 @@ final class ReportBatch {
             sum += fetched[i].link.touch() + fetched[i].commands.touch();
         }
         for (int i = 0; whole && i < size; i++) {
-            sum += fetched[i].response.touch() + fetched[i].charge.touch() + fetched[i].meter.touch();
+            sum += fetched[i].touchParts();
         }
         for (int i = 0; i < size; i++) {
             sum += fetched[i].commands.touchRows() + (whole ? fetched[i].response.touchCovariance() : 0);

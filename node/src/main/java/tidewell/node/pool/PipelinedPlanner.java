@@ -13,7 +13,9 @@ import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.planner.Proof;
 import tidewell.planner.Standing;
+import tidewell.planner.Troubles;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
@@ -114,6 +116,16 @@ final class PipelinedPlanner implements Planner {
     @Override
     public Standing standing(long nowMillis) {
         return caughtUp().standing(nowMillis);
+    }
+
+    @Override
+    public Proof proof(long nowMillis) {
+        return caughtUp().proof(nowMillis);
+    }
+
+    @Override
+    public Troubles troubles(long nowMillis, int offset, int limit) {
+        return caughtUp().troubles(nowMillis, offset, limit);
     }
 
     @Override

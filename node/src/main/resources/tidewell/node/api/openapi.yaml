@@ -947,7 +947,8 @@ components:
               unit: {type: string}
               trouble:
                 type: string
-                enum: [meter_stuck, meter_wrong, meter_high, not_following, commands_lost, charge_stale]
+                enum: [name_shared, clock_went_back, meter_stuck, meter_wrong, not_following, commands_lost, reports_late,
+                  meter_high, charge_stale, silent, never_heard]
     NodeStatus:
       type: object
       required: [node, process_id, ready, wall_us, uptime_s, cpu_s, peak_rss_mb, disk_bytes, disk_free_bytes, links,

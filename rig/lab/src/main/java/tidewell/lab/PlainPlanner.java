@@ -9,7 +9,9 @@ import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.planner.Proof;
 import tidewell.planner.Standing;
+import tidewell.planner.Troubles;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
@@ -260,6 +262,16 @@ final class PlainPlanner implements Planner {
     @Override
     public Standing standing(long nowMillis) {
         return new Standing(Standing.NEVER, new Outlook.Unconfirmed(0, "this planner proves nothing"));
+    }
+
+    @Override
+    public Proof proof(long nowMillis) {
+        return Proof.NONE;
+    }
+
+    @Override
+    public Troubles troubles(long nowMillis, int offset, int limit) {
+        return Troubles.NONE;
     }
 
     @Override

@@ -41,7 +41,7 @@ final class RowWriter {
         unit.limit(trajectory);
         int reported = schedule.stepAt(link.reportSeconds() - unit.response.deadSeconds());
         boolean enough = writePath(unit, reported, nowSeconds);
-        writeBounds(unit, reported);
+        writeHardware(unit, nowSeconds);
         writeAbilities(unit);
         writeLink(unit);
         double lapsesSeconds = schedule.lastWatts() == 0 ? Double.POSITIVE_INFINITY : endSeconds - wayThereSeconds;
@@ -80,16 +80,15 @@ final class RowWriter {
         return last - first <= 1;
     }
 
-    /** Until its next report a unit may trip, or be anywhere on the way to any of its setpoints. */
-    private void writeBounds(TrackedUnit unit, int reportedStep) {
-        double leastWatts = Math.min(0, unit.leastWatts());
-        double mostWatts = Math.max(0, unit.mostWatts());
-        for (int step = reportedStep; step < trajectory.schedule.steps(); step++) {
-            leastWatts = Math.min(leastWatts, trajectory.schedule.watts(step));
-            mostWatts = Math.max(mostWatts, trajectory.schedule.watts(step));
-        }
-        table.put(unit.slot, UnitTable.LEAST_WATTS, leastWatts);
-        table.put(unit.slot, UnitTable.MOST_WATTS, mostWatts);
+    private void writeHardware(TrackedUnit unit, double nowSeconds) {
+        table.put(unit.slot, UnitTable.BASELINE_WATTS, unit.charge.baselineWatts());
+        table.put(unit.slot, UnitTable.MIN_WATTS, unit.minWatts());
+        table.put(unit.slot, UnitTable.GAP_SECONDS, unit.commands.gapSeconds());
+        table.put(unit.slot, UnitTable.STALE_SECONDS, unit.staleSeconds());
+        table.put(unit.slot, UnitTable.REST_SECONDS, unit.restSeconds());
+        table.put(unit.slot, UnitTable.WAKE_SECONDS, unit.wakeSeconds(nowSeconds + unit.link.latencySeconds()));
+        table.put(unit.slot, UnitTable.PERIOD_SECONDS, unit.link.periodSeconds());
+        table.putSeconds(unit.slot, UnitTable.CHANGE_FROM, unit.commands.changeFromSeconds());
     }
 
     private void writeAbilities(TrackedUnit unit) {
@@ -114,9 +113,7 @@ final class RowWriter {
 
     private void writeLink(TrackedUnit unit) {
         UnitLink link = unit.link;
-        int flags = (link.isDeaf() ? UnitTable.DEAF : 0)
-                | (link.isClosed() ? UnitTable.CLOSED : 0)
-                | (link.isTimed() ? UnitTable.TIMED : 0);
+        int flags = (link.isDeaf() ? UnitTable.DEAF : 0) | (link.isClosed() ? UnitTable.CLOSED : 0);
         int held = unit.commands.lastAppliedBefore(link.cutSeconds(Silences.beganAloneSeconds(link.heardSeconds())));
         table.putTraits(unit.slot, flags, Tier.classOf(unit), unit.response.tauClass());
         table.put(unit.slot, UnitTable.MAKER, unit.maker.number);

@@ -33,10 +33,10 @@ public final class UnitTable {
     static final int TAU_SECONDS = 12;
     static final int RAMP_WATTS_PER_SECOND = 13;
 
-    /** The bounds of power from the newest report until the next. */
-    public static final int LEAST_WATTS = 14;
+    static final int BASELINE_WATTS = 14;
 
-    public static final int MOST_WATTS = 15;
+    /** While the unit is steered, a total power (baseline and delivery) under this is zero. */
+    static final int MIN_WATTS = 15;
 
     /** The setpoint until {@link #HELD_UNTIL}, if the link failed just after the newest report. */
     static final int HELD_WATTS = 16;
@@ -46,11 +46,25 @@ public final class UnitTable {
     /** The flags below, the class of lag above them, and the class of settling time above that. */
     private static final int TRAITS = 18;
 
-    private static final int VALUES = 19;
+    /** The least time between two changes to a setpoint other than zero. The next may leave at {@link #CHANGE_FROM}. */
+    static final int GAP_SECONDS = 19;
+
+    /** How long a change of power takes to show in the reports. */
+    static final int STALE_SECONDS = 20;
+
+    /** How long total power rests at zero before it changes its sign. */
+    static final int REST_SECONDS = 21;
+
+    /** How much later than {@link #DELAY_SECONDS} a command takes effect now, since the unit sleeps, wakes or rests. */
+    static final int WAKE_SECONDS = 22;
+
+    /** The time between its reports. */
+    static final int PERIOD_SECONDS = 23;
+
+    private static final int VALUES = 24;
 
     public static final int DEAF = 1;
     static final int CLOSED = 2;
-    public static final int TIMED = 4;
     private static final int LAG_SHIFT = 3;
     private static final int TAU_SHIFT = 6;
 
@@ -66,7 +80,8 @@ public final class UnitTable {
     static final int TRUSTED_FROM = 7;
     static final int HELD_UNTIL = 8;
     static final int ANSWERS_UNTIL = 9;
-    private static final int TIMES = 10;
+    static final int CHANGE_FROM = 10;
+    private static final int TIMES = 11;
 
     /** Rows from this slot on are never put off, which bounds the work that a new coordinator finds waiting. */
     private static final int MOST_PUT_OFF = 60_000;

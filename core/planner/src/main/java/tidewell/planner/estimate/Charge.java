@@ -98,6 +98,11 @@ public final class Charge {
         return marginPct > 0 && (marginPct > 1 || Math.abs(believedReading - pct) > ROUNDING_PCT + STUCK_PCT);
     }
 
+    /** They are further off than rounding and an error in the capacity explain, so somebody should look. */
+    public boolean isStuck() {
+        return isStale() && Math.abs(believedReading - pct) > JUMP_PCT;
+    }
+
     /** The most that the inverter is believed to allow, as an offset from the baseline in the direction of the sign. */
     double limitWatts(int sign) {
         return Math.max(0, sign > 0 ? dischargeLimitWatts - baselineWatts : chargeLimitWatts + baselineWatts);

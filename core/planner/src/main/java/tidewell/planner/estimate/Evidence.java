@@ -1,13 +1,25 @@
 package tidewell.planner.estimate;
 
-/** Takes what each report shows of a unit's power since its last. */
+/** Takes what each reading shows of a unit's power since the one before. */
 public interface Evidence {
+    /** For readings that teach the response, but cannot be dated well enough to prove anything. */
+    Evidence NONE = new Evidence() {};
+
     /** Takes the unit's word of its last command, and says whether all that it may have obeyed are known here. */
-    boolean knowsCommands(TrackedUnit unit, long stamp, double appliedSeconds);
+    default boolean knowsCommands(TrackedUnit unit, long stamp, double appliedSeconds) {
+        return false;
+    }
 
-    /** The newest report closely follows one that had these bounds. In between power may have turned back by some. */
-    void seen(TrackedUnit unit, double fromSeconds, double fromLeastWatts, double fromMostWatts, double turnedWatts);
+    /** Power went from this to the unit's newest reading, and may have strayed by some on the way. */
+    default void seen(TrackedUnit unit, double fromWatts, double fromSeconds, double turnedWatts) {}
 
-    /** The unit is back, and did not report between these times. */
-    void unseen(TrackedUnit unit, boolean commandsKnown, double fromSeconds, double toSeconds);
+    /** It went along a trajectory from this, as far as a late or rare reading can tell, and was off it by some. */
+    default void followed(
+            TrackedUnit unit, Trajectory trajectory, double fromWatts, double fromSeconds, double offWatts) {}
+
+    /** It stayed between these. */
+    default void bounded(double leastWatts, double mostWatts, double fromSeconds, double toSeconds) {}
+
+    /** No reading covers the time from the unit's last one up to this. */
+    default void unseen(TrackedUnit unit, boolean commandsKnown, double toSeconds) {}
 }

@@ -1,8 +1,10 @@
 package tidewell.planner.estimate;
 
+import org.jspecify.annotations.Nullable;
+import tidewell.protocol.log.Unit;
+
 /** One maker's units in a pool. They fail together, so their silence as a whole is evidence that no one unit's is. */
 public final class Maker {
-    private static final int FEWEST_TELLING_UNITS = 8;
     private static final double RELAY_SECONDS = 0.35;
 
     /** How far apart a cloud's messages to different holders, sent together, may be heard. */
@@ -14,8 +16,12 @@ public final class Maker {
     /** For this long after a break, the link is the likelier cause of any silence. */
     private static final double SHAKY_SECONDS = 3;
 
-    /** Among this many reports' worth of time, the chance that none comes is under one in a thousand. */
-    private static final int TELLING_GAPS = 8;
+    /** So many reports that were due one after another do not all fail by chance. */
+    private static final int TELLING_REPORTS = 8;
+
+    // Reports that are due are counted in bins, which reach beyond the longest period.
+    private static final double BIN_SECONDS = 0.0125;
+    private static final int BINS = 1024;
 
     private static final double SMOOTHING = 0.02;
 
@@ -29,8 +35,9 @@ public final class Maker {
     private double reportSeconds = Double.NEGATIVE_INFINITY;
     private double heardSeconds = Double.NEGATIVE_INFINITY;
 
-    /** A running mean of the time between reports from any of the units. */
-    private double reportGapSeconds = UnitLink.REPORT_PERIOD_SECONDS;
+    private final @Nullable Kind[] kinds = new Kind[Kind.COUNT];
+    private final int[] due = new int[BINS];
+    private long newestBin = Long.MIN_VALUE / 2;
 
     /** A running mean of a report's age when it is heard. */
     private double ageSeconds;
@@ -52,22 +59,52 @@ public final class Maker {
         cloudSeconds = Math.max(cloudSeconds, atSeconds);
     }
 
+    Kind kindOf(Unit unit) {
+        int place = Kind.numberOf(unit);
+        Kind kind = kinds[place];
+        if (kind == null) {
+            kind = kinds[place] = new Kind(place);
+        }
+        return kind;
+    }
+
     public void unitHeard(UnitLink link) {
-        double gapSeconds = Math.clamp(link.reportSeconds() - reportSeconds, 0, UnitLink.REPORT_PERIOD_SECONDS);
-        reportGapSeconds += SMOOTHING * (gapSeconds - reportGapSeconds);
+        long bin = bin(link.reportSeconds());
+        for (long past = Math.max(newestBin, bin - BINS) + 1; past <= bin; past++) {
+            due[(int) (past & (BINS - 1))] = 0;
+            newestBin = past;
+        }
+        long dueBin = bin(link.dueSeconds());
+        due[(int) (dueBin & (BINS - 1))] += dueBin > newestBin ? 1 : 0;
         ageSeconds += SMOOTHING * (Math.min(link.ageSeconds(), UnitLink.STALE_SECONDS) - ageSeconds);
         reportSeconds = Math.max(reportSeconds, link.reportSeconds());
         heardSeconds = Math.max(heardSeconds, link.heardSeconds());
     }
 
     public void judge(double nowSeconds) {
-        quiet = reportGapSeconds < UnitLink.REPORT_PERIOD_SECONDS / FEWEST_TELLING_UNITS
-                && nowSeconds - reportSeconds > RELAY_SECONDS + ageSeconds + TELLING_GAPS * reportGapSeconds;
+        double missedSeconds = missedSeconds(nowSeconds);
+        quiet = nowSeconds > missedSeconds + RELAY_SECONDS + ageSeconds;
         cloudDown = cloudSeconds > Double.NEGATIVE_INFINITY && nowSeconds - cloudSeconds > 2 * BREAK_SECONDS;
         // Reports that were on their way prove nothing of the cloud, and nor does an empty message that chance or a
         // relay put just after them. Only one that comes when more reports were surely due does.
-        boolean spokeAlone = cloudSeconds > heardSeconds + STRAGGLE_SECONDS + TELLING_GAPS * reportGapSeconds;
+        boolean spokeAlone = cloudSeconds > heardSeconds + STRAGGLE_SECONDS + (missedSeconds - reportSeconds);
         lostItsUnits = quiet && !cloudDown && spokeAlone && nowSeconds > brokeSeconds + SHAKY_SECONDS;
+    }
+
+    /** By when a telling number of reports were due since the newest one, or infinity if not yet. */
+    private double missedSeconds(double nowSeconds) {
+        int missed = 0;
+        for (long bin = newestBin + 1; bin <= Math.min(bin(nowSeconds), newestBin + BINS); bin++) {
+            missed += due[(int) (bin & (BINS - 1))];
+            if (missed >= TELLING_REPORTS) {
+                return Math.max(reportSeconds, bin * BIN_SECONDS);
+            }
+        }
+        return Double.POSITIVE_INFINITY;
+    }
+
+    private static long bin(double seconds) {
+        return (long) Math.floor(seconds * (1 / BIN_SECONDS));
     }
 
     /**

@@ -8,7 +8,7 @@ import java.nio.FloatBuffer;
  */
 public final class Response {
     /** The standard deviation of a meter reading, as a share of nameplate. */
-    static final double METER_NOISE = 0.003;
+    public static final double METER_NOISE = 0.003;
 
     static final double MOST_GAIN = 1.3;
     private static final double LEAST_GAIN = 0.3;
@@ -17,17 +17,11 @@ public final class Response {
     private static final int LOG_TAU = 1;
     private static final int LOG_RAMP = 2;
     private static final int GAIN = 3;
-    private static final int TERMS = 4;
+    static final int TERMS = 4;
 
     /** The covariance, and then the terms. */
     public static final int LESSON_VALUES = TERMS * TERMS + TERMS;
 
-    /**
-     * Wide enough for every home system measured in laboratories. A unit that is slow in one way tends to be in all.
-     */
-    private static final double[] PRIOR_DEVIATION = {0.45, 0.8, 0.8, 0.06};
-
-    private static final double[] PRIOR_SLOWNESS = {0.65, 0.65, -0.65, 0};
     private static final double[] WANDER_PER_READING = {0.004, 0.008, 0.008, 0.0015};
 
     /** A reading this many deviations from its prediction means that the filter was too sure. */
@@ -36,8 +30,13 @@ public final class Response {
     /** Below this share of nameplate a movement is lost in the meter's noise, and teaches only the gain. */
     private static final double TELLING_MOVE = 0.015;
 
+    /** A unit is not held to fall short while a response this many deviations slower would explain its reading. */
+    private static final double SLOW_DEVIATIONS = 2.75;
+
+    private final Kind kind;
     private final float nameplateWatts;
     private final float[] covariance = new float[TERMS * TERMS];
+    private ResponsePrior.Shift followed = ResponsePrior.Shift.NONE;
     private float deadSeconds = 0.4f;
     private float tauSeconds = 0.35f;
     private float rampWattsPerSecond;
@@ -55,6 +54,7 @@ public final class Response {
         private final double[] slope = new double[TERMS];
         private final double[] pull = new double[TERMS];
         private boolean moving;
+        private boolean timed;
         private double variance;
         private double watts;
 
@@ -67,13 +67,13 @@ public final class Response {
         }
     }
 
-    Response(double nameplateWatts) {
+    Response(double nameplateWatts, Kind kind) {
+        this.kind = kind;
         this.nameplateWatts = (float) nameplateWatts;
         rampWattsPerSecond = 0.9f * this.nameplateWatts;
         for (int i = 0; i < TERMS; i++) {
             for (int j = 0; j < TERMS; j++) {
-                double correlation = i == j ? 1 : PRIOR_SLOWNESS[i] * PRIOR_SLOWNESS[j];
-                covariance[i * TERMS + j] = (float) (correlation * PRIOR_DEVIATION[i] * PRIOR_DEVIATION[j]);
+                covariance[i * TERMS + j] = (float) ResponsePrior.spread(i, j);
             }
         }
         derive(true);
@@ -100,17 +100,74 @@ public final class Response {
         return trajectory.follow(deadSeconds, tauSeconds, rampWattsPerSecond, gain);
     }
 
+    /** The same, if the unit is as slow and weak as it may yet prove to be. */
+    double followSlowly(Trajectory trajectory) {
+        return followOff(trajectory, SLOW_DEVIATIONS);
+    }
+
+    /** The least in the direction of the sign, whether it proves slow on the way up or quick on the way down. */
+    double leastWatts(Trajectory trajectory, int sign) {
+        return Math.min(sign * followOff(trajectory, -SLOW_DEVIATIONS), sign * followSlowly(trajectory));
+    }
+
+    private double followOff(Trajectory trajectory, double deviations) {
+        return trajectory.follow(
+                deadSeconds + deviations * timingDoubtSeconds(),
+                tauSeconds * Math.exp(deviations * deviation(LOG_TAU)),
+                rampWattsPerSecond * Math.exp(-deviations * deviation(LOG_RAMP)),
+                gain - SLOW_DEVIATIONS * deviation(GAIN));
+    }
+
+    /** How long power takes to pass zero on its way to a goal. */
+    double secondsToZero(double watts, double goalWatts) {
+        if (watts * goalWatts >= 0) {
+            return 0;
+        }
+        double leftWatts = Math.abs(goalWatts);
+        double settlingWatts = Math.clamp(rampWattsPerSecond * tauSeconds, leftWatts, Math.abs(goalWatts - watts));
+        return (Math.abs(goalWatts - watts) - settlingWatts) / rampWattsPerSecond
+                + tauSeconds * Math.log(settlingWatts / leftWatts);
+    }
+
+    /** Moves with the kind's mean, as far as the unit's own readings leave room for that. */
+    void followKind() {
+        ResponsePrior.Shift shift = kind.response.shift();
+        if (shift != followed) {
+            move(moved(DEAD, shift), moved(LOG_TAU, shift), moved(LOG_RAMP, shift));
+            gain = (float) Math.clamp(gain + moved(GAIN, shift), LEAST_GAIN, MOST_GAIN);
+            followed = shift;
+            derive(true);
+        }
+    }
+
+    private double moved(int term, ResponsePrior.Shift shift) {
+        double moved = 0;
+        for (int j = 0; j < TERMS; j++) {
+            moved += covariance[term * TERMS + j] * (shift.terms[j] - followed.terms[j]);
+        }
+        return moved;
+    }
+
+    private void move(double dead, double logTau, double logRamp) {
+        deadSeconds = (float) Math.clamp(deadSeconds + dead, 0, 4);
+        tauSeconds = (float) Math.clamp(tauSeconds * Math.exp(logTau), 0.05, 8);
+        rampWattsPerSecond =
+                (float) Math.clamp(rampWattsPerSecond * Math.exp(logRamp), 0.02 * nameplateWatts, 6 * nameplateWatts);
+    }
+
     /** Whether power is so near its goal that the rest of the way would teach only the gain. */
     boolean hasSettled(double watts, double goalWatts) {
         return Math.abs(goalWatts - watts) <= TELLING_MOVE * nameplateWatts;
     }
 
     /** Slopes are secants over one deviation either way, since a tangent is flat wherever the guess has settled. */
-    void predict(Trajectory trajectory, Prediction out) {
+    void predict(Trajectory trajectory, double swingWatts, Prediction out) {
         out.watts = follow(trajectory);
-        double noiseWatts = METER_NOISE * nameplateWatts;
+        double noiseWatts = noiseWatts();
+        out.timed = false;
         double movedWatts = 0.02 * (out.watts - trajectory.startWatts());
-        out.variance = 1.5 * noiseWatts * noiseWatts + movedWatts * movedWatts;
+        double misfitWatts = swingWatts * kind.response.misfitShare();
+        out.variance = 1.5 * noiseWatts * noiseWatts + movedWatts * movedWatts + misfitWatts * misfitWatts;
         out.moving = trajectory.moves(deadSeconds, deadDoubtSeconds, gain, TELLING_MOVE * nameplateWatts);
         if (out.moving) {
             weighAllTerms(trajectory, out);
@@ -121,13 +178,16 @@ public final class Response {
 
     private void weighAllTerms(Trajectory trajectory, Prediction out) {
         for (int term = 0; term < TERMS; term++) {
-            double step = deviation(term);
+            double step = term == DEAD ? timingDoubtSeconds() : deviation(term);
             double above = followShifted(trajectory, term, step);
             double below = followShifted(trajectory, term, -step);
             double bendWatts = above + below - 2 * out.watts;
             out.slope[term] = (above - below) / (2 * step);
             out.variance += bendWatts * bendWatts / 2;
         }
+        double jitterWatts = out.slope[DEAD] * kind.response.jitterSeconds();
+        out.timed = Math.abs(out.slope[DEAD]) > TELLING_MOVE * nameplateWatts * 4;
+        out.variance += jitterWatts * jitterWatts;
         for (int i = 0; i < TERMS; i++) {
             out.pull[i] = 0;
             for (int j = 0; j < TERMS; j++) {
@@ -162,18 +222,24 @@ public final class Response {
         double weight = errorWatts * precision;
         gain = (float) Math.clamp(gain + pull[GAIN] * weight, LEAST_GAIN, MOST_GAIN);
         if (prediction.moving) {
-            deadSeconds = (float) Math.clamp(deadSeconds + pull[DEAD] * weight, 0, 4);
-            tauSeconds = (float) Math.clamp(tauSeconds * Math.exp(pull[LOG_TAU] * weight), 0.05, 8);
-            rampWattsPerSecond = (float) Math.clamp(
-                    rampWattsPerSecond * Math.exp(pull[LOG_RAMP] * weight), 0.02 * nameplateWatts, 6 * nameplateWatts);
+            move(pull[DEAD] * weight, pull[LOG_TAU] * weight, pull[LOG_RAMP] * weight);
+        } else if (prediction.watts != 0) {
+            double meterWatts = METER_NOISE * nameplateWatts;
+            double squareWatts = Math.min(errorWatts * errorWatts, SURPRISE * SURPRISE * prediction.variance);
+            kind.settledOffBy(
+                    squareWatts - prediction.variance + noiseWatts() * noiseWatts() - meterWatts * meterWatts);
         }
+        if (prediction.timed) {
+            kind.response.mistimed(errorWatts * errorWatts / prediction.variance);
+        }
+        kind.response.learn(pull, errorWatts, variance);
         boolean surprised = variance > prediction.variance;
         for (int i = 0; i < TERMS; i++) {
             for (int j = 0; j < TERMS; j++) {
                 covariance[i * TERMS + j] -= (float) (pull[i] * pull[j] * precision);
             }
             double own = covariance[i * TERMS + i];
-            if ((prediction.moving || i == GAIN) && own < PRIOR_DEVIATION[i] * PRIOR_DEVIATION[i]) {
+            if ((prediction.moving || i == GAIN) && own < ResponsePrior.DEVIATION[i] * ResponsePrior.DEVIATION[i]) {
                 covariance[i * TERMS + i] +=
                         (float) (WANDER_PER_READING[i] * WANDER_PER_READING[i] + (surprised ? own : 0));
             }
@@ -183,7 +249,7 @@ public final class Response {
 
     private void derive(boolean tauChanged) {
         tauClass = tauChanged ? TauClass.of(tauSeconds) : tauClass;
-        deadDoubtSeconds = (float) (2 * deviation(DEAD));
+        deadDoubtSeconds = (float) (2 * timingDoubtSeconds());
         leastTauSeconds = (float) (tauSeconds * Math.max(0, 1 - 2 * deviation(LOG_TAU)));
         leastGain = (float) (gain <= 1 ? gain : gain - 2 * deviation(GAIN));
     }
@@ -204,7 +270,8 @@ public final class Response {
         double surerBy = 0;
         for (int term = 0; term < TERMS; term++) {
             int variance = term * TERMS + term;
-            surerBy += (covariance[variance] - lesson.get(start + variance)) / Math.pow(PRIOR_DEVIATION[term], 2);
+            surerBy +=
+                    (covariance[variance] - lesson.get(start + variance)) / Math.pow(ResponsePrior.DEVIATION[term], 2);
         }
         if (surerBy > 0) {
             lesson.get(covariance);
@@ -212,6 +279,7 @@ public final class Response {
             tauSeconds = lesson.get();
             rampWattsPerSecond = lesson.get();
             gain = lesson.get();
+            followed = kind.response.shift();
             derive(true);
         }
         lesson.position(start + LESSON_VALUES);
@@ -229,12 +297,24 @@ public final class Response {
         return Math.sqrt(Math.max(covariance[term * TERMS + term], 1e-8));
     }
 
+    /** The standard deviation of the time at which a command takes effect. */
+    public double timingDoubtSeconds() {
+        double jitterSeconds = kind.response.jitterSeconds();
+        return Math.sqrt(Math.max(covariance[DEAD * TERMS + DEAD], 0) + jitterSeconds * jitterSeconds);
+    }
+
+    /** The standard deviation of a reading about the goal that the unit has settled at. */
+    public double noiseWatts() {
+        double meterWatts = METER_NOISE * nameplateWatts;
+        return Math.sqrt(meterWatts * meterWatts + kind.roundingVariance());
+    }
+
     public double deadSeconds() {
         return deadSeconds;
     }
 
     /** The dead time is hardly wrong by more than this. */
-    double deadDoubtSeconds() {
+    public double deadDoubtSeconds() {
         return deadDoubtSeconds;
     }
 

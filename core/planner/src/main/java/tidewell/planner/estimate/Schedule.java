@@ -2,7 +2,7 @@ package tidewell.planner.estimate;
 
 /** One unit's setpoint over time, as steps. It is scratch space, filled anew for each unit in turn. */
 public final class Schedule {
-    private static final int MAX_STEPS = 2 * SentCommands.MAX_ORDERS + 1;
+    private static final int MAX_STEPS = 2 * SentCommands.MAX_ORDERS + 8;
 
     private final double[] fromSeconds = new double[MAX_STEPS];
     private final double[] watts = new double[MAX_STEPS];
@@ -19,6 +19,16 @@ public final class Schedule {
         if (toWatts != watts[steps - 1]) {
             fromSeconds[steps] = Math.max(atSeconds, fromSeconds[steps - 1]);
             watts[steps++] = toWatts;
+        }
+    }
+
+    /** Begins a step at this time, with the same setpoint as the one before. */
+    void split(double atSeconds) {
+        int step = stepAt(atSeconds);
+        if (fromSeconds[step] < atSeconds && atSeconds < Double.POSITIVE_INFINITY) {
+            System.arraycopy(fromSeconds, step, fromSeconds, step + 1, steps - step);
+            System.arraycopy(watts, step, watts, step + 1, steps++ - step);
+            fromSeconds[step + 1] = atSeconds;
         }
     }
 

@@ -9,7 +9,7 @@ import tidewell.protocol.unit.Report;
  * and the rest carry the times that are expected.
  */
 public final class SentCommands {
-    static final int MAX_ORDERS = 12;
+    static final int MAX_ORDERS = 24;
 
     /** No hold is longer than this and a fence window. */
     public static final double LONGEST_RENEWAL_SECONDS = 2.25;
@@ -22,11 +22,19 @@ public final class SentCommands {
     private static final int START = 2;
     private static final int END = 3;
     private static final int WATTS = 4;
-    private static final int FIELDS = 5;
+
+    /** 1 for a command that comes too soon after the last change for the unit's maker, and so is not counted on. */
+    private static final int TOO_SOON = 5;
+
+    private static final int FIELDS = 6;
+
+    /** A change leaves this long after a gap has ended, since it may travel quicker than the last did. */
+    private static final double GAP_MARGIN_SECONDS = 0.05;
 
     /** A command that is this many fence windows old can surely no longer be applied. */
     private static final double VOID_AFTER_FENCES = 2;
 
+    private static final int LONGEST_GAP_MILLIS = 900_000;
     private static final int LONGEST_HOLD_MILLIS = 10_000;
 
     /** A report cannot make a setpoint out to be more than this many times the nameplate. */
@@ -43,16 +51,46 @@ public final class SentCommands {
 
     private double forgottenUntilSeconds = Double.NEGATIVE_INFINITY;
 
-    SentCommands(double nameplateWatts) {
+    private float gapSeconds;
+    private double gapEndsSeconds = Double.NEGATIVE_INFINITY;
+
+    SentCommands(double nameplateWatts, double gapSeconds) {
         mostWatts = (float) (MOST_NAMEPLATES * nameplateWatts);
+        this.gapSeconds = (float) gapSeconds;
     }
 
-    public void sent(long stamp, int watts, double holdSeconds, double atSeconds, double latencySeconds) {
+    /** Says whether the command is expected to be applied. */
+    boolean sent(long stamp, int watts, double holdSeconds, double atSeconds, double latencySeconds) {
         // A replica can hear a report of a command before it learns that the command was committed.
-        if (stamp > confirmedStamp && (count == 0 || stamp > get(count - 1, STAMP))) {
-            double startSeconds = atSeconds + latencySeconds;
-            put(insert(count), stamp, atSeconds, startSeconds, startSeconds + holdSeconds, watts);
+        if (stamp <= confirmedStamp || (count > 0 && stamp <= get(count - 1, STAMP))) {
+            return true;
         }
+        double startSeconds = atSeconds + latencySeconds;
+        boolean limited = gapSeconds > 0 && isChange(watts, lastAppliedBefore(Double.POSITIVE_INFINITY), startSeconds);
+        boolean tooSoon = limited && startSeconds < gapEndsSeconds;
+        int order = insert(count);
+        put(order, stamp, atSeconds, startSeconds, startSeconds + holdSeconds, watts);
+        if (tooSoon) {
+            rows[order * FIELDS + TOO_SOON] = 1;
+        } else if (limited) {
+            gapEndsSeconds = startSeconds + gapSeconds;
+        }
+        return !tooSoon;
+    }
+
+    /** Whether a setpoint that follows an order at this time counts against the maker's limit. */
+    private boolean isChange(double watts, int afterOrder, double atSeconds) {
+        return watts != 0 && (watts != watts(afterOrder) || endSeconds(afterOrder) < atSeconds);
+    }
+
+    /** The least time that the maker allows between two changes to a setpoint other than zero. */
+    public double gapSeconds() {
+        return gapSeconds;
+    }
+
+    /** When the next such change may leave. */
+    public double changeFromSeconds() {
+        return gapEndsSeconds + GAP_MARGIN_SECONDS;
     }
 
     /** A reboot ends the setpoint, and voids every command on its way. */
@@ -70,7 +108,16 @@ public final class SentCommands {
             confirm(stamp, report, link);
         }
         double atSeconds = link.reportSeconds();
+        if (report.getGapLeftMs() > 0) {
+            double leftSeconds = Math.min(report.getGapLeftMs(), LONGEST_GAP_MILLIS) * 1e-3;
+            gapSeconds = (float) Math.max(
+                    gapSeconds, leftSeconds + Math.min(link.periodSeconds(), atSeconds - link.appliedSeconds(report)));
+            refuseUntil(atSeconds + leftSeconds, link);
+        }
         for (int i = confirmed; i < count; i++) {
+            if (get(i, TOO_SOON) > 0) {
+                continue;
+            }
             if (atSeconds > get(i, SENT) + link.overdueSeconds() && get(i, STAMP) > lostStamp) {
                 if (link.presumeSlowBothWays(atSeconds - get(i, SENT))) {
                     expectAnew(confirmed, link.latencySeconds());
@@ -89,10 +136,20 @@ public final class SentCommands {
         }
     }
 
+    /** The unit says that it refuses changes up to a time, which may be later than was thought. */
+    private void refuseUntil(double seconds, UnitLink link) {
+        gapEndsSeconds = Math.max(gapEndsSeconds, seconds);
+        for (int i = confirmed; i < count && get(i, SENT) + link.latencySeconds() < seconds; i++) {
+            if (isChange(get(i, WATTS), lastAppliedBefore(get(i, START)), get(i, START))) {
+                rows[i * FIELDS + TOO_SOON] = 1;
+            }
+        }
+    }
+
     private void confirm(long stamp, Report report, UnitLink link) {
         double startSeconds = link.appliedSeconds(report);
         while (confirmed < count && get(confirmed, STAMP) < stamp) {
-            if (get(confirmed, STAMP) <= lostStamp) {
+            if (!isExpected(confirmed)) {
                 remove(confirmed);
             } else {
                 rows[confirmed * FIELDS + START] = Math.min(get(confirmed, START), startSeconds);
@@ -112,6 +169,9 @@ public final class SentCommands {
             link.unknownCommandApplied();
             double watts = Math.clamp((double) report.getSetpointW(), -mostWatts, mostWatts);
             put(insert(confirmed), stamp, startSeconds, startSeconds, endSeconds, watts);
+        }
+        if (gapSeconds > 0 && isChange(get(confirmed, WATTS), confirmed - 1, startSeconds)) {
+            gapEndsSeconds = Math.max(gapEndsSeconds, startSeconds + gapSeconds);
         }
         confirmed++;
         confirmedStamp = stamp;
@@ -174,7 +234,11 @@ public final class SentCommands {
     }
 
     private boolean isAppliedBefore(int order, double seconds) {
-        return order < confirmed || (get(order, STAMP) > lostStamp && get(order, START) < seconds);
+        return order < confirmed || (isExpected(order) && get(order, START) < seconds);
+    }
+
+    private boolean isExpected(int order) {
+        return get(order, STAMP) > lostStamp && get(order, TOO_SOON) == 0;
     }
 
     /** The place of the newest command that is confirmed or expected to be applied before a time, or -1. */
@@ -269,6 +333,7 @@ public final class SentCommands {
         rows[order * FIELDS + START] = startSeconds;
         rows[order * FIELDS + END] = endSeconds;
         rows[order * FIELDS + WATTS] = watts;
+        rows[order * FIELDS + TOO_SOON] = 0;
     }
 
     /** Makes room at a place, and returns where that place now is. A full list loses the oldest order it can spare. */

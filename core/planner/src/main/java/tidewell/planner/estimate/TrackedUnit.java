@@ -6,38 +6,39 @@ import tidewell.protocol.unit.Report;
 
 /** All that is believed of one unit, kept up to date by its reports and commands. */
 public final class TrackedUnit {
-
-    /** Commands are remembered this much longer than the dead time, which may itself be wrong. */
-    private static final double MEMORY_SECONDS = 1;
-
     /** No battery gives more than it is asked, so a gain above this is more likely a meter that reads high. */
     private static final double HIGHEST_HONEST_GAIN = 1.02;
 
-    /** A reading within this many deviations of the meter's noise is no news. */
-    private static final double NOISE_DEVIATIONS = 3;
+    /** No data sheet makes a meter later than this. */
+    private static final double LONGEST_LAG_SECONDS = 10;
 
-    /** After this many steady readings under load, one goes the long way, so that the gain is still learned. */
-    private static final int STEADY_RUN = 11;
+    /** A unit that has stayed at zero for this long, and was never seen to wake, has shown no power. */
+    private static final double UNANSWERED_SECONDS = 3;
 
     public final int slot;
     public final Maker maker;
+    public final Kind kind;
     public final float nameplateWatts;
     public final UnitLink link;
     public final SentCommands commands;
     public final Response response;
     public final Charge charge;
     public final Meter meter;
+    public final Delivery delivery;
+    final Register register;
+    final Stalls stalls;
+    public final Identity identity;
 
     private Unit enrolled;
-    private boolean retired;
-    private boolean active;
+    private Unit.Standing standing;
     private boolean withdrawn;
-    private byte steadyReadings;
+    private Register.News news = Register.News.NONE;
+    private float meterError;
 
-    // Delivery at the newest report: the best guess, and the bounds that the meter can vouch for.
+    /** Delivery at the newest report, and what a limit that fell with that report took off it. */
     private float watts;
-    private float leastWatts;
-    private float mostWatts;
+
+    private float cutWatts;
 
     /** While the unit is silent: the last moment at which a command is thought to have reached it. */
     public double cutSeconds;
@@ -46,16 +47,23 @@ public final class TrackedUnit {
     public boolean presumedTripped;
 
     public TrackedUnit(Unit unit, Maker maker, CommandDelays delays) {
-        link = new UnitLink(delays);
         this.maker = maker;
+        kind = maker.kindOf(unit);
         enrolled = unit;
         slot = unit.getSlot();
-        stand(unit);
+        standing = unit.getStanding();
         nameplateWatts = Math.max(1, Math.max(unit.getDischargeW(), unit.getChargeW()));
-        commands = new SentCommands(nameplateWatts);
-        response = new Response(nameplateWatts);
+        link = new UnitLink(delays);
+        commands = new SentCommands(nameplateWatts, Integer.toUnsignedLong(unit.getCommandGapMs()) * 1e-3);
+        response = new Response(nameplateWatts, kind);
         charge = new Charge(unit.getDischargeW(), unit.getChargeW(), unit.getCapacityWh());
         meter = new Meter(nameplateWatts, Stagger.phase(slot));
+        delivery = new Delivery(this);
+        register = new Register(
+                Math.min(Integer.toUnsignedLong(unit.getMeterLagMs()) * 1e-3, LONGEST_LAG_SECONDS),
+                Response.METER_NOISE * nameplateWatts);
+        stalls = new Stalls(kind);
+        identity = new Identity();
     }
 
     /** Takes a change that leaves the battery as it was. Otherwise what was learned is void, and this says false. */
@@ -63,17 +71,28 @@ public final class TrackedUnit {
         if (!unit.getMaker().equals(enrolled.getMaker())
                 || unit.getDischargeW() != enrolled.getDischargeW()
                 || unit.getChargeW() != enrolled.getChargeW()
-                || unit.getCapacityWh() != enrolled.getCapacityWh()) {
+                || unit.getCapacityWh() != enrolled.getCapacityWh()
+                || unit.getMeterLagMs() != enrolled.getMeterLagMs()
+                || unit.getCommandGapMs() != enrolled.getCommandGapMs()) {
             return false;
         }
         enrolled = unit;
-        stand(unit);
+        standing = unit.getStanding();
         return true;
     }
 
-    private void stand(Unit unit) {
-        active = unit.getStanding() == Unit.Standing.ACTIVE;
-        retired = unit.getStanding() == Unit.Standing.RETIRED;
+    /** A command is leaving. */
+    public void commanded(long stamp, int setpointWatts, double holdSeconds, double atSeconds) {
+        link.commandSent(atSeconds);
+        if (commands.sent(stamp, setpointWatts, holdSeconds, atSeconds, link.latencySeconds())) {
+            double baselineWatts = charge.baselineWatts();
+            stalls.asked(
+                    baselineWatts + response.gain() * setpointWatts,
+                    setpointWatts != 0,
+                    baselineWatts + watts,
+                    atSeconds + link.latencySeconds(),
+                    response);
+        }
     }
 
     /** Returns how much more the unit delivered than was predicted. */
@@ -84,158 +103,129 @@ public final class TrackedUnit {
             Response.Prediction expected,
             Evidence evidence,
             SuddenLoss suddenLoss) {
+        if (link.isFromBefore(report)) {
+            if (!link.answering(heardSeconds)) {
+                identity.clockWentBack(heardSeconds);
+            }
+            return 0;
+        }
         boolean rebooted = link.everHeard() && link.isNewBoot(report);
+        if (rebooted) {
+            identity.bootChanged(link.bootId(), report.getBootId(), heardSeconds);
+        }
         double fromSeconds = link.reportSeconds();
-        double fromLeastWatts = leastWatts;
-        double fromMostWatts = mostWatts;
-        link.heard(report, heardSeconds);
-        double sinceSeconds = link.reportSeconds() - fromSeconds;
-        boolean unbroken = !rebooted && sinceSeconds <= UnitLink.GAP_SECONDS;
-        boolean witnessed = unbroken && link.isTimed();
+        if (!link.heard(report, heardSeconds)) {
+            delivery.broke(link.reportSeconds());
+        }
+        maker.unitHeard(link);
+        response.followKind();
+        news = register.read(report, link, kind);
+        boolean unbroken = delivery.isUnbroken();
+        double readingSeconds = register.readingSeconds();
+        boolean isRead = news.isReading() && readingSeconds > delivery.seconds();
+        boolean vouched = unbroken && link.isTimed();
         long stamp = Stamp.of(report.getEpoch(), report.getRevision());
         boolean commandsKnown = evidence.knowsCommands(this, stamp, link.appliedSeconds(report));
-        if (!witnessed) {
-            allowReading(report);
-            evidence.unseen(this, commandsKnown, fromSeconds, link.reportSeconds());
+        if (isRead && !vouched) {
+            delivery.allowReading(report);
+            evidence.unseen(this, commandsKnown, readingSeconds);
         }
         if (rebooted) {
             commands.rebooted(link.fenceSeconds());
         }
-        commands.reported(report, link);
-        presumedTripped = false;
-        withdrawn = report.getWithdrawn();
-        charge.reported(report, watts, Math.min(sinceSeconds, SentCommands.LONGEST_HOLD_SECONDS));
-        double surprisedWatts = 0;
-        double turnedWatts = 0;
-        if (!unbroken) {
-            readAfresh(report);
-        } else if (!readSteady(report, fromSeconds, suddenLoss)) {
-            steadyReadings = 0;
-            surprisedWatts = read(report, fromSeconds, trajectory, expected, suddenLoss);
-            turnedWatts = trajectory.turnedWatts(response.deadSeconds());
+        takeState(report, link.reportSeconds() - fromSeconds);
+        double lostWatts = cutWatts;
+        double surprisedWatts = -cutWatts;
+        if (isRead && !unbroken) {
+            delivery.readAfresh(report, news, readingSeconds);
+        } else if (isRead) {
+            Evidence witness = vouched ? evidence : Evidence.NONE;
+            if (news != Register.News.FRESH || !delivery.readSteady(report.getDeliveredW(), readingSeconds, witness)) {
+                delivery.read(report, news, readingSeconds, trajectory, expected, witness);
+                lostWatts += delivery.lostWatts();
+                surprisedWatts += delivery.surpriseWatts();
+            }
         }
-        if (witnessed) {
-            evidence.seen(this, fromSeconds, fromLeastWatts, fromMostWatts, turnedWatts);
+        if (unbroken && link.periodSeconds() < 1.5 * UnitLink.REPORT_PERIOD_SECONDS) {
+            suddenLoss.add(link.reportSeconds(), watts, lostWatts);
         }
-        commands.forgetBefore(link.reportSeconds() - response.deadSeconds() - MEMORY_SECONDS);
+        carryOn(trajectory);
         return surprisedWatts;
     }
 
-    /** After a silence there is no prediction to judge a reading by. */
-    private void readAfresh(Report report) {
-        if (isPlausible(report) && !meter.isFaulty(link.reportSeconds())) {
-            believe(report.getDeliveredW());
-        } else {
-            believe(0);
-            allowAnyOrder();
+    /** Takes all that a report says but its meter reading. */
+    private void takeState(Report report, double sinceSeconds) {
+        commands.reported(report, link);
+        presumedTripped = false;
+        withdrawn = report.getWithdrawn();
+        meterError = Math.min(Integer.toUnsignedLong(report.getMeterErrorPermille()), 1000) * 1e-3f;
+        charge.reported(
+                report, watts, Math.min(sinceSeconds, link.periodSeconds() + SentCommands.LONGEST_HOLD_SECONDS));
+        cutWatts = (float) (watts - Math.clamp(watts, -limitWatts(-1), limitWatts(1)));
+        if (Math.abs(cutWatts) > Meter.SLACK * nameplateWatts && register.isLate()) {
+            // The next readings are still from before the cut.
+            delivery.broke(link.reportSeconds());
+        }
+        if (commands.newestWatts(link.reportSeconds()) == 0) {
+            double baselineWatts = charge.baselineWatts();
+            stalls.asked(baselineWatts, false, baselineWatts + watts, link.reportSeconds(), response);
         }
     }
 
-    /**
-     * The short way for most readings: those of a healthy unit that stands at an unchanged setpoint, and meters just
-     * that. Any other is left unread, and this says false.
-     */
-    private boolean readSteady(Report report, double fromSeconds, SuddenLoss suddenLoss) {
-        double atSeconds = link.reportSeconds();
-        double setpointWatts =
-                commands.steadyWatts(fromSeconds - response.deadSeconds() - response.deadDoubtSeconds(), atSeconds);
-        double goalWatts = response.gain() * setpointWatts;
-        int reading = report.getDeliveredW();
-        boolean steady = Math.abs(reading - goalWatts) < NOISE_DEVIATIONS * noiseWatts()
-                && (setpointWatts == 0 ? Math.abs(watts) < noiseWatts() : response.hasSettled(watts, goalWatts))
-                && steadyReadings < STEADY_RUN
-                && report.hasDeliveredW()
-                && meter.isHealthy(fromSeconds)
-                && !withdrawn
-                && charge.allows(goalWatts)
-                && !metersHigh();
-        if (steady) {
-            steadyReadings = (byte) (setpointWatts == 0 ? 0 : steadyReadings + 1);
-            meter.agreed(reading);
-            suddenLoss.add(atSeconds, watts, 0);
-            believe(setpointWatts == 0 ? 0 : reading);
+    /** Carries delivery on from the newest reading to the newest report. */
+    private void carryOn(Trajectory trajectory) {
+        double fromSeconds = delivery.seconds();
+        watts = (float) delivery.watts();
+        if (fromSeconds > Double.NEGATIVE_INFINITY
+                && fromSeconds < link.reportSeconds()
+                && !isSteady(link.reportSeconds())) {
+            writePast(trajectory);
+            trajectory.span(watts, fromSeconds, link.reportSeconds());
+            watts = (float) response.follow(trajectory);
         }
-        return steady;
+        stalls.had(
+                delivery.watts() + charge.baselineWatts(),
+                commands.newestWatts(fromSeconds) == 0 ? 0 : 3 * response.noiseWatts(),
+                fromSeconds);
+        commands.forgetBefore(fromSeconds - response.deadSeconds() - Delivery.MEMORY_SECONDS);
     }
 
-    private double read(
-            Report report,
-            double fromSeconds,
-            Trajectory trajectory,
-            Response.Prediction expected,
-            SuddenLoss suddenLoss) {
-        double atSeconds = link.reportSeconds();
-        commands.write(trajectory.schedule, atSeconds, Double.POSITIVE_INFINITY);
+    /** Whether power stays as it was last metered up to a time, if all goes as expected. */
+    public boolean isSteady(double toSeconds) {
+        double goalWatts = response.gain()
+                * commands.steadyWatts(
+                        delivery.seconds() - response.deadSeconds() - response.deadDoubtSeconds(), toSeconds);
+        return Math.abs(goalWatts - delivery.watts()) <= 3 * response.noiseWatts()
+                && isUnhindered(goalWatts, delivery.seconds());
+    }
+
+    /** Whether nothing is known that would keep the unit from this goal, from a time on. */
+    boolean isUnhindered(double goalWatts, double fromSeconds) {
+        return meter.health() == Meter.Health.SOUND
+                && (goalWatts == 0 || (!withdrawn && !meter.hasCeiling() && charge.allows(goalWatts)))
+                && stalls.allows(goalWatts, charge.baselineWatts(), fromSeconds - response.deadSeconds());
+    }
+
+    /** Writes the commands that were applied up to the newest report, and what limits them. */
+    void writePast(Trajectory trajectory) {
+        commands.write(trajectory.schedule, link.reportSeconds(), Double.POSITIVE_INFINITY);
         limit(trajectory);
-        trajectory.span(watts, fromSeconds, atSeconds);
-        response.predict(trajectory, expected);
-        int reading = report.getDeliveredW();
-        int sign = reading > 0 ? 1 : -1;
-        int step = trajectory.schedule.stepAt(atSeconds - response.deadSeconds());
-        double askedWatts = Math.max(sign * watts, commands.furthestWatts(sign, Double.NEGATIVE_INFINITY));
-        boolean wasHealthy = meter.isHealthy(fromSeconds);
-        var verdict = meter.judge(report, expected, askedWatts, trajectory.goalWatts(step, response.gain()), atSeconds);
-        boolean fell = verdict == Meter.Verdict.SHORT && !Meter.mayCountKilowatts(reading, expected.watts());
-        double shortWatts = fell ? expected.watts() - reading : 0;
-        suddenLoss.add(atSeconds, watts, trajectory.cutWatts() + shortWatts);
-        switch (verdict) {
-            case SOUND -> {
-                // A reading that has just broken through a ceiling was predicted under it, and would mislead.
-                if (wasHealthy || meter.hasCeiling()) {
-                    response.learn(expected, reading);
-                }
-                boolean atRest = Math.abs(expected.watts()) < noiseWatts() && trajectory.schedule.watts(step) == 0;
-                believe(atRest && Math.abs(reading) < NOISE_DEVIATIONS * noiseWatts() ? 0 : reading);
-                if (metersHigh()) {
-                    allow(watts / response.gain());
-                }
-            }
-            case SHORT -> {
-                believe(reading);
-                // A meter that counts in kilowatts looks just like a battery that has stopped.
-                allow(expected.watts());
-            }
-            case REJECTED -> {
-                believe(expected.watts());
-                allowAnyOrder();
-                allowReading(report);
-            }
-        }
-        // A limit that has fallen is in the prediction already, and is as much of a surprise.
-        return watts - expected.watts() - trajectory.cutWatts();
-    }
-
-    private boolean isPlausible(Report report) {
-        return report.hasDeliveredW() && Math.abs((double) report.getDeliveredW()) <= 2 * nameplateWatts;
-    }
-
-    private void allowReading(Report report) {
-        allow(isPlausible(report) ? report.getDeliveredW() : 0);
-    }
-
-    private void allowAnyOrder() {
-        double sinceSeconds = link.reportSeconds() - response.deadSeconds() - MEMORY_SECONDS;
-        allow(commands.furthestWatts(1, sinceSeconds));
-        allow(-commands.furthestWatts(-1, sinceSeconds));
-    }
-
-    private void believe(double deliveredWatts) {
-        watts = leastWatts = mostWatts = (float) deliveredWatts;
-    }
-
-    private void allow(double possibleWatts) {
-        leastWatts = Math.min(leastWatts, (float) possibleWatts);
-        mostWatts = Math.max(mostWatts, (float) possibleWatts);
     }
 
     /** Each part of a unit has this method, which reads from both ends of its memory for the {@code ReportBatch}. */
     public double touch() {
-        return cutSeconds + steadyReadings;
+        return cutSeconds + slot;
     }
 
-    /** Writes what limits the unit's power into the trajectory. */
+    /** The same for the parts that only a report needs. */
+    public double touchParts() {
+        return response.touch() + charge.touch() + meter.touch() + delivery.touch() + register.touch() + stalls.touch();
+    }
+
+    /** Writes what limits the unit's power, or holds it at zero, into a trajectory whose schedule is written. */
     public void limit(Trajectory trajectory) {
         trajectory.limit(limitWatts(1), limitWatts(-1));
+        stalls.shape(trajectory, charge.baselineWatts());
     }
 
     private double limitWatts(int sign) {
@@ -247,44 +237,86 @@ public final class TrackedUnit {
         return isSetAside() || !link.everHeard() ? 0 : Math.min(meter.ceilingWatts(sign), charge.usableWatts(sign));
     }
 
+    /** The part of that which can be counted on. A unit that has failed must first show it under load. */
+    public double dependableWatts(int sign) {
+        return isUnanswered() ? 0 : Math.min(usableWatts(sign), meter.shownWatts(sign));
+    }
+
+    /** It has been asked in vain for a while, which may be a sleep that has not yet been seen to end. */
+    public boolean isUnanswered() {
+        return stalls.unansweredSeconds() > UNANSWERED_SECONDS;
+    }
+
     public boolean isAnswering(double listenedSeconds) {
         return link.answering(listenedSeconds) && !maker.isQuiet();
     }
 
     /** It may answer, but is given no load. */
     public boolean isSetAside() {
-        return !active || withdrawn || meter.isFaulty(link.reportSeconds());
+        return !isActive()
+                || withdrawn
+                || meter.health() != Meter.Health.SOUND
+                || identity.isShared(link.reportSeconds());
     }
 
     public boolean isActive() {
-        return active;
+        return standing == Unit.Standing.ACTIVE;
     }
 
     public boolean isRetired() {
-        return retired;
+        return standing == Unit.Standing.RETIRED;
     }
 
     public boolean metersHigh() {
         return response.leastGain() > HIGHEST_HONEST_GAIN;
     }
 
+    /** The share of a reading by which its meter may be off, as the agent states it. */
+    public double meterError() {
+        return meterError;
+    }
+
+    /** What the steps of a coarse meter add to the variance of a reading. */
+    public double meterStepVariance() {
+        return Math.min(register.stepWatts() * register.stepWatts() / 12, kind.roundingVariance() + 1);
+    }
+
+    /** Its meter should have shown a new value by now. */
+    public boolean isReadingLate() {
+        return news == Register.News.LATE;
+    }
+
     public String name() {
         return enrolled.getName();
     }
 
+    /** Delivery when the newest report was made. */
     public double watts() {
         return watts;
     }
 
-    public double leastWatts() {
-        return leastWatts;
+    /** What a limit that fell with the newest report took off delivery. */
+    public double cutWatts() {
+        return cutWatts;
     }
 
-    public double mostWatts() {
-        return mostWatts;
+    /** How long a change of power takes to show in the reports, at most. */
+    public double staleSeconds() {
+        return link.periodSeconds() + register.spanSeconds() + register.lagSeconds();
     }
 
-    public double noiseWatts() {
-        return Response.METER_NOISE * nameplateWatts;
+    /** While it is steered, a total power (baseline and delivery) under this is zero. */
+    public double minWatts() {
+        return stalls.minWatts();
+    }
+
+    /** How long total power rests at zero before it changes its sign. */
+    public double restSeconds() {
+        return stalls.restSeconds();
+    }
+
+    /** How much later than usual a command takes effect if it is applied at this time: the unit sleeps, wakes or rests. */
+    public double wakeSeconds(double atSeconds) {
+        return stalls.delaySeconds(atSeconds);
     }
 }

@@ -4,15 +4,25 @@ import tidewell.protocol.unit.Report;
 
 /** What is known of the way to and from one unit: its delays, whether it works, and how far it can be trusted. */
 public final class UnitLink {
+    /** The shortest time between a unit's reports. */
     public static final double REPORT_PERIOD_SECONDS = 0.5;
 
-    /** Two reports further apart than this, on the unit's clock, have a silence between them. */
-    static final double GAP_SECONDS = 1.25;
+    private static final double LONGEST_PERIOD_SECONDS = 11;
+
+    /** Two reports more periods apart than this, on the unit's clock, have a silence between them. */
+    private static final double GAP_PERIODS = 2.5;
+
+    /** Two gaps between reports that are as near as this are the same period. */
+    private static final double SAME_PERIOD_SHARE = 0.2;
 
     /** A report reaches a replica that does not hold the unit's link up to this much later. */
     private static final double RELAY_SECONDS = 0.2;
 
-    private static final double LONGEST_PATIENCE_SECONDS = 1.6;
+    /** A report that is this much later than its period says is missing, however the link has jittered. */
+    private static final double LONGEST_WAIT_SECONDS = 1.1;
+
+    /** A command that was held up this long would have missed its fence window. */
+    private static final double DATABLE_SECONDS = 1.6;
 
     /** A unit whose reports are this old is silent, however steadily they come. */
     static final double STALE_SECONDS = 4;
@@ -33,12 +43,15 @@ public final class UnitLink {
 
     private final CommandDelays delays;
     private long bootId;
+    private long clockMillis;
 
     /** Our clock less the unit's, by the quickest report so far. It dates a report however long that was held up. */
     private double offsetSeconds;
 
     private double heardSeconds = Double.NEGATIVE_INFINITY;
     private double reportSeconds = Double.NEGATIVE_INFINITY;
+    private float periodSeconds = (float) REPORT_PERIOD_SECONDS;
+    private float lastGapSeconds;
     private float jitterSeconds = 0.06f;
     private float latencySeconds = 0.1f;
     private int commandsTimed;
@@ -61,7 +74,17 @@ public final class UnitLink {
         return report.getBootId() != bootId;
     }
 
-    public void heard(Report report, double atSeconds) {
+    long bootId() {
+        return bootId;
+    }
+
+    /** Whether the report's clock is behind the last one's: it is a straggler, or the clock has started again. */
+    boolean isFromBefore(Report report) {
+        return everHeard() && !isNewBoot(report) && report.getClockMs() < clockMillis;
+    }
+
+    /** Says whether the report follows the last with no silence or reboot between them. */
+    public boolean heard(Report report, double atSeconds) {
         double clockSeconds = report.getClockMs() / 1e3;
         double offset = atSeconds - clockSeconds;
         if (!isNewBoot(report) && everHeard()) {
@@ -70,9 +93,14 @@ public final class UnitLink {
             jitterSeconds += (float) (0.1 * (Math.min(Math.abs(swingSeconds), 0.3) - jitterSeconds));
         }
         double madeSeconds = Math.max(reportSeconds, clockSeconds + offset);
-        boolean wasAway = everHeard() && (isNewBoot(report) || madeSeconds - reportSeconds > GAP_SECONDS);
+        double gapSeconds = isNewBoot(report) ? Double.POSITIVE_INFINITY : madeSeconds - reportSeconds;
+        double expectedSeconds = periodSeconds;
+        boolean learned = takePeriod(report, gapSeconds);
+        boolean unbroken = gapSeconds <= GAP_PERIODS * (learned ? periodSeconds : expectedSeconds);
+        boolean wasAway = everHeard() && !unbroken;
         quickestSeconds = isNewBoot(report) ? Float.POSITIVE_INFINITY : quickestSeconds;
         bootId = report.getBootId();
+        clockMillis = report.getClockMs();
         offsetSeconds = offset;
         reportSeconds = madeSeconds;
         heardSeconds = atSeconds;
@@ -83,6 +111,25 @@ public final class UnitLink {
                 > fenceSeconds() - CommandDelays.FENCE_MARGIN_SECONDS) {
             trustedFromSeconds = Math.max(trustedFromSeconds, atSeconds + FIRST_PROBATION_SECONDS);
         }
+        return unbroken;
+    }
+
+    /** An agent that states no period is taken at its first gap, and then at any that it keeps twice running. */
+    private boolean takePeriod(Report report, double gapSeconds) {
+        if (report.getPeriodMs() != 0 || report.getLeastPeriodMs() != 0) {
+            double statedSeconds = Integer.toUnsignedLong(report.getPeriodMs()) * 1e-3;
+            periodSeconds = (float) Math.clamp(statedSeconds, REPORT_PERIOD_SECONDS, LONGEST_PERIOD_SECONDS);
+            return false;
+        }
+        if (gapSeconds > LONGEST_PERIOD_SECONDS) {
+            return false;
+        }
+        boolean kept = lastGapSeconds == 0 || Math.abs(gapSeconds - lastGapSeconds) < SAME_PERIOD_SHARE * gapSeconds;
+        if (kept) {
+            periodSeconds = (float) Math.max(REPORT_PERIOD_SECONDS, Math.max(gapSeconds, lastGapSeconds));
+        }
+        lastGapSeconds = (float) gapSeconds;
+        return kept;
     }
 
     /** Each failure soon after the last doubles the time that the link must stay up before it is given load again. */
@@ -177,12 +224,32 @@ public final class UnitLink {
         return closed || ageSeconds() > STALE_SECONDS ? Double.NEGATIVE_INFINITY : heardSeconds + patienceSeconds();
     }
 
+    /** Its reports come, but are too old to steer it by. A clock that runs far too slowly looks the same. */
+    public boolean isHeardTooLate(double nowSeconds) {
+        return ageSeconds() > STALE_SECONDS && nowSeconds <= heardSeconds + GAP_PERIODS * patienceSeconds();
+    }
+
     public boolean answering(double nowSeconds) {
         return nowSeconds <= answersUntilSeconds();
     }
 
     public double patienceSeconds() {
-        return Math.min(REPORT_PERIOD_SECONDS + RELAY_SECONDS + 5 * jitterSeconds, LONGEST_PATIENCE_SECONDS);
+        return periodSeconds + graceSeconds();
+    }
+
+    /** How much later than it is due a report may be heard. */
+    public double graceSeconds() {
+        return Math.min(RELAY_SECONDS + 5 * jitterSeconds, LONGEST_WAIT_SECONDS);
+    }
+
+    /** The time from the newest report to the next. */
+    public double periodSeconds() {
+        return periodSeconds;
+    }
+
+    /** When the next report will be made. */
+    public double dueSeconds() {
+        return reportSeconds + periodSeconds;
     }
 
     /**
@@ -213,7 +280,7 @@ public final class UnitLink {
         return commandsTimed == 0 ? 1 : 0.25 + 2.2 * latencySeconds;
     }
 
-    boolean everHeard() {
+    public boolean everHeard() {
         return heardSeconds > Double.NEGATIVE_INFINITY;
     }
 
@@ -222,7 +289,7 @@ public final class UnitLink {
      * up so long that a command would miss its fence window.
      */
     public boolean isDatable() {
-        return !deaf && ageSeconds() <= LONGEST_PATIENCE_SECONDS;
+        return !deaf && ageSeconds() <= DATABLE_SECONDS;
     }
 
     public boolean isClosed() {

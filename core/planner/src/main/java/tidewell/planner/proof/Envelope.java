@@ -1,6 +1,7 @@
 package tidewell.planner.proof;
 
 import tidewell.planner.estimate.Response;
+import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.estimate.TrackedUnit;
 
 /** The furthest that one unit's power may have gone since a report, whichever commands it obeyed. Scratch space. */
@@ -10,6 +11,9 @@ final class Envelope {
 
     private static final double SETTLED_TAUS = 7;
 
+    private final KnownCommands commands;
+    private final Ticks ticks;
+
     private double upWatts;
     private double downWatts;
     private double furthestWatts;
@@ -17,22 +21,43 @@ final class Envelope {
     private double tauSeconds;
     private double rampWattsPerSecond;
 
-    /** Until {@code unknownUntilSeconds} the unit may be under a command that is not among its commands. */
-    void of(TrackedUnit unit, double fromSeconds, double unknownUntilSeconds) {
+    Envelope(KnownCommands commands, Ticks ticks) {
+        this.commands = commands;
+        this.ticks = ticks;
+    }
+
+    /** Until {@code doubtedUntilSeconds}, if not longer, the unit may be under a command that is not known here. */
+    void of(TrackedUnit unit, double fromSeconds, double doubtedUntilSeconds) {
+        double unknownUntilSeconds = Math.max(doubtedUntilSeconds, unknownUntilSeconds(unit, fromSeconds));
         Response response = unit.response;
         double orderedUntilSeconds = unit.commands.allEndedSeconds(unit.link.fenceSeconds());
         if (fromSeconds < unknownUntilSeconds) {
             upWatts = downWatts = unit.nameplateWatts;
             orderedUntilSeconds = Math.max(orderedUntilSeconds, unknownUntilSeconds);
         } else {
-            double sinceSeconds = fromSeconds - response.deadSeconds();
-            upWatts = Math.max(unit.mostWatts(), unit.commands.furthestWatts(1, sinceSeconds));
-            downWatts = Math.max(-unit.leastWatts(), unit.commands.furthestWatts(-1, sinceSeconds));
+            double sinceSeconds = fromSeconds - response.deadSeconds() - response.deadDoubtSeconds();
+            upWatts = Math.max(
+                    Math.max(unit.watts(), unit.delivery.mostWatts()), unit.commands.furthestWatts(1, sinceSeconds));
+            downWatts = Math.max(
+                    -Math.min(unit.watts(), unit.delivery.leastWatts()), unit.commands.furthestWatts(-1, sinceSeconds));
         }
         furthestWatts = Math.max(upWatts, downWatts);
-        endSeconds = Math.max(fromSeconds, orderedUntilSeconds + SLOWER * response.deadSeconds());
+        endSeconds = Math.max(
+                fromSeconds, orderedUntilSeconds + SLOWER * response.deadSeconds() + unit.kind.jitterSeconds());
         tauSeconds = SLOWER * response.tauSeconds();
         rampWattsPerSecond = response.rampWattsPerSecond() * (1 / SLOWER);
+    }
+
+    /** Until when a unit may be under a command that was never known here, or that a seeming reboot made it forget. */
+    private double unknownUntilSeconds(TrackedUnit unit, double fromSeconds) {
+        double missedUntilSeconds =
+                commands.missedSeconds() + 2 * unit.link.fenceSeconds() + SentCommands.LONGEST_RENEWAL_SECONDS;
+        if (!unit.link.isTimed()) {
+            return Math.max(missedUntilSeconds, unit.commands.forgottenUntilSeconds());
+        }
+        return fromSeconds < commands.missedSeconds() + unit.link.latencySeconds()
+                ? missedUntilSeconds
+                : Double.NEGATIVE_INFINITY;
     }
 
     boolean isEmpty() {
@@ -52,13 +77,15 @@ final class Envelope {
         return endSeconds;
     }
 
-    /** From this time on power is zero. */
-    double restSeconds() {
-        return endSeconds + furthestWatts / rampWattsPerSecond + SETTLED_TAUS * tauSeconds;
-    }
-
-    /** The share of the bounds that is left at a time after their end. */
-    double share(double atSeconds) {
-        return Response.approach(1, 0, atSeconds - endSeconds, tauSeconds, rampWattsPerSecond / furthestWatts);
+    /** Adds what is left of the bounds from their end up to a time. */
+    void fade(double toSeconds, Sums sums) {
+        double restSeconds = endSeconds + furthestWatts / rampWattsPerSecond + SETTLED_TAUS * tauSeconds;
+        for (long tick = ticks.after(endSeconds), last = ticks.upTo(Math.min(toSeconds, restSeconds));
+                tick <= last;
+                tick++) {
+            double share = Response.approach(
+                    1, 0, tick * Ticks.SECONDS - endSeconds, tauSeconds, rampWattsPerSecond / furthestWatts);
+            sums.bound(tick, -share * downWatts, share * upWatts);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package tidewell.planner.proof;
 
 import tidewell.planner.Outlook;
+import tidewell.planner.Proof;
 import tidewell.planner.control.Forecast;
 import tidewell.planner.control.Survey;
 import tidewell.planner.control.Targets;
@@ -21,8 +22,8 @@ public final class Verdict {
 
     private Verdict() {}
 
-    public static Outlook of(Targets.Target target, Survey survey, PowerBounds bounds, boolean lastCall) {
-        PowerBounds.Extremes proved = bounds.extremes(target.dueSeconds, target.deadlineSeconds);
+    public static Outlook of(Targets.Target target, Survey survey, Proof proof, boolean lastCall) {
+        Proof.Extremes proved = proof.extremes(millis(target.dueSeconds), millis(target.deadlineSeconds));
         double belowWatts = target.watts - proved.highWatts();
         double aboveWatts = proved.lowWatts() - target.watts;
         if (Math.max(belowWatts, aboveWatts) <= PROVED_BAND_SHARE * target.bandWatts) {
@@ -52,11 +53,11 @@ public final class Verdict {
     }
 
     /** The latest time after which power has provably been inside the corridor, or negative infinity. */
-    public static double insideSeconds(Targets targets, PowerBounds bounds, double nowSeconds) {
+    public static double insideSeconds(Targets targets, Proof proof, double nowSeconds) {
         for (double back = SPAN_STEP_SECONDS; back <= OLDEST_SPAN_SECONDS; back += SPAN_STEP_SECONDS) {
             double fromSeconds = nowSeconds - back;
             double toSeconds = Math.min(nowSeconds, fromSeconds + SPAN_SECONDS);
-            PowerBounds.Extremes proved = bounds.extremes(fromSeconds, toSeconds);
+            Proof.Extremes proved = proof.extremes(millis(fromSeconds), millis(toSeconds));
             if (proved.highWatts() >= targets.lastingEdgeWatts(-1, PROVED_BAND_SHARE, fromSeconds, toSeconds)
                     && proved.lowWatts() <= targets.lastingEdgeWatts(1, PROVED_BAND_SHARE, fromSeconds, toSeconds)) {
                 return fromSeconds;
@@ -81,6 +82,10 @@ public final class Verdict {
         return new Outlook.Shortfall(
                 Math.round(gapWatts),
                 missingWatts > 0 ? shortCause(survey, sign, missingWatts) : "the units are not keeping to the target");
+    }
+
+    private static long millis(double seconds) {
+        return Math.round(seconds * 1e3);
     }
 
     private static String shortCause(Survey survey, int sign, double missingWatts) {

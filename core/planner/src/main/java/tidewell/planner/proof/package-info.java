@@ -1,4 +1,5 @@
 /**
- * Keeps the {@code PowerBounds} that the meters prove, and gives a {@code Verdict} on each target by them.
+ * Proves the pool's power from its meters. {@code MeteredPower} sums what readings show, a {@code Reckoning} adds what
+ * each unit may have done since, and a {@code Verdict} judges a target by the result.
  */
 package tidewell.planner.proof;

@@ -22,7 +22,7 @@ class ResponseTest {
     @ParameterizedTest
     @CsvSource({"0.15, 0.15, 1.5, 1", "0.3, 0.2, 1, 0.9", "1.4, 2, 0.2, 1", "0.7, 1, 0.4, 0.7"})
     void aUnitIsLearnedFromItsNoisyMeter(double deadSeconds, double tauSeconds, double rampPerSecond, double gain) {
-        var response = new Response(NAMEPLATE_WATTS);
+        var response = new Response(NAMEPLATE_WATTS, new Kind(0));
         var expected = new Response.Prediction();
         var random = new Random(1);
         var trajectory = new Trajectory();
@@ -38,7 +38,7 @@ class ResponseTest {
             trueWatts = trajectory.follow(deadSeconds, tauSeconds, rampPerSecond * NAMEPLATE_WATTS, gain);
             trajectory.span(meteredWatts, reading / 2.0, (reading + 1) / 2.0);
             meteredWatts = trueWatts + Response.METER_NOISE * NAMEPLATE_WATTS * random.nextGaussian();
-            response.predict(trajectory, expected);
+            response.predict(trajectory, 0, expected);
             response.learn(expected, meteredWatts);
         }
 
@@ -51,14 +51,17 @@ class ResponseTest {
     }
 
     private static void assertTeachesOnlyTheLessSure(Response learned) {
-        var pupil = new Response(NAMEPLATE_WATTS);
+        var pupil = new Response(NAMEPLATE_WATTS, new Kind(0));
         FloatBuffer known = lesson(learned);
 
         learned.adoptIfSurer(lesson(pupil));
         pupil.adoptIfSurer(lesson(learned));
 
         assertThat(lesson(learned)).isEqualTo(known);
-        assertThat(pupil).usingRecursiveComparison().isEqualTo(learned);
+        assertThat(pupil)
+                .usingRecursiveComparison()
+                .ignoringFields("kind", "followed", "deadDoubtSeconds")
+                .isEqualTo(learned);
     }
 
     private static FloatBuffer lesson(Response response) {

@@ -13,7 +13,7 @@ class SentCommandsTest {
         var schedule = new Schedule();
         int steadySpans = 0;
         for (int trial = 0; trial < 2_000; trial++) {
-            var commands = new SentCommands(5_000);
+            var commands = new SentCommands(5_000, 0);
             double sentSeconds = 0;
             for (int revision = random.nextInt(4); revision < 3; revision++) {
                 sentSeconds += random.nextDouble(3);

@@ -1,0 +1,78 @@
+package tidewell.planner;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tidewell.planner.Figures.Trouble;
+import tidewell.planner.estimate.Meter;
+import tidewell.planner.estimate.TrackedUnit;
+
+/** Names the worst trouble of each unit that has one, and lists those units. */
+final class Diagnosis {
+    private final Map<Trouble, List<TrackedUnit>> byTrouble = new EnumMap<>(Trouble.class);
+    private final double listenedSeconds;
+
+    Diagnosis(double listenedSeconds) {
+        this.listenedSeconds = listenedSeconds;
+    }
+
+    void add(TrackedUnit unit) {
+        Trouble trouble = unit.isRetired() ? null : troubleOf(unit);
+        if (trouble != null) {
+            byTrouble.computeIfAbsent(trouble, _ -> new ArrayList<>()).add(unit);
+        }
+    }
+
+    private @Nullable Trouble troubleOf(TrackedUnit unit) {
+        if (unit.identity.isShared(listenedSeconds)) {
+            return Trouble.NAME_SHARED;
+        }
+        if (!unit.isAnswering(listenedSeconds)) {
+            if (unit.identity.hasWrapped(listenedSeconds)) {
+                return Trouble.CLOCK_WENT_BACK;
+            }
+            if (unit.link.isHeardTooLate(listenedSeconds)) {
+                return Trouble.REPORTS_LATE;
+            }
+            return unit.link.everHeard() ? Trouble.SILENT : Trouble.NEVER_HEARD;
+        }
+        if (unit.meter.health() != Meter.Health.SOUND) {
+            return unit.meter.health() == Meter.Health.STUCK ? Trouble.METER_STUCK : Trouble.METER_WRONG;
+        }
+        if (unit.meter.hasCeiling() || unit.isUnanswered()) {
+            return Trouble.NOT_FOLLOWING;
+        }
+        if (unit.link.isDeaf()) {
+            return Trouble.COMMANDS_LOST;
+        }
+        if (unit.metersHigh()) {
+            return Trouble.METER_HIGH;
+        }
+        return unit.charge.isStuck() ? Trouble.CHARGE_STALE : null;
+    }
+
+    /** The worst of the units that are heard. */
+    List<Figures.Suspect> suspects() {
+        return page(0, Figures.MAX_SUSPECTS).page().stream()
+                .filter(suspect -> suspect.trouble().compareTo(Trouble.SILENT) < 0)
+                .toList();
+    }
+
+    Troubles page(int offset, int limit) {
+        Map<Trouble, Integer> counts = new EnumMap<>(Trouble.class);
+        byTrouble.forEach((trouble, units) -> counts.put(trouble, units.size()));
+        List<Figures.Suspect> page = new ArrayList<>();
+        int skipped = 0;
+        for (var entry : byTrouble.entrySet()) {
+            List<TrackedUnit> units = entry.getValue();
+            for (int i = Math.max(0, offset - skipped); i < units.size() && page.size() < limit; i++) {
+                page.add(new Figures.Suspect(units.get(i).name(), entry.getKey()));
+            }
+            skipped += units.size();
+        }
+        return new Troubles(Collections.unmodifiableMap(counts), List.copyOf(page));
+    }
+}

@@ -1,0 +1,160 @@
+package tidewell.planner;
+
+import java.nio.FloatBuffer;
+import java.util.Arrays;
+
+/**
+ * What the meters prove of some units' summed power over the last seconds: at each tick a least and a most, and the
+ * variance of both. All are sums, so the proofs of a pool's shards add up to the pool's.
+ */
+public final class Proof {
+    public static final int TICK_MILLIS = 250;
+
+    /** Proves nothing. */
+    public static final Proof NONE = new Proof(0, new double[0], new double[0], new double[0], new double[0]);
+
+    /** A normal error is beyond this once in 4,000. */
+    private static final double SURE_DEVIATIONS = 3.5;
+
+    /** A tick mixes readings from this long before and after it, and a data sheet's lag may be off by as much. */
+    private static final int BLUR_MILLIS = 500;
+
+    private static final int READING_MILLIS = 500;
+    private static final int[] TICKS_AVERAGED = {1, 4, 8};
+    private static final int COLUMNS = 4;
+
+    private final long startMillis;
+    private final double[] leastWatts;
+    private final double[] mostWatts;
+    private final double[] noise;
+    private final double[] variance;
+
+    /** The highest that power has surely been, and the lowest. */
+    public record Extremes(double highWatts, double lowWatts) {}
+
+    /**
+     * Takes over the arrays, which have a value for each tick from a time on.
+     *
+     * @param noise the part of the variance that is drawn anew with each reading, and so averages out
+     * @param variance the rest
+     */
+    public Proof(long startMillis, double[] leastWatts, double[] mostWatts, double[] noise, double[] variance) {
+        this.startMillis = startMillis;
+        this.leastWatts = leastWatts;
+        this.mostWatts = mostWatts;
+        this.noise = noise;
+        this.variance = variance;
+    }
+
+    public static Proof fromFloats(long startMillis, float[] floats) {
+        int ticks = floats.length / COLUMNS;
+        double[][] columns = new double[COLUMNS][ticks];
+        for (int i = 0; i < COLUMNS * ticks; i++) {
+            columns[i / ticks][i % ticks] = floats[i];
+        }
+        return of(startMillis, columns);
+    }
+
+    /** With {@link #startMillis}, all that {@link #fromFloats} needs. */
+    public float[] toFloats() {
+        var floats = FloatBuffer.allocate(COLUMNS * ticks());
+        Arrays.stream(columns()).flatMapToDouble(Arrays::stream).forEach(value -> floats.put((float) value));
+        return floats.array();
+    }
+
+    private static Proof of(long startMillis, double[][] columns) {
+        return new Proof(startMillis, columns[0], columns[1], columns[2], columns[3]);
+    }
+
+    private double[][] columns() {
+        return new double[][] {leastWatts, mostWatts, noise, variance};
+    }
+
+    public long startMillis() {
+        return startMillis;
+    }
+
+    public int ticks() {
+        return leastWatts.length;
+    }
+
+    private long endMillis() {
+        return startMillis + (ticks() - 1L) * TICK_MILLIS;
+    }
+
+    /** The same on a clock that is ahead of this one's by something between these two. */
+    public Proof shifted(long leastMillis, long mostMillis) {
+        return leastMillis == mostMillis
+                ? of(startMillis + leastMillis, columns())
+                : of(
+                        startMillis + mostMillis,
+                        worst(startMillis, endMillis() - (mostMillis - leastMillis), mostMillis - leastMillis));
+    }
+
+    /** The proof of both groups of units together, for the time that both cover. */
+    public Proof plus(Proof other) {
+        long skippedTicks = Math.max(0, Math.ceilDiv(other.startMillis - startMillis, TICK_MILLIS));
+        long fromMillis = startMillis + skippedTicks * TICK_MILLIS;
+        long toMillis = Math.min(endMillis(), other.endMillis());
+        double[][] sums = worst(fromMillis, toMillis, 0);
+        double[][] others = other.worst(fromMillis, toMillis, 0);
+        for (int column = 0; column < COLUMNS; column++) {
+            for (int tick = 0; tick < sums[column].length; tick++) {
+                sums[column][tick] += others[column][tick];
+            }
+        }
+        return of(fromMillis, sums);
+    }
+
+    /** For ticks between two times, the least least and the greatest of the rest, from each tick to so much after it. */
+    private double[][] worst(long fromMillis, long toMillis, long widthMillis) {
+        int ticks = (int) Math.clamp(Math.floorDiv(toMillis - fromMillis, TICK_MILLIS) + 1, 0, ticks());
+        double[][] columns = columns();
+        double[][] worst = new double[COLUMNS][ticks];
+        for (int column = 0; column < COLUMNS; column++) {
+            double sign = column == 0 ? -1 : 1;
+            for (int tick = 0; tick < ticks; tick++) {
+                double first = (double) (fromMillis - startMillis) / TICK_MILLIS + tick;
+                double last = first + (double) widthMillis / TICK_MILLIS;
+                double most = Math.max(sign * at(columns[column], first), sign * at(columns[column], last));
+                for (int between = (int) first + 1; between < last; between++) {
+                    most = Math.max(most, sign * columns[column][between]);
+                }
+                worst[column][tick] = sign * most;
+            }
+        }
+        return worst;
+    }
+
+    private static double at(double[] values, double tick) {
+        int before = Math.min((int) tick, values.length - 1);
+        int after = Math.min(before + 1, values.length - 1);
+        return values[before] + (tick - before) * (values[after] - values[before]);
+    }
+
+    /** What is proved of a span of time. A mean over ticks proves an instant among them. */
+    public Extremes extremes(long fromMillis, long toMillis) {
+        double highWatts = Double.NEGATIVE_INFINITY;
+        double lowWatts = Double.POSITIVE_INFINITY;
+        long first = Math.max(0, Math.floorDiv(fromMillis + BLUR_MILLIS - startMillis, TICK_MILLIS) + 1);
+        long last = Math.min(ticks() - 1, Math.floorDiv(toMillis - BLUR_MILLIS - startMillis, TICK_MILLIS));
+        for (int ticks : TICKS_AVERAGED) {
+            double readings = Math.max(1, (double) ticks * TICK_MILLIS / READING_MILLIS);
+            for (long start = first; start + ticks - 1 <= last; start++) {
+                double doubtWatts = SURE_DEVIATIONS
+                        * Math.sqrt(Math.max(0, mean(noise, start, ticks) / readings + mean(variance, start, ticks)));
+                highWatts = Math.max(highWatts, mean(leastWatts, start, ticks) - doubtWatts);
+                lowWatts = Math.min(lowWatts, mean(mostWatts, start, ticks) + doubtWatts);
+            }
+        }
+        return new Extremes(highWatts, lowWatts);
+    }
+
+    private static double mean(double[] values, long start, int ticks) {
+        double sum = 0;
+        for (int tick = (int) start; tick < start + ticks; tick++) {
+            sum += values[tick];
+        }
+        return sum / ticks;
+    }
+}

@@ -1,0 +1,282 @@
+package tidewell.planner.estimate;
+
+import tidewell.protocol.unit.Report;
+
+/**
+ * What one unit delivers. It is anchored at the end of the time that the newest meter reading describes, which may be
+ * seconds before the report that brought it. The unit's learned response carries it on from there.
+ */
+public final class Delivery {
+    /** Commands are remembered this much longer than the dead time, which may itself be wrong. */
+    static final double MEMORY_SECONDS = 1.5;
+
+    /** A reading within this many deviations of the meter's noise is no news. */
+    private static final double NOISE_DEVIATIONS = 3;
+
+    /** After so many steady seconds under load, a reading goes the long way, so that the gain is still learned. */
+    private static final double STEADY_RUN_SECONDS = 6;
+
+    /** Between instant readings that are as near as this, a straight line is as good as the response. */
+    private static final double STRAIGHT_SECONDS = 1.25;
+
+    /** An inverter that rings, or whose cycle has just passed, is off its course by up to this share of its last move. */
+    private static final double SWING_SHARE = 0.35;
+
+    /** Ringing dies away in about so many of the unit's time constants. */
+    private static final double RINGING_TAUS = 4;
+
+    private final TrackedUnit unit;
+
+    // At the anchor: the best guess, and the bounds that the meter can vouch for.
+    private double seconds = Double.NEGATIVE_INFINITY;
+    private float watts;
+    private float leastWatts;
+    private float mostWatts;
+
+    /** Up to this time something happened that the response knows nothing of, such as a silence or a fallen limit. */
+    private double brokenSeconds = Double.NEGATIVE_INFINITY;
+
+    /** The largest recent move, fading as ringing would. */
+    private float swingWatts;
+
+    private float steadySeconds;
+    private float surpriseWatts;
+    private float surpriseVariance;
+    private float lostWatts;
+
+    Delivery(TrackedUnit unit) {
+        this.unit = unit;
+    }
+
+    void broke(double atSeconds) {
+        brokenSeconds = atSeconds;
+    }
+
+    /** Whether the response can be trusted to carry the anchor on. */
+    public boolean isUnbroken() {
+        return seconds >= brokenSeconds;
+    }
+
+    /** After a break there is no prediction to judge a reading by. */
+    void readAfresh(Report report, Register.News news, double atSeconds) {
+        seconds = atSeconds;
+        surpriseWatts = surpriseVariance = lostWatts = 0;
+        if (news == Register.News.FROZEN) {
+            unit.meter.froze();
+        }
+        if (isPlausible(report) && unit.meter.health() == Meter.Health.SOUND) {
+            believe(report.getDeliveredW());
+        } else {
+            believe(0);
+            allowAnyOrder();
+        }
+    }
+
+    /**
+     * The short way for most readings: those of a healthy unit that stands at an unchanged setpoint, and meters just
+     * that. Any other is left unread, and this says false.
+     */
+    boolean readSteady(int reading, double atSeconds, Evidence evidence) {
+        Response response = unit.response;
+        double doubtSeconds = response.deadDoubtSeconds();
+        double setpointWatts = unit.commands.steadyWatts(
+                seconds - response.deadSeconds() - doubtSeconds, atSeconds - response.deadSeconds() + doubtSeconds);
+        double goalWatts = response.gain() * setpointWatts;
+        double noiseWatts = response.noiseWatts();
+        boolean steady = Math.abs(reading - goalWatts) < NOISE_DEVIATIONS * noiseWatts
+                && (setpointWatts == 0 ? Math.abs(watts) < noiseWatts : response.hasSettled(watts, goalWatts))
+                && steadySeconds < STEADY_RUN_SECONDS
+                && leastWatts == mostWatts
+                && unit.isUnhindered(goalWatts, seconds);
+        if (steady) {
+            double fromWatts = watts;
+            double fromSeconds = seconds;
+            steadySeconds = setpointWatts == 0 ? 0 : steadySeconds + (float) (atSeconds - fromSeconds);
+            fadeSwing(atSeconds - fromSeconds);
+            seconds = atSeconds;
+            believe(setpointWatts == 0 ? 0 : reading);
+            surpriseWatts = lostWatts = 0;
+            surpriseVariance = (float) (noiseWatts * noiseWatts);
+            unit.meter.readPlausible(atSeconds);
+            evidence.seen(unit, fromWatts, fromSeconds, 0);
+        }
+        return steady;
+    }
+
+    /** Judges a reading by its prediction, learns from it, and moves the anchor to its time. */
+    void read(
+            Report report,
+            Register.News news,
+            double atSeconds,
+            Trajectory trajectory,
+            Response.Prediction expected,
+            Evidence evidence) {
+        double fromSeconds = seconds;
+        double fromWatts = watts;
+        double fromLeastWatts = leastWatts;
+        double fromMostWatts = mostWatts;
+        unit.writePast(trajectory);
+        trajectory.span(fromWatts, fromSeconds, atSeconds);
+        trajectory.average(unit.register.spanSeconds());
+        fadeSwing(atSeconds - fromSeconds);
+        swingWatts = (float) Math.max(swingWatts, trajectory.movedWatts(unit.response.deadSeconds(), 0));
+        seconds = atSeconds;
+        steadySeconds = surpriseWatts = surpriseVariance = lostWatts = 0;
+        double offWatts = 0;
+        if (isBelievable(report, news, trajectory)) {
+            offWatts = take(report.getDeliveredW(), trajectory, expected);
+        } else {
+            believe(trajectory.endWatts());
+            allowAnyOrder();
+            // A noisy meter that has frozen says nothing at all. Any other may be right about a unit that is not.
+            allow(news == Register.News.FROZEN && unit.register.showsNoise() ? 0 : plausibleWatts(report));
+        }
+        if (fromLeastWatts < fromMostWatts || leastWatts < mostWatts) {
+            evidence.bounded(
+                    Math.min(fromLeastWatts, leastWatts), Math.max(fromMostWatts, mostWatts), fromSeconds, atSeconds);
+        } else if (unit.register.spanSeconds() == 0 && atSeconds - fromSeconds <= STRAIGHT_SECONDS) {
+            evidence.seen(unit, fromWatts, fromSeconds, trajectory.turnedWatts(unit.response.deadSeconds()));
+        } else {
+            evidence.followed(unit, trajectory, fromWatts, fromSeconds, offWatts);
+        }
+    }
+
+    private void fadeSwing(double seconds) {
+        swingWatts *= (float) Decay.after(seconds / (0.5 + RINGING_TAUS * unit.response.tauSeconds()));
+    }
+
+    /** Leaves the trajectory followed to its end. */
+    private boolean isBelievable(Report report, Register.News news, Trajectory trajectory) {
+        double expectedWatts = unit.response.follow(trajectory);
+        int reading = report.getDeliveredW();
+        int sign = reading > 0 ? 1 : -1;
+        double askedWatts = Math.max(sign * watts, unit.commands.furthestWatts(sign, Double.NEGATIVE_INFINITY));
+        // A unit that stalls, or is on its way to, gives up its baseline whatever it is asked.
+        if (Math.abs(reading + unit.charge.baselineWatts()) < Math.abs(reading + expectedWatts)) {
+            askedWatts = Math.max(askedWatts, -sign * unit.charge.baselineWatts());
+        }
+        double roundedWatts = reading - sign * Math.min(sign * (double) reading, unit.register.stepWatts());
+        if (news == Register.News.FROZEN) {
+            unit.meter.froze();
+        } else if (news == Register.News.MISSING || unit.meter.isWild(roundedWatts, expectedWatts, askedWatts)) {
+            unit.meter.readWild(seconds);
+        } else {
+            unit.meter.readPlausible(seconds);
+            return unit.meter.health() == Meter.Health.SOUND;
+        }
+        return false;
+    }
+
+    /** Returns how far the reading is from the trajectory, once all is learned from it. */
+    private double take(int reading, Trajectory trajectory, Response.Prediction expected) {
+        Response response = unit.response;
+        double noiseWatts = response.noiseWatts();
+        boolean freed = unit.meter.breaksThrough(reading, noiseWatts, seconds);
+        boolean stalled = unit.stalls.read(trajectory, response, unit.charge.baselineWatts(), reading, seconds);
+        response.predict(trajectory, swingWatts, expected);
+        int step = trajectory.schedule.stepAt(seconds - response.deadSeconds());
+        double goalWatts = trajectory.goalWatts(step, response.gain());
+        int sign = goalWatts > 0 ? 1 : -1;
+        surpriseWatts = (float) (reading - expected.watts());
+        surpriseVariance = (float) Math.pow(expected.deviationWatts(), 2);
+        if (stalled) {
+            believe(-unit.charge.baselineWatts());
+            return 0;
+        }
+        // A unit that is still at its ceiling needs no benefit of the doubt.
+        boolean capped = sign * goalWatts >= unit.meter.shownWatts(sign);
+        double doubtWatts = NOISE_DEVIATIONS * noiseWatts + (capped ? 0 : SWING_SHARE * swingWatts);
+        if (!freed
+                && sign * trajectory.schedule.watts(step) > 0
+                && (capped ? surpriseWatts * sign < -doubtWatts : unit.meter.looksShort(reading, expected, goalWatts))
+                && response.leastWatts(trajectory, sign) - sign * reading > doubtWatts) {
+            unit.meter.fellShort(sign, reading, unit.link.reportSeconds());
+            lostWatts = Meter.mayCountKilowatts(reading, expected.watts()) ? 0 : -surpriseWatts;
+            believe(reading);
+            // A meter that counts in kilowatts looks just like a battery that has stopped.
+            allow(expected.watts());
+            return 0;
+        }
+        // A reading at a ceiling, or just through one, shows the ceiling and not the response.
+        if (!freed && !capped) {
+            response.learn(expected, reading);
+        }
+        boolean atRest = Math.abs(expected.watts()) < noiseWatts && trajectory.schedule.watts(step) == 0;
+        if (atRest && Math.abs(reading) < NOISE_DEVIATIONS * noiseWatts) {
+            believe(0);
+            return 0;
+        }
+        double spanSeconds = unit.register.spanSeconds();
+        if (spanSeconds == 0 && seconds - trajectory.fromSeconds() <= STRAIGHT_SECONDS) {
+            believe(reading);
+            return 0;
+        }
+        double offWatts = reading - response.follow(trajectory);
+        // What was off in the middle of the span has partly settled by its end.
+        believe(trajectory.endWatts() + offWatts * response.tauSeconds() / (response.tauSeconds() + spanSeconds / 2));
+        return offWatts;
+    }
+
+    private boolean isPlausible(Report report) {
+        return report.hasDeliveredW() && Math.abs((double) report.getDeliveredW()) <= 2 * unit.nameplateWatts;
+    }
+
+    private double plausibleWatts(Report report) {
+        return isPlausible(report) ? report.getDeliveredW() : 0;
+    }
+
+    /** Nothing vouches for the time since the anchor, so this reading may have held all through it. */
+    void allowReading(Report report) {
+        allow(plausibleWatts(report));
+    }
+
+    private void allowAnyOrder() {
+        double sinceSeconds = seconds - unit.response.deadSeconds() - MEMORY_SECONDS;
+        allow(unit.commands.furthestWatts(1, sinceSeconds));
+        allow(-unit.commands.furthestWatts(-1, sinceSeconds));
+    }
+
+    private void believe(double deliveredWatts) {
+        watts = leastWatts = mostWatts = (float) deliveredWatts;
+    }
+
+    private void allow(double possibleWatts) {
+        leastWatts = Math.min(leastWatts, (float) possibleWatts);
+        mostWatts = Math.max(mostWatts, (float) possibleWatts);
+    }
+
+    /** The time of the anchor. */
+    public double seconds() {
+        return seconds;
+    }
+
+    public double watts() {
+        return watts;
+    }
+
+    public double leastWatts() {
+        return leastWatts;
+    }
+
+    public double mostWatts() {
+        return mostWatts;
+    }
+
+    /** How much more the newest reading showed than was predicted. */
+    public double surpriseWatts() {
+        return surpriseWatts;
+    }
+
+    public double surpriseVariance() {
+        return surpriseVariance;
+    }
+
+    /** What the newest reading showed to have been lost all at once. */
+    double lostWatts() {
+        return lostWatts;
+    }
+
+    double touch() {
+        return seconds + lostWatts;
+    }
+}

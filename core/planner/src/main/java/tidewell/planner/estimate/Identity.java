@@ -1,0 +1,38 @@
+package tidewell.planner.estimate;
+
+/** Whether the reports under one unit's name come from one device with one clock. If not, no command is safe with it. */
+public final class Identity {
+    /** Stragglers from before a reboot can bring an old boot id back once or twice. */
+    private static final int TELLING_RETURNS = 4;
+
+    private static final double REMEMBERED_SECONDS = 45;
+
+    private long formerBootId;
+    private long earlierBootId;
+    private int returns;
+    private double returnedSeconds = Double.NEGATIVE_INFINITY;
+    private double wentBackSeconds = Double.NEGATIVE_INFINITY;
+
+    void bootChanged(long fromBootId, long toBootId, double atSeconds) {
+        if (toBootId == formerBootId || toBootId == earlierBootId) {
+            returns = atSeconds < returnedSeconds + REMEMBERED_SECONDS ? Math.min(returns + 1, TELLING_RETURNS) : 1;
+            returnedSeconds = atSeconds;
+        }
+        earlierBootId = formerBootId;
+        formerBootId = fromBootId;
+    }
+
+    void clockWentBack(double atSeconds) {
+        wentBackSeconds = atSeconds;
+    }
+
+    /** Two or three devices take turns under this name. */
+    public boolean isShared(double nowSeconds) {
+        return returns == TELLING_RETURNS && nowSeconds < returnedSeconds + REMEMBERED_SECONDS;
+    }
+
+    /** Reports have lately come with a clock that started again under the same boot id. */
+    public boolean hasWrapped(double nowSeconds) {
+        return nowSeconds < wentBackSeconds + REMEMBERED_SECONDS;
+    }
+}

@@ -1,0 +1,63 @@
+package tidewell.planner.estimate;
+
+import tidewell.protocol.log.Unit;
+
+/**
+ * One maker's units of one size and data sheet. They are most likely the same hardware, so what any of them shows is
+ * the first guess for the rest. That makes learning as quick as the kind is large.
+ */
+public final class Kind {
+    /** A maker has no more kinds than this. */
+    public static final int COUNT = 16;
+
+    private static final int COMMERCIAL_WATTS = 25_000;
+    private static final int LAG_CLASS_MILLIS = 600;
+    private static final double SMOOTHING = 0.02;
+
+    /** Its place among the maker's kinds. */
+    public final int number;
+
+    final ResponsePrior response = new ResponsePrior();
+    final Threshold minWatts = new Threshold(Stalls.MOST_MIN_WATTS);
+    final Threshold restSeconds = new Threshold(Stalls.LONGEST_PAUSE_SECONDS);
+    final Threshold wakeSeconds = new Threshold(Stalls.LONGEST_PAUSE_SECONDS);
+
+    private double spanSeconds;
+    private double roundingVariance;
+
+    Kind(int number) {
+        this.number = number;
+    }
+
+    static int numberOf(Unit unit) {
+        int lagClass = (int) Math.min(3, Math.ceilDiv(Integer.toUnsignedLong(unit.getMeterLagMs()), LAG_CLASS_MILLIS));
+        return 4 * lagClass
+                + (unit.getCommandGapMs() == 0 ? 0 : 2)
+                + (Math.max(unit.getDischargeW(), unit.getChargeW()) < COMMERCIAL_WATTS ? 0 : 1);
+    }
+
+    /** An agent that has seen its meter change only a few times states a multiple of the span, so low ones count most. */
+    void spanStated(double seconds) {
+        spanSeconds += (spanSeconds == 0 ? 1 : seconds < spanSeconds ? 0.25 : SMOOTHING / 4) * (seconds - spanSeconds);
+    }
+
+    /** The time over which its meters usually average. */
+    double spanSeconds() {
+        return spanSeconds;
+    }
+
+    /** How much its dead time differs from one command to the next. */
+    public double jitterSeconds() {
+        return response.jitterSeconds();
+    }
+
+    /** A settled unit's reading was this much further from its goal, in square watts, than noise explains. */
+    void settledOffBy(double squareWatts) {
+        roundingVariance += SMOOTHING * (squareWatts - roundingVariance);
+    }
+
+    /** What the steps of its meters and inverters add to the variance of a reading. */
+    double roundingVariance() {
+        return Math.max(0, roundingVariance);
+    }
+}

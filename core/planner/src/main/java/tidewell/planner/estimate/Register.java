@@ -1,0 +1,231 @@
+package tidewell.planner.estimate;
+
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Report;
+
+/**
+ * Dates one unit's meter readings, so that each is used once and for the time that it describes. What the agent does not
+ * say is learned from when the value changes.
+ *
+ * <p>A repeated value is no news from a meter that shows its noise. A coarse or quiet meter repeats itself rightly, and
+ * is believed for as long as the rest of the report shows that it is not a recording.
+ */
+final class Register {
+    enum News {
+        /** The report has a reading that was not used before. */
+        FRESH,
+        /** It repeats the last, and no other is due yet. */
+        NONE,
+        /** It repeats the last although another is due, as happens by chance now and then. */
+        LATE,
+        /** It has repeated the last for longer than chance explains. */
+        FROZEN,
+        /** It has no reading at all. */
+        MISSING;
+
+        /** Whether the time has come to move on, with or without a value to believe. */
+        boolean isReading() {
+            return this != NONE && this != LATE;
+        }
+    }
+
+    /** Noise repeats a value about one time in 50, and so three times running hardly ever. */
+    private static final double FROZEN_BEATS = 2.6;
+
+    private static final double LATE_BEATS = 1.3;
+
+    /** A unit with a setpoint closes a delivery record at least once in its longest hold. */
+    private static final double LONGEST_STILL_SECONDS = 10.5;
+
+    /** An agent looks at its meter about this often. */
+    private static final double LOOK_SECONDS = 0.1;
+
+    private static final double LONGEST_REFRESH_SECONDS = 10;
+    private static final double FIRST_REFRESH_SECONDS = 3;
+
+    /** An undated register may hold a sample or a mean. Half the span is the least wrong. */
+    private static final double UNDATED_SPAN_SHARE = 0.5;
+
+    /** A meter's steps are no larger than this many times the usual noise, which is 6% of nameplate. */
+    private static final int COARSEST_NOISES = 20;
+
+    private static final int TELLING_WIGGLES = 2;
+    private static final int TELLING_CHANGES = 4;
+
+    private final float lagSeconds;
+    private final float noiseWatts;
+
+    private int watts;
+    private int changes;
+
+    /** The greatest common divisor of its changes. */
+    private int stepWatts;
+
+    private int lastChangeWatts;
+
+    /** How often it has turned back by no more than noise, which a meter without noise never does. */
+    private int wiggles;
+
+    private int baselineWatts;
+    private long newestRecord;
+    private float refreshSeconds = (float) FIRST_REFRESH_SECONDS;
+    private float spanSeconds;
+
+    // On our clock: when the value first showed, when the last one used did, and when anything else last changed.
+    private double changedSeconds = Double.NEGATIVE_INFINITY;
+    private double usedSeconds = Double.NEGATIVE_INFINITY;
+    private double aliveSeconds = Double.NEGATIVE_INFINITY;
+
+    Register(double lagSeconds, double noiseWatts) {
+        this.lagSeconds = (float) lagSeconds;
+        this.noiseWatts = (float) noiseWatts;
+    }
+
+    News read(Report report, UnitLink link, Kind kind) {
+        double atSeconds = link.reportSeconds();
+        if (!report.hasDeliveredW()) {
+            usedSeconds = atSeconds;
+            return News.MISSING;
+        }
+        boolean dated = report.hasMeterAgeMs();
+        double ageSeconds = Integer.toUnsignedLong(report.getMeterAgeMs()) * 1e-3;
+        boolean changed = report.getDeliveredW() != watts
+                || changes == 0
+                || (dated && atSeconds - ageSeconds > changedSeconds + 2 * LOOK_SECONDS);
+        if (changed) {
+            count(report.getDeliveredW());
+        }
+        if (dated) {
+            takeSpan(report, kind);
+        } else if (changed) {
+            learnRefresh(atSeconds - changedSeconds, link.periodSeconds());
+        }
+        watchForLife(report, atSeconds);
+        if (changed) {
+            changedSeconds = dated ? atSeconds - ageSeconds : atSeconds;
+        }
+        double beatSeconds = Math.max(refreshSeconds, dated ? UnitLink.REPORT_PERIOD_SECONDS : link.periodSeconds());
+        // Many meters show one small value, or zero, for as long as the inverter is off.
+        boolean telling = Math.abs((double) watts) > 4 * noiseWatts;
+        if (telling && isFrozen(atSeconds, beatSeconds)) {
+            usedSeconds = atSeconds;
+            return News.FROZEN;
+        }
+        if (!changed && telling && showsNoise()) {
+            return atSeconds > changedSeconds + LATE_BEATS * beatSeconds ? News.LATE : News.NONE;
+        }
+        double shownSeconds = shownSeconds(atSeconds, dated, link.periodSeconds());
+        if (!changed && shownSeconds < usedSeconds + Math.max(LOOK_SECONDS, refreshSeconds / 2)) {
+            return News.NONE;
+        }
+        usedSeconds = shownSeconds;
+        return News.FRESH;
+    }
+
+    private void count(int newWatts) {
+        int changeWatts = Math.clamp((long) newWatts - watts, -Integer.MAX_VALUE, Integer.MAX_VALUE);
+        if (changes > 0 && !showsNoise()) {
+            for (int rest = Math.abs(changeWatts); rest != 0; ) {
+                int divisor = rest;
+                rest = stepWatts % rest;
+                stepWatts = divisor;
+            }
+            boolean turned = Integer.signum(changeWatts) * Integer.signum(lastChangeWatts) < 0;
+            wiggles += turned && Math.max(Math.abs(changeWatts), Math.abs(lastChangeWatts)) < 4 * noiseWatts ? 1 : 0;
+            lastChangeWatts = changeWatts;
+        }
+        changes = Math.min(changes + 1, TELLING_CHANGES);
+        watts = newWatts;
+    }
+
+    boolean showsNoise() {
+        return wiggles >= TELLING_WIGGLES && stepWatts <= Math.max(1, noiseWatts / 4);
+    }
+
+    private void takeSpan(Report report, Kind kind) {
+        double statedSeconds =
+                Math.min(Integer.toUnsignedLong(report.getMeterSpanMs()) * 1e-3, LONGEST_REFRESH_SECONDS);
+        if (statedSeconds > 0 && statedSeconds != spanSeconds) {
+            kind.spanStated(statedSeconds);
+        }
+        boolean guessed = !showsNoise() && (!report.hasMeterSpanMs() || statedSeconds > 1.5 * kind.spanSeconds());
+        refreshSeconds = spanSeconds = (float) (guessed ? kind.spanSeconds() : statedSeconds);
+    }
+
+    /** A meter without noise may skip any number of refreshes, so only its shortest gaps tell. */
+    private void learnRefresh(double gapSeconds, double periodSeconds) {
+        if (showsNoise()) {
+            double nearSeconds = Math.clamp(gapSeconds, refreshSeconds / 2, 2 * refreshSeconds);
+            refreshSeconds = (float) Math.min(0.75 * refreshSeconds + 0.25 * nearSeconds, LONGEST_REFRESH_SECONDS);
+        } else if (changes > 2 || gapSeconds > 1.5 * periodSeconds) {
+            // The first gap began at the first report, and not at a change.
+            refreshSeconds = (float) Math.clamp(gapSeconds, LOOK_SECONDS, refreshSeconds);
+        }
+        spanSeconds = changes > 2 && isSlowerThan(periodSeconds) ? (float) (UNDATED_SPAN_SHARE * refreshSeconds) : 0;
+    }
+
+    private boolean isSlowerThan(double periodSeconds) {
+        return refreshSeconds > 1.6 * periodSeconds;
+    }
+
+    private void watchForLife(Report report, double atSeconds) {
+        if (report.getBaselineW() != baselineWatts) {
+            baselineWatts = report.getBaselineW();
+            aliveSeconds = atSeconds;
+        }
+        if (report.getRecordsCount() > 0 && !showsNoise()) {
+            var record = report.getRecords(report.getRecordsCount() - 1);
+            long stamp = Stamp.of(record.getEpoch(), record.getRevision());
+            // Energy was counted, and about as much as the register says. A coarse counter agrees only now and then.
+            if (stamp != newestRecord && Math.abs((double) record.getDeliveredW() - watts) < Math.abs(watts / 2.0)) {
+                aliveSeconds = atSeconds;
+            }
+            newestRecord = stamp;
+        }
+    }
+
+    private boolean isFrozen(double atSeconds, double beatSeconds) {
+        if (atSeconds <= changedSeconds + FROZEN_BEATS * beatSeconds) {
+            return false;
+        }
+        return showsNoise() || atSeconds > Math.max(changedSeconds, aliveSeconds) + LONGEST_STILL_SECONDS;
+    }
+
+    /** When the register was last refreshed. */
+    private double shownSeconds(double atSeconds, boolean dated, double periodSeconds) {
+        if (dated ? refreshSeconds == 0 : changes > 2 && !isSlowerThan(periodSeconds)) {
+            return atSeconds;
+        }
+        double waitedSeconds = dated ? LOOK_SECONDS / 2 : changes > 2 ? periodSeconds / 2 : 0;
+        double refreshes = Math.floor((atSeconds - changedSeconds - LOOK_SECONDS) / refreshSeconds);
+        return changedSeconds - waitedSeconds + Math.max(0, refreshes) * refreshSeconds;
+    }
+
+    /** The end of the time that the newest reading describes. */
+    double readingSeconds() {
+        return usedSeconds - lagSeconds;
+    }
+
+    /** The length of that time. */
+    double spanSeconds() {
+        return spanSeconds;
+    }
+
+    /** Whether its readings are older than the reports that bring them. */
+    boolean isLate() {
+        return lagSeconds + spanSeconds > 0;
+    }
+
+    /** The resolution of a coarse meter, once enough changes have shown it. */
+    double stepWatts() {
+        return changes < TELLING_CHANGES ? 0 : Math.min(stepWatts, COARSEST_NOISES * noiseWatts);
+    }
+
+    double lagSeconds() {
+        return lagSeconds;
+    }
+
+    double touch() {
+        return aliveSeconds + watts;
+    }
+}

@@ -1,0 +1,222 @@
+package tidewell.planner.estimate;
+
+/**
+ * When one inverter's total power stays at zero although more is asked: while it wakes, while it rests before a change
+ * of sign, and under its minimum power. Nobody states these, so they are learned from the readings that show a stall.
+ */
+final class Stalls {
+    /** A unit that stays at zero beyond these is not following. */
+    static final double MOST_MIN_WATTS = 1_200;
+
+    static final double LONGEST_PAUSE_SECONDS = 40;
+
+    /** An inverter may fall asleep after so long under so little power. */
+    private static final double SLEEP_SECONDS = 60;
+
+    private static final double IDLE_WATTS = 20;
+
+    /** A meter shows a start about this much after it. */
+    private static final double SHOWS_SECONDS = 0.3;
+
+    /** A rest of up to this long may be too short for a meter to have shown it, and is no sign of a minimum. */
+    private static final double UNSEEN_REST_SECONDS = 3;
+
+    /** The newest occasion for a pause. A unit that does not pause has them too, with a length of zero. */
+    private enum Pause {
+        NONE,
+        WAKING,
+        REVERSING
+    }
+
+    private final Threshold.Bounds minWatts;
+    private final Threshold.Bounds restSeconds;
+    private final Threshold.Bounds wakeSeconds;
+
+    private Pause pause = Pause.NONE;
+
+    // On the schedule: when the pause's time began to count, when it first held power back, and when it surely ended.
+    private double originSeconds;
+    private double fromSeconds;
+    private double overSeconds;
+
+    /** The sign of the total power that is asked, and the last such sign that was not zero. */
+    private int heading;
+
+    private int side;
+    private double zeroSeconds;
+    private double busySeconds = Double.NEGATIVE_INFINITY;
+
+    Stalls(Kind kind) {
+        minWatts = kind.minWatts.new Bounds();
+        restSeconds = kind.restSeconds.new Bounds();
+        wakeSeconds = kind.wakeSeconds.new Bounds();
+    }
+
+    /** From a time on the unit is asked for this total power, and it will then have about that. */
+    void asked(double toWatts, boolean steered, double fromWatts, double atSeconds, Response response) {
+        int sign = Math.abs(toWatts) < Math.max(IDLE_WATTS, steered ? minWatts() : 0) ? 0 : toWatts > 0 ? 1 : -1;
+        if (sign == heading) {
+            return;
+        }
+        boolean paused = atSeconds < untilSeconds();
+        if (sign == 0) {
+            zeroSeconds = paused ? originSeconds : atSeconds + 3 * response.tauSeconds();
+        } else if (paused) {
+            // Only a change of sign needs a rest, so a unit that is sent back sets out at once.
+            overSeconds = pause == Pause.REVERSING && sign != side ? atSeconds : overSeconds;
+        } else if (steered && isAsleep(atSeconds)) {
+            begin(Pause.WAKING, atSeconds, atSeconds);
+        } else if (sign == -side) {
+            double reachedSeconds = heading == 0 ? zeroSeconds : atSeconds + response.secondsToZero(fromWatts, toWatts);
+            begin(Pause.REVERSING, reachedSeconds, heading == 0 ? atSeconds : reachedSeconds);
+        }
+        heading = sign;
+        side = sign == 0 ? side : sign;
+    }
+
+    private void begin(Pause cause, double originSeconds, double fromSeconds) {
+        pause = cause;
+        this.originSeconds = originSeconds;
+        this.fromSeconds = fromSeconds;
+        overSeconds = Double.POSITIVE_INFINITY;
+    }
+
+    /** The unit is believed to have had this total power, give or take some. */
+    void had(double totalWatts, double doubtWatts, double atSeconds) {
+        if (Math.abs(totalWatts) >= IDLE_WATTS + doubtWatts) {
+            busySeconds = atSeconds;
+        }
+    }
+
+    private boolean isAsleep(double atSeconds) {
+        return atSeconds > busySeconds + SLEEP_SECONDS;
+    }
+
+    private Threshold.Bounds length() {
+        return pause == Pause.WAKING ? wakeSeconds : restSeconds;
+    }
+
+    /** When the newest pause ends, on the schedule. */
+    double untilSeconds() {
+        if (pause == Pause.NONE) {
+            return Double.NEGATIVE_INFINITY;
+        }
+        double untilSeconds = Math.min(overSeconds, originSeconds + Math.min(length().value(), LONGEST_PAUSE_SECONDS));
+        return untilSeconds > fromSeconds ? untilSeconds : Double.NEGATIVE_INFINITY;
+    }
+
+    /** Whether the unit is free to stand at this goal from a time of the schedule on. */
+    boolean allows(double goalWatts, double baselineWatts, double fromSeconds) {
+        return (pause == Pause.NONE || fromSeconds > untilSeconds())
+                && (goalWatts == 0 || Math.abs(goalWatts + baselineWatts) >= minWatts());
+    }
+
+    /** Writes what holds the unit at zero into a trajectory. */
+    void shape(Trajectory trajectory, double baselineWatts) {
+        trajectory.minimum(baselineWatts, minWatts());
+        if (pause != Pause.NONE) {
+            trajectory.pause(fromSeconds, untilSeconds());
+        }
+    }
+
+    /**
+     * Learns from a reading for the end of the trajectory's span, and shapes the trajectory anew. Says whether the unit
+     * has stalled, in which case the reading teaches nothing of its response.
+     */
+    boolean read(Trajectory trajectory, Response response, double baselineWatts, double watts, double atSeconds) {
+        double onScheduleSeconds = atSeconds - response.deadSeconds();
+        int step = trajectory.schedule.stepAt(onScheduleSeconds);
+        double setpointWatts = trajectory.schedule.watts(step);
+        double askedWatts = Math.abs(baselineWatts + response.gain() * setpointWatts);
+        double nearWatts = 3 * response.noiseWatts();
+        boolean stalled = false;
+        boolean mayRest = pause == Pause.REVERSING && onScheduleSeconds < originSeconds + UNSEEN_REST_SECONDS;
+        if (setpointWatts != 0 && !mayRest && askedWatts < MOST_MIN_WATTS && askedWatts > 2 * nearWatts) {
+            stalled = readMinimum(trajectory, response, baselineWatts, watts, askedWatts);
+        }
+        if (!stalled && pause != Pause.NONE && onScheduleSeconds > fromSeconds) {
+            stalled = readPause(trajectory, response, baselineWatts, watts, onScheduleSeconds);
+        }
+        shape(trajectory, baselineWatts);
+        return stalled;
+    }
+
+    private boolean readMinimum(
+            Trajectory trajectory, Response response, double baselineWatts, double watts, double askedWatts) {
+        double nearWatts = 3 * response.noiseWatts();
+        double totalWatts = Math.abs(watts + baselineWatts);
+        if (totalWatts > nearWatts) {
+            if (Math.abs(totalWatts - askedWatts) < nearWatts
+                    && Math.abs(watts - trajectory.startWatts()) < nearWatts) {
+                minWatts.isBelow(askedWatts);
+            }
+            return false;
+        }
+        // A unit that gave this much a moment ago has failed, unless its kind has a minimum that it may have crossed.
+        boolean fell = minWatts() == 0
+                && Math.abs(Math.abs(trajectory.startWatts() + baselineWatts) - askedWatts) < askedWatts / 2;
+        trajectory.minimum(baselineWatts, 0);
+        boolean stalled = !fell
+                && !minWatts.rulesOut(askedWatts)
+                && Math.abs(response.followSlowly(trajectory) + baselineWatts) > 2 * nearWatts
+                && Math.abs(response.follow(trajectory) + baselineWatts) > 2 * nearWatts;
+        if (stalled) {
+            minWatts.isAbove(askedWatts);
+        }
+        trajectory.minimum(baselineWatts, minWatts());
+        return stalled;
+    }
+
+    private boolean readPause(
+            Trajectory trajectory, Response response, double baselineWatts, double watts, double onScheduleSeconds) {
+        double pausedSeconds = onScheduleSeconds - originSeconds - SHOWS_SECONDS;
+        if (onScheduleSeconds > overSeconds || pausedSeconds > LONGEST_PAUSE_SECONDS) {
+            pause = onScheduleSeconds > untilSeconds() + SHOWS_SECONDS ? Pause.NONE : pause;
+            return false;
+        }
+        trajectory.pause(fromSeconds, Double.POSITIVE_INFINITY);
+        double pausedWatts = response.follow(trajectory);
+        double nearWatts = 3 * response.noiseWatts() + Math.abs(pausedWatts + baselineWatts) / 4;
+        if (side * (watts - pausedWatts) > nearWatts && side * (watts + baselineWatts) > nearWatts) {
+            length().isBelow(pausedSeconds);
+            overSeconds = onScheduleSeconds;
+            return false;
+        }
+        if (Math.abs(watts - pausedWatts) > nearWatts || length().rulesOut(pausedSeconds - 2)) {
+            return false;
+        }
+        // Is there any doubt that it would have got going by now, had it not paused?
+        trajectory.pause(fromSeconds, fromSeconds);
+        boolean stalled = side * (response.followSlowly(trajectory) - pausedWatts) > 2 * nearWatts;
+        if (stalled) {
+            length().isAbove(pausedSeconds);
+        }
+        return stalled
+                || pause == Pause.WAKING
+                || (length().value() > 0 && Math.abs(watts + baselineWatts) < 3 * response.noiseWatts());
+    }
+
+    double minWatts() {
+        return Math.min(minWatts.value(), MOST_MIN_WATTS);
+    }
+
+    double restSeconds() {
+        return restSeconds.value();
+    }
+
+    /** How much later than usual a command that is applied at this time takes effect. */
+    double delaySeconds(double atSeconds) {
+        double untilSeconds = untilSeconds();
+        return untilSeconds > atSeconds ? untilSeconds - atSeconds : isAsleep(atSeconds) ? wakeSeconds.value() : 0;
+    }
+
+    /** For how long it has been asked in vain, if it has never been seen to get going from such a stall. */
+    double unansweredSeconds() {
+        return Math.max(
+                wakeSeconds.isBounded() ? 0 : wakeSeconds.least(), restSeconds.isBounded() ? 0 : restSeconds.least());
+    }
+
+    double touch() {
+        return busySeconds + heading;
+    }
+}

@@ -1,0 +1,108 @@
+package tidewell.planner.proof;
+
+import static tidewell.planner.proof.Ticks.index;
+
+import tidewell.planner.estimate.Evidence;
+import tidewell.planner.estimate.Response;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.Trajectory;
+
+/** The pool's power at each recent tick, summed over the units whose readings have got that far. */
+final class MeteredPower implements Evidence {
+    /**
+     * How far power strays from a straight line between two readings, as a share of the ground that it covers. A unit
+     * that settles at once strays by the whole of this, and one with this time constant by half.
+     */
+    private static final double CURVE_SHARE = 0.45;
+
+    private static final double CURVE_TAU_SECONDS = 0.17;
+
+    /** A line between two readings has about this share of the variance of one. */
+    private static final double LINE_VARIANCE_SHARE = 0.7;
+
+    /** Readings that come this often are averaged by the proof as independent ones. */
+    private static final double QUICK_SECONDS = 0.75;
+
+    final Ticks ticks = new Ticks();
+    final Sums sums = new Sums();
+
+    private final KnownCommands commands;
+    private final Envelope envelope;
+
+    MeteredPower(KnownCommands commands) {
+        this.commands = commands;
+        envelope = new Envelope(commands, ticks);
+    }
+
+    void advanceTo(double nowSeconds) {
+        commands.listening(nowSeconds);
+        long tick = Ticks.before(nowSeconds);
+        for (long fresh = Math.max(ticks.newest(), tick - Ticks.KEPT) + 1; fresh <= tick; fresh++) {
+            sums.clear(fresh);
+        }
+        ticks.advanceTo(tick);
+    }
+
+    @Override
+    public boolean knowsCommands(TrackedUnit unit, long stamp, double appliedSeconds) {
+        return commands.applied(stamp, appliedSeconds)
+                && (unit.link.isTimed() || commands.isCurrent(unit.link.heardSeconds()));
+    }
+
+    @Override
+    public void seen(TrackedUnit unit, double fromWatts, double fromSeconds, double turnedWatts) {
+        double movedWatts = unit.delivery.watts() - fromWatts;
+        if (fromWatts == 0 && movedWatts == 0 && turnedWatts == 0) {
+            return;
+        }
+        double seconds = unit.delivery.seconds() - fromSeconds;
+        double curveWatts = (Math.abs(movedWatts) + turnedWatts)
+                * CURVE_SHARE
+                / (1 + Math.min(2, unit.response.leastTauSeconds() * (1 / CURVE_TAU_SECONDS)));
+        double noiseWatts = Response.METER_NOISE * unit.nameplateWatts;
+        double noise = LINE_VARIANCE_SHARE * noiseWatts * noiseWatts + curveWatts * curveWatts;
+        double variance = unit.meterStepVariance() + (seconds < QUICK_SECONDS ? 0 : noise);
+        double wattsPerSecond = movedWatts / seconds;
+        for (long tick = ticks.after(fromSeconds), last = ticks.upTo(fromSeconds + seconds); tick <= last; tick++) {
+            sums.metered(tick, unit, fromWatts + wattsPerSecond * (tick * Ticks.SECONDS - fromSeconds));
+            sums.noise[index(tick)] += seconds < QUICK_SECONDS ? noise : 0;
+            sums.variance[index(tick)] += variance;
+        }
+    }
+
+    @Override
+    public void followed(
+            TrackedUnit unit, Trajectory trajectory, double fromWatts, double fromSeconds, double offWatts) {
+        double watts = fromWatts;
+        double seconds = fromSeconds;
+        for (long tick = ticks.after(fromSeconds), last = ticks.upTo(unit.delivery.seconds()); tick <= last; tick++) {
+            trajectory.span(watts, seconds, tick * Ticks.SECONDS);
+            double nextWatts = unit.response.follow(trajectory);
+            sums.metered(tick, unit, nextWatts + offWatts);
+            sums.variance[index(tick)] += Sums.modelVariance(unit.response, nextWatts - watts, offWatts);
+            watts = nextWatts;
+            seconds = tick * Ticks.SECONDS;
+        }
+    }
+
+    @Override
+    public void bounded(double leastWatts, double mostWatts, double fromSeconds, double toSeconds) {
+        for (long tick = ticks.after(fromSeconds), last = ticks.upTo(toSeconds); tick <= last; tick++) {
+            sums.bound(tick, leastWatts, mostWatts);
+        }
+    }
+
+    @Override
+    public void unseen(TrackedUnit unit, boolean commandsKnown, double toSeconds) {
+        double fromSeconds = unit.delivery.seconds();
+        envelope.of(unit, fromSeconds, commandsKnown ? Double.NEGATIVE_INFINITY : unit.link.reportSeconds());
+        if (!envelope.isEmpty()) {
+            bounded(
+                    envelope.leastWatts(),
+                    envelope.mostWatts(),
+                    fromSeconds,
+                    Math.min(toSeconds, envelope.endSeconds()));
+            envelope.fade(toSeconds, sums);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package tidewell.planner.proof;
+
+import java.util.List;
+import tidewell.planner.Proof;
+import tidewell.planner.estimate.Evidence;
+import tidewell.planner.estimate.TrackedUnit;
+
+/** Gathers the evidence of a pool's reports, and makes a {@link Proof} of it when asked. */
+public final class Prover {
+    public final KnownCommands commands = new KnownCommands();
+
+    private final List<TrackedUnit> units;
+    private final MeteredPower metered = new MeteredPower(commands);
+    private final Reckoning reckoning = new Reckoning(metered, commands);
+
+    private Proof proof = Proof.NONE;
+    private double provedSeconds = Double.NEGATIVE_INFINITY;
+
+    public Prover(List<TrackedUnit> units) {
+        this.units = units;
+    }
+
+    public Evidence evidence() {
+        return metered;
+    }
+
+    /** It comes before the evidence of a report that was heard at this time. */
+    public void advanceTo(double nowSeconds) {
+        metered.advanceTo(nowSeconds);
+    }
+
+    /** Reads every unit, unless the last proof is young enough. Its times count from the planner's first moment. */
+    public Proof proof(double nowSeconds, double listenedSeconds, double oldestSeconds) {
+        if (nowSeconds >= provedSeconds + oldestSeconds) {
+            metered.advanceTo(nowSeconds);
+            proof = reckoning.take(units, listenedSeconds);
+            provedSeconds = nowSeconds;
+        }
+        return proof;
+    }
+}

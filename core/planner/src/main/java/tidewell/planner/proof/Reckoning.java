@@ -1,0 +1,209 @@
+package tidewell.planner.proof;
+
+import static tidewell.planner.proof.Ticks.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidewell.planner.Proof;
+import tidewell.planner.estimate.Delivery;
+import tidewell.planner.estimate.Kind;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.Trajectory;
+import tidewell.planner.estimate.UnitLink;
+import tidewell.planner.proof.Sample.Column;
+
+/**
+ * Completes the metered power to a proof, with what each unit may have done since its newest reading.
+ *
+ * <ul>
+ *   <li>Up to its newest report it was alive, and said what it obeyed and what limited it. Its response stands in for the
+ *       meter, with a margin.
+ *   <li>From then until its next report is due, the same holds except for a share that its kind's {@link Sample} bounds.
+ *   <li>A unit that is overdue, deaf or ill metered counts as anything that it was ever told.
+ * </ul>
+ */
+final class Reckoning {
+    /** A unit that was lost this much longer ago than its period says nothing of those that are not yet due. */
+    private static final double RECENT_SECONDS = 2;
+
+    private final MeteredPower metered;
+    private final KnownCommands commands;
+    private final Ticks ticks;
+    private final Envelope envelope;
+    private final Trajectory trajectory = new Trajectory();
+
+    // What units add to single ticks, and to all from a tick on.
+    private final Sums single = new Sums();
+    private final Sums onward = new Sums();
+
+    private final List<Sample> samples = new ArrayList<>();
+    private @Nullable Sample[] byKind = {};
+
+    Reckoning(MeteredPower metered, KnownCommands commands) {
+        this.metered = metered;
+        this.commands = commands;
+        ticks = metered.ticks;
+        envelope = new Envelope(commands, ticks);
+    }
+
+    Proof take(List<TrackedUnit> units, double listenedSeconds) {
+        for (int tick = 0; tick < Ticks.KEPT; tick++) {
+            single.clear(tick);
+            onward.clear(tick);
+        }
+        samples.forEach(Sample::clear);
+        for (TrackedUnit unit : units) {
+            add(unit, listenedSeconds);
+        }
+        samples.forEach(Sample::sumUp);
+        for (long tick = ticks.oldest(); tick <= ticks.newest(); tick++) {
+            allowForSamples(tick);
+        }
+        return new Proof(
+                ticks.oldest() * Proof.TICK_MILLIS,
+                column(metered.sums.least, single.least, onward.least),
+                column(metered.sums.most, single.most, onward.most),
+                column(metered.sums.noise, single.noise, onward.noise),
+                column(metered.sums.variance, single.variance, onward.variance));
+    }
+
+    private double[] column(double[] meteredSums, double[] singleSums, double[] onwardSums) {
+        long last = ticks.upTo(commands.completeUntilSeconds());
+        double[] column = new double[last < ticks.oldest() ? 0 : (int) (last - ticks.oldest() + 1)];
+        double sum = 0;
+        for (int i = 0; i < column.length; i++) {
+            int index = index(ticks.oldest() + i);
+            sum += onwardSums[index];
+            column[i] = meteredSums[index] + singleSums[index] + sum;
+        }
+        return column;
+    }
+
+    private void add(TrackedUnit unit, double listenedSeconds) {
+        UnitLink link = unit.link;
+        Delivery delivery = unit.delivery;
+        boolean followed = link.isTimed() && delivery.isUnbroken() && delivery.leastWatts() == delivery.mostWatts();
+        if (followed && !link.isDeaf() && unit.isAnswering(listenedSeconds)) {
+            addInReach(unit, listenedSeconds);
+            return;
+        }
+        if (followed && delivery.seconds() < link.reportSeconds()) {
+            follow(unit, sampleOf(unit), ticks.upTo(link.reportSeconds()));
+        }
+        double fromSeconds = followed ? link.reportSeconds() : delivery.seconds();
+        envelope.of(unit, fromSeconds, Double.NEGATIVE_INFINITY);
+        if (!envelope.isEmpty()) {
+            boundFrom(fromSeconds, envelope.leastWatts(), envelope.mostWatts());
+            boundFrom(envelope.endSeconds(), -envelope.leastWatts(), -envelope.mostWatts());
+            envelope.fade(ticks.newest() * Ticks.SECONDS, single);
+            boolean recent = link.dueSeconds() + link.periodSeconds() + RECENT_SECONDS > listenedSeconds;
+            if (recent && (followed || unit.cutWatts() != 0)) {
+                sampleOf(unit).missing(Math.max(envelope.mostWatts(), -envelope.leastWatts()));
+            }
+        }
+    }
+
+    private void boundFrom(double seconds, double leastWatts, double mostWatts) {
+        long tick = ticks.after(seconds);
+        if (tick <= ticks.newest()) {
+            onward.bound(tick, leastWatts, mostWatts);
+        }
+    }
+
+    private void addInReach(TrackedUnit unit, double listenedSeconds) {
+        UnitLink link = unit.link;
+        Delivery delivery = unit.delivery;
+        double sinceSeconds = delivery.seconds() - unit.response.deadSeconds();
+        double mostWatts = Math.max(delivery.watts(), unit.commands.furthestWatts(1, sinceSeconds));
+        double leastWatts = Math.min(delivery.watts(), -unit.commands.furthestWatts(-1, sinceSeconds));
+        double loadWatts = Math.max(mostWatts, -leastWatts);
+        boolean steady = unit.isSteady(ticks.newest() * Ticks.SECONDS);
+        if (loadWatts == 0 && steady && unit.cutWatts() == 0) {
+            return;
+        }
+        Sample sample = sampleOf(unit);
+        sample.count(loadWatts, unit.isReadingLate());
+        sample.missing(Math.abs(unit.cutWatts()));
+        // Only reports that were due before any could be missed are a fair sample. Later ones are of survivors.
+        boolean fair = link.heardSeconds() + link.graceSeconds() <= listenedSeconds;
+        sample.addUpTo(Column.HEARD, link.reportSeconds() - (fair ? 0 : link.periodSeconds()), loadWatts);
+        sample.addUpTo(Column.METERED, delivery.seconds(), loadWatts);
+        sample.addUpTo(Column.SURPRISE, delivery.seconds(), delivery.surpriseWatts());
+        sample.addUpTo(Column.SURPRISE_VARIANCE, delivery.seconds(), delivery.surpriseVariance());
+        long pending = ticks.after(link.reportSeconds());
+        sample.addFrom(Column.PENDING_LEAST, pending, leastWatts);
+        sample.addFrom(Column.PENDING_MOST, pending, mostWatts);
+        long unmetered = ticks.after(delivery.seconds());
+        if (!steady) {
+            follow(unit, sample, ticks.newest());
+        } else if (unmetered <= ticks.newest()) {
+            onward.metered(unmetered, unit, delivery.watts());
+            onward.variance[index(unmetered)] += Sums.modelVariance(unit.response, 0, 0);
+            sample.addFrom(Column.UNMETERED, unmetered, delivery.watts());
+            sample.addFrom(Column.PENDING, pending, delivery.watts());
+        }
+    }
+
+    /** Adds the unit's expected power from its newest reading up to a tick. */
+    private void follow(TrackedUnit unit, Sample sample, long last) {
+        unit.commands.write(trajectory.schedule, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+        unit.limit(trajectory);
+        long pending = ticks.after(unit.link.reportSeconds());
+        double readWatts = unit.delivery.watts();
+        double watts = readWatts;
+        double seconds = unit.delivery.seconds();
+        double addedWatts = 0;
+        for (long tick = ticks.after(seconds); tick <= last; tick++) {
+            trajectory.span(watts, seconds, tick * Ticks.SECONDS);
+            double nextWatts = unit.response.follow(trajectory);
+            single.metered(tick, unit, nextWatts);
+            single.variance[index(tick)] += Sums.modelVariance(unit.response, nextWatts - watts, nextWatts - readWatts);
+            sample.addFrom(Column.MOVED, tick, nextWatts - watts);
+            sample.addFrom(Column.UNMETERED, tick, nextWatts - addedWatts);
+            if (tick >= pending) {
+                sample.addFrom(Column.PENDING, tick, tick == pending ? nextWatts : nextWatts - watts);
+            }
+            addedWatts = watts = nextWatts;
+            seconds = tick * Ticks.SECONDS;
+        }
+    }
+
+    /** Every kind may have lost what its sample shows, and any one kind more. */
+    private void allowForSamples(long tick) {
+        double belowWatts = 0;
+        double aboveWatts = 0;
+        double unseenBelowWatts = 0;
+        double unseenAboveWatts = 0;
+        double commonSquares = 0;
+        for (Sample sample : samples) {
+            double surpriseWatts = sample.surpriseWatts(tick);
+            double frozenWatts = sample.frozenWatts(tick);
+            belowWatts += sample.failedShare(tick) * sample.belowWatts(tick)
+                    + Math.max(0, -surpriseWatts)
+                    + Math.max(0, frozenWatts);
+            aboveWatts += sample.failedShare(tick) * sample.aboveWatts(tick)
+                    + Math.max(0, surpriseWatts)
+                    + Math.max(0, -frozenWatts);
+            unseenBelowWatts = Math.max(unseenBelowWatts, sample.unseenShare(tick) * sample.belowWatts(tick));
+            unseenAboveWatts = Math.max(unseenAboveWatts, sample.unseenShare(tick) * sample.aboveWatts(tick));
+            commonSquares += sample.commonErrorWatts(tick) * sample.commonErrorWatts(tick);
+        }
+        double commonWatts = Math.sqrt(commonSquares);
+        single.bound(tick, -belowWatts - unseenBelowWatts - commonWatts, aboveWatts + unseenAboveWatts + commonWatts);
+    }
+
+    private Sample sampleOf(TrackedUnit unit) {
+        int place = unit.maker.number * Kind.COUNT + unit.kind.number;
+        if (place >= byKind.length) {
+            byKind = Arrays.copyOf(byKind, 2 * place + 1);
+        }
+        Sample sample = byKind[place];
+        if (sample == null) {
+            sample = byKind[place] = new Sample(ticks);
+            samples.add(sample);
+        }
+        return sample;
+    }
+}

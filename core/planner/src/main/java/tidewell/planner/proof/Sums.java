@@ -1,0 +1,43 @@
+package tidewell.planner.proof;
+
+import static tidewell.planner.proof.Ticks.index;
+
+import tidewell.planner.estimate.Response;
+import tidewell.planner.estimate.TrackedUnit;
+
+/** The columns of a proof while it is being added up, by {@link Ticks#index}. */
+final class Sums {
+    /** A learned response may be wrong by this share of the way that it has gone since a reading. */
+    private static final double RESPONSE_ERROR = 0.15;
+
+    /** However well a unit is timed, its power at a tick is in doubt by this share of a tick's movement. */
+    private static final double LEAST_TIMING_TICKS = 0.5;
+
+    final double[] least = new double[Ticks.KEPT];
+    final double[] most = new double[Ticks.KEPT];
+    final double[] noise = new double[Ticks.KEPT];
+    final double[] variance = new double[Ticks.KEPT];
+
+    void clear(long tick) {
+        least[index(tick)] = most[index(tick)] = noise[index(tick)] = variance[index(tick)] = 0;
+    }
+
+    void bound(long tick, double leastWatts, double mostWatts) {
+        least[index(tick)] += leastWatts;
+        most[index(tick)] += mostWatts;
+    }
+
+    /** Adds a unit whose meter shows this, or would. It may be off by its stated error, or read high. */
+    void metered(long tick, TrackedUnit unit, double watts) {
+        double errorWatts = unit.meterError() * Math.abs(watts);
+        double askedWatts = unit.metersHigh() ? watts / unit.response.gain() : watts;
+        bound(tick, Math.min(askedWatts, watts - errorWatts), Math.max(askedWatts, watts + errorWatts));
+    }
+
+    /** The variance of a unit's power where its response stands in for a reading. */
+    static double modelVariance(Response response, double tickWatts, double sinceReadingWatts) {
+        double timingWatts = tickWatts * Math.max(LEAST_TIMING_TICKS, response.timingDoubtSeconds() / Ticks.SECONDS);
+        double shapeWatts = RESPONSE_ERROR * sinceReadingWatts;
+        return timingWatts * timingWatts + shapeWatts * shapeWatts + response.noiseWatts() * response.noiseWatts();
+    }
+}
