@@ -98,7 +98,7 @@ final class PoolCheck {
                 checkAllocated(offer, verdict.bandKw()),
                 inFault,
                 latencyMillis(offer, verdict),
-                verdict.delivered(offer.accepted()) ? List.of() : suspects.of(target));
+                verdict.delivered(offer.accepted()) ? List.of() : suspects.of(verdict));
         if (outcome.silentMiss()) {
             breach(Offered.name(target) + " was a silent miss");
         }

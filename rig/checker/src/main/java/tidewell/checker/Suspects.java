@@ -1,5 +1,6 @@
 package tidewell.checker;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -14,17 +15,26 @@ import tidewell.scenario.Target;
  */
 record Suspects(Drill drill, Journals journals, IdentityHashMap<Fault, Integer> matched) {
     /** A pool suffers most just after a fault begins or ends, so the one that did so last comes first. */
-    List<Event> of(Target target) {
-        double deadlineSeconds = target.atSeconds() + drill.scenario.deadlineMillis(target.pool()) / 1000.0;
+    List<Event> of(PoolScore.Verdict verdict) {
+        Target target = verdict.target();
+        double untilSeconds = verdict.reached()
+                ? replacedSeconds(target)
+                : target.atSeconds() + drill.scenario.deadlineMillis(target.pool()) / 1000.0;
         List<Event> events = drill.scenario.events();
         return IntStream.range(0, events.size())
-                .filter(i -> events.get(i).atSeconds() < deadlineSeconds
+                .filter(i -> events.get(i).atSeconds() < untilSeconds
                         && target.atSeconds() <= drill.endSeconds(events.get(i)) + Rules.AFTER_FAULT_SECONDS
                         && touches(i, target.pool()))
                 .mapToObj(events::get)
                 .sorted(Comparator.comparingDouble(event ->
-                        -(drill.endSeconds(event) < deadlineSeconds ? drill.endSeconds(event) : event.atSeconds())))
+                        -(drill.endSeconds(event) < untilSeconds ? drill.endSeconds(event) : event.atSeconds())))
                 .toList();
+    }
+
+    private double replacedSeconds(Target target) {
+        List<Target> targets = drill.targetsByPool.getOrDefault(target.pool(), List.of());
+        int next = Collections.binarySearch(targets, target, Comparator.comparingDouble(Target::atSeconds)) + 1;
+        return next < targets.size() ? targets.get(next).atSeconds() : target.atSeconds() + Rules.LAST_HOLD_SECONDS;
     }
 
     private boolean touches(int index, String pool) {

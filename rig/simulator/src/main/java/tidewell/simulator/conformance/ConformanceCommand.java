@@ -77,13 +77,13 @@ public final class ConformanceCommand implements Subcommand, Callable<Integer> {
             });
         }
         List<String> failed = verdicts.stream()
-                .filter(verdict -> verdict.result() != Result.KEPT)
+                .filter(verdict -> verdict.result() != Result.KEPT && verdict.result() != Result.SKIPPED)
                 .map(Verdict::rule)
                 .toList();
-        out.println(
-                failed.isEmpty()
-                        ? "All " + verdicts.size() + " rules kept."
-                        : "Not kept: " + String.join(", ", failed));
+        long kept = verdicts.stream()
+                .filter(verdict -> verdict.result() == Result.KEPT)
+                .count();
+        out.println(failed.isEmpty() ? "All " + kept + " rules kept." : "Not kept: " + String.join(", ", failed));
         out.flush();
         return failed.isEmpty() ? 0 : 1;
     }

@@ -10,7 +10,8 @@ final class Examination {
     enum Result {
         KEPT,
         BROKEN,
-        UNTESTED
+        UNTESTED,
+        SKIPPED
     }
 
     record Verdict(String rule, Result result, String detail) {}
@@ -42,8 +43,7 @@ final class Examination {
             rule.test().run(probe);
             verdict = new Verdict(rule.name(), Result.KEPT, rule.statement());
         } catch (Finding finding) {
-            Result result = finding.broken ? Result.BROKEN : Result.UNTESTED;
-            verdict = new Verdict(rule.name(), result, String.valueOf(finding.getMessage()));
+            verdict = new Verdict(rule.name(), finding.result, String.valueOf(finding.getMessage()));
         }
         verdicts.add(verdict);
         progress.accept(verdict);
@@ -56,7 +56,7 @@ final class Examination {
             throw Finding.broken(
                     probe.nodes.unit().isEmpty() ? "no Hello came" : "it was welcomed, but sent no report");
         }
-        probe.expect(Probe.ANSWER_MILLIS, _ -> true, "it does not report to the first holder in its Welcome");
+        probe.expect(probe.answerMillis(), _ -> true, "it does not report to the first holder in its Welcome");
     }
 
     private static void wire(Probe probe) {

@@ -19,7 +19,7 @@ final class FenceRules {
         long stamp = probe.nextEpoch(2);
         probe.send(stamp, probe.command());
         Report report = probe.expect(
-                Probe.ANSWER_MILLIS,
+                probe.answerMillis(),
                 next -> Probe.stampOf(next) == stamp,
                 "no report named the command's epoch and revision. Its journal must be empty when the test starts");
         require(report.getSetpointW() == probe.watts, "it reports a setpoint of " + report.getSetpointW() + " W");
@@ -37,19 +37,23 @@ final class FenceRules {
         probe.expectRefusal(probe.raiseToken(), earlierEpoch, probe.command(), "an earlier epoch");
         probe.send(stamp + 1, probe.command());
         probe.expect(
-                Probe.ANSWER_MILLIS,
+                probe.answerMillis(),
                 report -> Probe.stampOf(report) == stamp + 1,
                 "it did not apply a later revision of the same epoch");
     }
 
     static void copies(Probe probe) throws InterruptedException {
         long stamp = probe.applyAfresh(Agent.MAX_HOLD_MILLIS);
-        Report before = probe.settledReport();
-        probe.nodes.holders().forEach(holder -> probe.send(holder, probe.token(), stamp, probe.command()));
+        Thread.sleep(2 * HOLD_TOLERANCE_MILLIS);
+        Command.Builder copy = probe.commandNow(Agent.MAX_HOLD_MILLIS);
+        long copiedMillis = probe.clockMillis();
+        probe.nodes.holders().forEach(holder -> probe.send(holder, probe.token(), stamp, copy));
         Report after = probe.settledReport();
         require(
-                appliedMillis(after) < before.getClockMs()
-                        && Probe.recordOf(stamp, after).isEmpty(),
+                appliedMillis(after) < copiedMillis - HOLD_TOLERANCE_MILLIS
+                        && Probe.recordOf(stamp, after).stream()
+                                .allMatch(record ->
+                                        record.getInForceMs() > Agent.MAX_HOLD_MILLIS - HOLD_TOLERANCE_MILLIS),
                 "it applied a copy of the command in force");
     }
 
@@ -70,7 +74,8 @@ final class FenceRules {
 
     static void deadline(Probe probe) throws InterruptedException {
         probe.apply(probe.nextEpoch(0), probe.command());
-        Command.Builder late = probe.command().setApplyByMs(probe.nextReport().getClockMs());
+        long passedMillis = probe.nextReport().getClockMs();
+        Command.Builder late = probe.command().setApplyByMs(passedMillis);
         probe.expectRefusal(probe.token(), probe.nextEpoch(0), late, "a command after its apply_by_ms");
     }
 
@@ -88,11 +93,11 @@ final class FenceRules {
         probe.ports.cut();
         Thread.sleep(OUTAGE_MILLIS);
         probe.ports.mend();
-        Report back = probe.expect(Probe.RECONNECT_MILLIS, _ -> true, "it did not reconnect after an outage");
+        Report back = probe.expect(probe.reconnectMillis(), _ -> true, "it did not reconnect after an outage");
         require(back.getSetpointW() == 0 && back.getHoldLeftMs() == 0, "its setpoint outlasted the hold");
         probe.sendReceipt(stamp - 1);
         DeliveryRecord record = probe.await(
-                        Probe.ANSWER_MILLIS,
+                        probe.answerMillis(),
                         report -> Probe.recordOf(stamp, report).isPresent())
                 .flatMap(report -> Probe.recordOf(stamp, report))
                 .orElseThrow(() -> Finding.untested("it made no record that shows when the setpoint ended"));

@@ -10,8 +10,8 @@ import tidewell.protocol.unit.Report;
 /** The rules about connections and reports. */
 final class LinkRules {
     private static final int REPORTS_WATCHED = 8;
-    private static final long MIN_GAP_MILLIS = Agent.REPORT_PERIOD_MILLIS - 10;
-    private static final long MAX_GAP_MILLIS = Agent.REPORT_PERIOD_MILLIS + 125;
+    private static final long EARLY_MILLIS = 10;
+    private static final long LATE_MILLIS = 125;
     /** This catches a wrong unit or a stopped clock. The 0.2% that the fence allows takes a laboratory to check. */
     private static final double CLOCK_RATE_TOLERANCE = 0.25;
 
@@ -20,7 +20,7 @@ final class LinkRules {
     static void holders(Probe probe) throws InterruptedException {
         for (int holder : probe.nodes.holders()) {
             require(
-                    probe.awaitAt(holder, Probe.RECONNECT_MILLIS, _ -> true).isPresent(),
+                    probe.awaitAt(holder, probe.reconnectMillis(), _ -> true).isPresent(),
                     "it does not report to both holders of its shard");
         }
         require(
@@ -29,7 +29,7 @@ final class LinkRules {
         long stamp = probe.nextEpoch(0);
         probe.send(probe.nodes.holders().getLast(), probe.token(), stamp, probe.command());
         probe.expect(
-                Probe.ANSWER_MILLIS,
+                probe.answerMillis(),
                 report -> Probe.stampOf(report) == stamp,
                 "it did not apply a command from its second holder");
     }
@@ -57,17 +57,25 @@ final class LinkRules {
                 (double) (reports.getLast().getClockMs() - reports.getFirst().getClockMs())
                         / (heard.getLast().atMillis() - heard.getFirst().atMillis());
         require(Math.abs(rate - 1) <= CLOCK_RATE_TOLERANCE, "its clock_ms does not count milliseconds");
-        long medianMillis = gapsMillis[gapsMillis.length / 2];
+        requirePeriod(gapsMillis[gapsMillis.length / 2], reports.getLast());
+    }
+
+    static void requirePeriod(long keptMillis, Report report) {
+        int statedMillis = Probe.periodMillis(report);
         require(
-                medianMillis >= MIN_GAP_MILLIS && medianMillis <= MAX_GAP_MILLIS,
-                "it reports every " + medianMillis + " ms");
+                statedMillis >= Agent.REPORT_PERIOD_MILLIS && statedMillis <= Agent.MAX_PERIOD_MILLIS,
+                "its period_ms is " + statedMillis + ", and not from 500 to 10,000");
+        require(
+                keptMillis >= statedMillis - EARLY_MILLIS - statedMillis / 500
+                        && keptMillis <= statedMillis + LATE_MILLIS,
+                "it reports every " + keptMillis + " ms, and its period is " + statedMillis);
     }
 
     static void slotsVersion(Probe probe) throws InterruptedException {
         awaitBothHolders(probe);
         long admittedVersion = probe.nodes.admitAnew();
         probe.expect(
-                Probe.ANSWER_MILLIS,
+                probe.answerMillis(),
                 _ -> probe.nodes.heard().getLast().slotsVersion() == admittedVersion,
                 "its slots_version is not the layout_version of the Welcome that gave its slot");
         probe.nodes.renumberLayout();
@@ -82,13 +90,13 @@ final class LinkRules {
         probe.nodes.moveShards();
         probe.settledReport();
         require(
-                probe.awaitAt(probe.nodes.holders().getLast(), Probe.ANSWER_MILLIS, _ -> true)
+                probe.awaitAt(probe.nodes.holders().getLast(), probe.answerMillis(), _ -> true)
                         .isPresent(),
                 "it did not move to the holders in the Welcome of the highest layout_version");
     }
 
     private static void awaitBothHolders(Probe probe) throws InterruptedException {
-        if (probe.awaitAt(probe.nodes.holders().getLast(), Probe.RECONNECT_MILLIS, _ -> true)
+        if (probe.awaitAt(probe.nodes.holders().getLast(), probe.reconnectMillis(), _ -> true)
                 .isEmpty()) {
             throw Finding.untested("it does not report to its second holder");
         }

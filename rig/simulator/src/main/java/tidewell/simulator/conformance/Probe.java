@@ -15,11 +15,16 @@ import tidewell.protocol.unit.Report;
 
 /** What the rules are tested with: commands to the agent, and waiting for what it then reports. */
 final class Probe {
-    static final long ANSWER_MILLIS = 6_000;
-    static final long RECONNECT_MILLIS = 15_000;
+    private static final long ANSWER_MILLIS = 6_000;
+    private static final long RECONNECT_MILLIS = 15_000;
 
     /** Long enough for a command to reach the unit before its next report is made. */
     private static final long SETTLE_MILLIS = 600;
+
+    /** A unit that reports seldom is commanded this long before a report, so that the report finds the hold running. */
+    private static final long LEAD_MILLIS = 1_000;
+
+    private static final long LONGEST_GAP_MILLIS = 60_000;
 
     final Ports ports;
     final StandIn nodes;
@@ -76,6 +81,25 @@ final class Probe {
         return first;
     }
 
+    static int periodMillis(Report report) {
+        return report.getPeriodMs() == 0 ? Agent.REPORT_PERIOD_MILLIS : report.getPeriodMs();
+    }
+
+    long answerMillis() {
+        return ANSWER_MILLIS + slownessMillis();
+    }
+
+    long reconnectMillis() {
+        return RECONNECT_MILLIS + slownessMillis();
+    }
+
+    /** The further patience that is owed to a unit which states a long period. */
+    private long slownessMillis() {
+        int periodMillis =
+                Math.clamp(periodMillis(nodes.last().report()), Agent.REPORT_PERIOD_MILLIS, Agent.MAX_PERIOD_MILLIS);
+        return 2L * (periodMillis - Agent.REPORT_PERIOD_MILLIS);
+    }
+
     long token() {
         return token;
     }
@@ -89,19 +113,38 @@ final class Probe {
         return Stamp.of(++epoch, revision);
     }
 
-    /** A command that the agent has no reason to refuse. */
-    Command.Builder command(int holdMillis) {
-        StandIn.Heard last = nodes.heard().getLast();
-        long clockMillis = last.report().getClockMs() + StandIn.nowMillis() - last.atMillis();
+    /** A command that the agent has no reason to refuse. It waits out the maker's gap, which could hide a flaw. */
+    Command.Builder command(int holdMillis) throws InterruptedException {
+        StandIn.Heard last = nodes.last();
+        long gapMillis = Integer.toUnsignedLong(last.report().getGapLeftMs());
+        if (gapMillis > LONGEST_GAP_MILLIS) {
+            throw Finding.untested("its command gap is over " + LONGEST_GAP_MILLIS / 1000 + " s");
+        }
+        long periodMillis = Math.clamp(periodMillis(last.report()), 1, Agent.MAX_PERIOD_MILLIS);
+        // The gap is counted on the unit's clock, which may be slow.
+        long sinceMillis = Math.max(StandIn.nowMillis() - last.atMillis(), gapMillis + gapMillis / 100);
+        long dueMillis =
+                last.atMillis() + sinceMillis + Math.max(0, periodMillis - LEAD_MILLIS - sinceMillis % periodMillis);
+        Thread.sleep(Math.max(0, dueMillis - StandIn.nowMillis()));
+        return commandNow(holdMillis);
+    }
+
+    /** What the unit's clock reads now, less the time that its last report was on its way. */
+    long clockMillis() {
+        StandIn.Heard last = nodes.last();
+        return last.report().getClockMs() + StandIn.nowMillis() - last.atMillis();
+    }
+
+    Command.Builder commandNow(int holdMillis) {
         return Command.newBuilder()
                 .setSlot(StandIn.SLOT)
-                .setBootId(last.report().getBootId())
-                .setApplyByMs(clockMillis + ANSWER_MILLIS)
+                .setBootId(nodes.last().report().getBootId())
+                .setApplyByMs(clockMillis() + ANSWER_MILLIS)
                 .setSetpointW(watts)
                 .setHoldMs(holdMillis);
     }
 
-    Command.Builder command() {
+    Command.Builder command() throws InterruptedException {
         return command(Agent.MAX_HOLD_MILLIS);
     }
 
@@ -135,7 +178,7 @@ final class Probe {
     /** A step toward some other rule, which cannot be tested if this fails. */
     Report apply(long stamp, Command.Builder command) throws InterruptedException {
         send(stamp, command);
-        return await(ANSWER_MILLIS, report -> stampOf(report) == stamp)
+        return await(answerMillis(), report -> stampOf(report) == stamp)
                 .orElseThrow(() -> Finding.untested("it did not apply a good command"));
     }
 
@@ -158,7 +201,7 @@ final class Probe {
     }
 
     Report nextReport() throws InterruptedException {
-        return await(ANSWER_MILLIS, _ -> true).orElseThrow(() -> Finding.untested("it has stopped reporting"));
+        return await(answerMillis(), _ -> true).orElseThrow(() -> Finding.untested("it has stopped reporting"));
     }
 
     Report settledReport() throws InterruptedException {

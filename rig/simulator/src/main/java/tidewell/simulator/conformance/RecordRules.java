@@ -3,6 +3,7 @@ package tidewell.simulator.conformance;
 import static tidewell.simulator.conformance.Finding.require;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import tidewell.agent.Agent;
 import tidewell.protocol.Stamp;
@@ -14,21 +15,32 @@ final class RecordRules {
     /** The slowest home batteries take this long to settle. */
     private static final long SETTLE_MILLIS = 15_000;
 
+    private static final long RENEW_MILLIS = 3_000;
+
     private static final int BACKLOG = Agent.MAX_RECORDS_PER_REPORT + 6;
 
     private RecordRules() {}
 
     static void meter(Probe probe) throws InterruptedException {
         long stamp = probe.applyAfresh(Agent.MAX_HOLD_MILLIS);
-        Report running = probe.expect(
-                Agent.MAX_HOLD_MILLIS,
-                report -> report.getDeliveredW() > probe.watts / 2 && report.getDeliveredW() < probe.watts * 3 / 2,
-                "delivered_w came nowhere near a setpoint of " + probe.watts + " W. Check its sign and unit");
+        long endMillis = StandIn.nowMillis() + SETTLE_MILLIS + probe.answerMillis();
+        Optional<Report> near = Optional.empty();
+        while (near.isEmpty() && StandIn.nowMillis() < endMillis) {
+            probe.send(++stamp, probe.commandNow(Agent.MAX_HOLD_MILLIS));
+            near = probe.await(
+                    RENEW_MILLIS, report -> Math.abs(report.getDeliveredW() - probe.watts) < probe.watts / 2);
+        }
+        Report running = near.orElseThrow(() -> Finding.broken(
+                "delivered_w came nowhere near a setpoint of " + probe.watts + " W. Check its sign and unit"));
+        require(
+                Integer.toUnsignedLong(running.getMeterErrorPermille()) < 1_000,
+                "meter_error_permille is 100% or more");
         require(running.getChargePct() >= 0 && running.getChargePct() <= 100, "charge_pct is not a percentage");
+        probe.send(++stamp, probe.commandNow(Agent.MAX_HOLD_MILLIS));
         probe.settledReport();
         probe.apply(stamp + 1, probe.command(1));
         Report stopped = probe.expect(
-                SETTLE_MILLIS,
+                SETTLE_MILLIS + probe.answerMillis(),
                 report -> report.hasDeliveredW() && Math.abs(report.getDeliveredW()) < probe.watts / 2,
                 "it went on delivering after the hold");
         int meanWatts = Probe.recordOf(stamp, stopped)
@@ -104,7 +116,7 @@ final class RecordRules {
 
     private static void expectOnly(Probe probe, long first, int count, String otherwise) throws InterruptedException {
         List<Long> stamps = LongStream.range(first, first + count).boxed().toList();
-        probe.expect(Probe.ANSWER_MILLIS, report -> Probe.recordsIn(report).equals(stamps), otherwise);
+        probe.expect(probe.answerMillis(), report -> Probe.recordsIn(report).equals(stamps), otherwise);
     }
 
     private static List<DeliveryRecord> recordsFrom(long first, Report report) {

@@ -9,7 +9,7 @@ record Rule(String name, String statement, Test test) {
     }
 
     static final List<Rule> ALL = List.of(
-            new Rule("reports", "reports every 500 ms, with a boot id and a steady clock", LinkRules::reports),
+            new Rule("reports", "reports once in each period, with a boot id and a steady clock", LinkRules::reports),
             new Rule("apply", "applies a good command, and says so", FenceRules::apply),
             new Rule("holders", "reports to every holder, and obeys each", LinkRules::holders),
             new Rule("order", "applies commands only in rising (epoch, revision)", FenceRules::order),
@@ -19,6 +19,9 @@ record Rule(String name, String statement, Test test) {
             new Rule("boot-id", "refuses a command for another boot", FenceRules::bootId),
             new Rule("hold", "ends a setpoint when its hold does, even with no link", FenceRules::hold),
             new Rule("meter", "meters watts above the baseline, discharge positive", RecordRules::meter),
+            new Rule("meter-age", "dates a reading by when it saw the meter change", AbilityRules::meterAge),
+            new Rule("pace", "reports at the pace that a command asks for", AbilityRules::pace),
+            new Rule("gap", "refuses only new setpoints within its maker's gap", AbilityRules::gap),
             new Rule("records", "makes one record for each command, and repeats it", RecordRules::records),
             new Rule("receipts", "forgets just the records that a receipt covers", RecordRules::receipts),
             new Rule("backlog", "sends a backlog oldest first, 64 records at a time", RecordRules::backlog),

@@ -98,6 +98,10 @@ final class StandIn {
         return List.copyOf(heard);
     }
 
+    synchronized Heard last() {
+        return heard.getLast();
+    }
+
     synchronized List<Integer> holders() {
         return layout(version).holdersOf(SHARD).stream()
                 .map(Layout.Holder::node)

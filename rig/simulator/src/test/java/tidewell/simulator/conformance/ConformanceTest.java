@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.agent.DataSheet;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Commands;
 import tidewell.protocol.unit.Report;
@@ -22,6 +23,8 @@ import tidewell.simulator.conformance.Examination.Verdict;
 /** Each examination mostly waits for reports, so they all run at once. */
 class ConformanceTest {
     private record Flaw(String rule, String finding, Consumer<JavaUnit> plant) {}
+
+    private static final DataSheet SLOW = new DataSheet(2_000, 3_000, 10);
 
     private static final List<Flaw> FLAWS = List.of(
             new Flaw("reports", "it reports every", unit -> unit.reportPeriodMillis = 250),
@@ -42,6 +45,12 @@ class ConformanceTest {
             new Flaw("boot-id", "another boot", ConformanceTest::useOwnBootId),
             new Flaw("hold", "with its links down", unit -> unit.needsLinkToEndHold = true),
             saying("meter", "sign and unit", report -> report.setDeliveredW(-report.getDeliveredW())),
+            saying("meter-age", "a new date", report -> report.setMeterAgeMs(0)),
+            saying("meter-age", "from before", report -> report.setMeterAgeMs((int) report.getClockMs())),
+            hearing("pace", "it states 500 and not 1500", (_, command) -> command.clearPaceMs()),
+            hearing("pace", "did not bring back", (_, command) -> command.setPaceMs(1_500)),
+            saying("gap", "a new setpoint within its gap", report -> report.setGapLeftMs(1)),
+            saying("reports", "its period is 2000", report -> report.setPeriodMs(2_000)),
             saying("records", "three records", Report.Builder::clearRecords),
             hearing("receipts", "in a command that it refused", (_, command) -> command.clearStoredEpoch()),
             saying("backlog", "oldest 64", report -> {
@@ -91,10 +100,24 @@ class ConformanceTest {
                 .containsAll(Rule.ALL.stream().map(Rule::name).toList());
         List<DynamicTest> tests = new ArrayList<>();
         for (Rule rule : Rule.ALL) {
-            var verdicts = start(new JavaUnit(folder.resolve(rule.name())), rule.name());
+            for (DataSheet sheet : List.of(DataSheet.PLAIN, SLOW)) {
+                var verdicts = start(new JavaUnit(folder.resolve("good" + tests.size())).with(sheet), rule.name());
+                Result expected = rule.name().equals("gap") && !sheet.equals(SLOW) ? Result.SKIPPED : Result.KEPT;
+                tests.add(dynamicTest(
+                        "keeps " + rule.name() + " with " + sheet,
+                        () -> assertThat(verdicts.join())
+                                .extracting(Verdict::result)
+                                .as("%s", verdicts.join())
+                                .containsExactly(Result.KEPT, expected, Result.KEPT)));
+            }
+        }
+        for (String ability : List.of("meter-age", "pace")) {
+            var unit = new JavaUnit(folder.resolve(ability));
+            unit.saying = report -> report.clearMeterAgeMs().clearLeastPeriodMs();
+            var verdicts = start(unit, ability);
             tests.add(dynamicTest(
-                    "keeps " + rule.name(),
-                    () -> assertThat(verdicts.join()).hasSize(3).allMatch(verdict -> verdict.result() == Result.KEPT)));
+                    "skips " + ability,
+                    () -> assertThat(verdicts.join().get(1).result()).isEqualTo(Result.SKIPPED)));
         }
         for (Flaw flaw : FLAWS) {
             var unit = new JavaUnit(folder.resolve("flawed" + tests.size()));

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidewell.agent.Agent;
+import tidewell.agent.DataSheet;
 import tidewell.agent.DirectUnit;
 import tidewell.agent.FileJournal;
 import tidewell.agent.Inverter;
@@ -34,6 +36,7 @@ final class JavaUnit implements Subject, Inverter {
     Consumer<Reports.Builder> batching = _ -> {};
     UnaryOperator<List<String>> choosing = holders -> holders;
     long reportPeriodMillis = Agent.REPORT_PERIOD_MILLIS;
+    DataSheet sheet = DataSheet.PLAIN;
     boolean keepsJournal = true;
     boolean needsLinkToEndHold;
 
@@ -98,6 +101,17 @@ final class JavaUnit implements Subject, Inverter {
         report.setDeliveredW(watts).setChargePct(50);
     }
 
+    @Override
+    public OptionalInt meterWatts() {
+        return OptionalInt.of(watts);
+    }
+
+    JavaUnit with(DataSheet other) {
+        sheet = other;
+        reportPeriodMillis = other.leastPeriodMillis();
+        return this;
+    }
+
     private DirectUnit boot() {
         try {
             if (!keepsJournal) {
@@ -106,6 +120,7 @@ final class JavaUnit implements Subject, Inverter {
             long originMillis = StandIn.nowMillis();
             return new DirectUnit(
                     "u",
+                    sheet,
                     this,
                     FileJournal.open(journal, FileJournal.DEFAULT_CAPACITY),
                     () -> StandIn.nowMillis() - originMillis);

@@ -1,0 +1,110 @@
+package tidewell.simulator.conformance;
+
+import static tidewell.simulator.conformance.Finding.require;
+
+import java.util.List;
+import tidewell.agent.Agent;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Report;
+
+/** The rules that bind only an agent whose reports declare the ability. */
+final class AbilityRules {
+    private static final int READINGS_WATCHED = 10;
+    private static final int TELLING_REPEATS = 3;
+    private static final int SLOW_TURNS = 3;
+    /** For a command's way to the unit, and for an agent's own timers. */
+    private static final int SLACK_MILLIS = 300;
+
+    private AbilityRules() {}
+
+    static void meterAge(Probe probe) throws InterruptedException {
+        Report last = probe.nextReport();
+        if (!last.hasMeterAgeMs()) {
+            throw Finding.skipped("it sets no meter_age_ms, so its meter is taken to be always current");
+        }
+        int setpointWatts = last.getDeliveredW() > probe.watts / 2 ? 0 : probe.watts;
+        probe.send(probe.nextEpoch(0), probe.command().setSetpointW(setpointWatts));
+        last = probe.nodes.last().report();
+        int repeats = 0;
+        int redated = 0;
+        for (int i = 0; i < READINGS_WATCHED; i++) {
+            Report report = probe.nextReport();
+            if (report.hasDeliveredW() && last.hasDeliveredW()) {
+                requireDated(report, last);
+                boolean repeated = report.getDeliveredW() == last.getDeliveredW();
+                repeats += repeated ? 1 : 0;
+                redated += repeated && shownMillis(report) > last.getClockMs() ? 1 : 0;
+            }
+            last = report;
+        }
+        // A meter may leave a value and come back to it between two reports, but not every time.
+        require(repeats < TELLING_REPEATS || redated < repeats, "it gives a repeated reading a new date");
+    }
+
+    private static void requireDated(Report report, Report last) {
+        require(report.hasMeterAgeMs(), "it dates only some of its readings");
+        require(
+                report.getDeliveredW() == last.getDeliveredW()
+                        ? shownMillis(report) >= shownMillis(last) - Agent.LOOK_PERIOD_MILLIS
+                        : shownMillis(report) >= last.getClockMs() - Agent.LOOK_PERIOD_MILLIS,
+                "it dates a reading from before one that it had already reported");
+    }
+
+    private static long shownMillis(Report report) {
+        return report.getClockMs() - Integer.toUnsignedLong(report.getMeterAgeMs());
+    }
+
+    static void pace(Probe probe) throws InterruptedException {
+        Report first = probe.nextReport();
+        int leastMillis = first.getLeastPeriodMs();
+        if (leastMillis == 0) {
+            throw Finding.skipped("it sets no least_period_ms, so it keeps its own period");
+        }
+        require(leastMillis == Probe.periodMillis(first), "with no pace asked for, its period is not its shortest");
+        int slowMillis = Math.clamp(Agent.MAX_PERIOD_MILLIS / leastMillis, 1, SLOW_TURNS) * leastMillis;
+        Command.Builder slow = probe.command().setSetpointW(0).setPaceMs(slowMillis + leastMillis / 2);
+        try {
+            probe.apply(probe.nextEpoch(0), slow);
+            long beforeMillis = probe.nextReport().getClockMs();
+            Report paced = probe.nextReport();
+            require(
+                    Probe.periodMillis(paced) == slowMillis,
+                    "asked for " + slow.getPaceMs() + " ms, it states " + Probe.periodMillis(paced) + " and not "
+                            + slowMillis);
+            LinkRules.requirePeriod(paced.getClockMs() - beforeMillis, paced);
+            Report changed = probe.apply(probe.nextEpoch(0), probe.commandNow(1).setPaceMs(slowMillis));
+            require(
+                    changed.getAppliedAgeMs() <= leastMillis + SLACK_MILLIS,
+                    "a new setpoint waited " + changed.getAppliedAgeMs() + " ms for its acknowledgement");
+        } finally {
+            // The other rules count on the shortest period.
+            probe.apply(probe.nextEpoch(0), probe.commandNow(1).setSetpointW(0));
+        }
+        require(
+                Probe.periodMillis(probe.nextReport()) == leastMillis,
+                "a pace of 0 did not bring back its shortest period");
+    }
+
+    static void gap(Probe probe) throws InterruptedException {
+        long first = probe.nextEpoch(0);
+        probe.apply(first, probe.command().setSetpointW(0));
+        probe.sendReceipt(first - 1);
+        probe.send(first + 1, probe.command());
+        List<Integer> setpoints = List.of(-probe.watts, probe.watts, 0);
+        for (int i = 0; i < setpoints.size(); i++) {
+            probe.send(first + 2 + i, probe.commandNow(Agent.MAX_HOLD_MILLIS).setSetpointW(setpoints.get(i)));
+        }
+        Report report = probe.await(probe.answerMillis(), next -> Probe.stampOf(next) > first)
+                .orElseThrow(() -> Finding.untested("it did not apply a good command"));
+        if (report.getGapLeftMs() == 0) {
+            throw Finding.skipped("it sets no gap_left_ms, so it takes a new setpoint at any time");
+        }
+        Report last = probe.expect(
+                probe.answerMillis(),
+                next -> Probe.stampOf(next) == first + 4
+                        && Probe.recordOf(first + 1, next).isPresent(),
+                "it refused a setpoint of zero within its gap");
+        require(Probe.recordOf(first + 2, last).isEmpty(), "it applied a new setpoint within its gap");
+        require(Probe.recordOf(first + 3, last).isPresent(), "it refused to repeat the setpoint in force");
+    }
+}
