@@ -33,14 +33,18 @@ final class EventReader {
 
     private record Coordinator(Yaml coordinatorOf) {}
 
+    private record Site(Yaml site) {}
+
     private final long seed;
     private final int nodes;
+    private final int sites;
     private final Set<String> pools;
     private final Set<String> makers;
 
-    EventReader(long seed, int nodes, Set<String> pools, Set<String> makers) {
+    EventReader(long seed, int nodes, int sites, Set<String> pools, Set<String> makers) {
         this.seed = seed;
         this.nodes = nodes;
+        this.sites = sites;
         this.pools = pools;
         this.makers = makers;
     }
@@ -80,6 +84,11 @@ final class EventReader {
     }
 
     private NodeSelector nodes(Yaml yaml) {
+        if (yaml.isMapping() && yaml.find("site").isPresent()) {
+            int site = (int) yaml.as(Site.class).site.whole(0, sites - 1);
+            return new NodeSelector.Numbered(Stream.iterate(site, node -> node < nodes, node -> node + sites)
+                    .toList());
+        }
         if (yaml.isMapping()) {
             return new NodeSelector.CoordinatorOf(known(yaml.as(Coordinator.class).coordinatorOf, pools, "pool"));
         }

@@ -77,14 +77,14 @@ public final class Recipe {
 
     public Scenario generate() {
         RecipeKeys keys = yaml.as(RecipeKeys.class);
-        ScenarioReader.requireRoom(yaml, keys.nodes(), keys.replicas());
+        ScenarioReader.requireRoom(yaml, keys.nodes(), keys.replicas(), keys.sites());
         FleetMaker maker = new FleetMaker(keys);
         List<SimUnit> fleet = maker.fleet();
         List<PoolRow> pools = maker.pools(fleet);
         Set<String> poolNames = pools.stream().map(PoolRow::name).collect(Collectors.toCollection(TreeSet::new));
         Set<String> makers =
                 fleet.stream().map(unit -> unit.nameplate().maker()).collect(Collectors.toCollection(TreeSet::new));
-        EventReader events = new EventReader(keys.seed(), keys.nodes(), poolNames, makers);
+        EventReader events = new EventReader(keys.seed(), keys.nodes(), keys.sites(), poolNames, makers);
         Double deadlineSeconds = keys.deadlineSeconds();
         return new Scenario(
                 keys.name(),
@@ -96,6 +96,7 @@ public final class Recipe {
                 fleet,
                 TargetMaker.targets(keys, pools, keys.signal() == null ? null : signalFolder.resolve(keys.signal())),
                 keys.events().stream().map(events::read).toList(),
+                keys.sites(),
                 deadlineSeconds == null
                         ? Map.of()
                         : poolNames.stream().collect(Collectors.toMap(pool -> pool, _ ->
@@ -149,7 +150,7 @@ public final class Recipe {
                 seed: %s
                 duration_s: %s
                 nodes: %s
-                replicas: %s
+                replicas: %s%s
                 pools: pools.csv
                 fleet: fleet.csv
                 targets: targets.csv
@@ -160,6 +161,7 @@ public final class Recipe {
                         Numbers.plain(scenario.durationSeconds()),
                         scenario.nodes(),
                         scenario.replicas(),
+                        scenario.sites() == 1 ? "" : "\nsites: " + scenario.sites(),
                         events.isEmpty() ? " []" : events);
     }
 }

@@ -23,6 +23,9 @@ record RecipeKeys(
         @Default("3") @Range(min = 1, max = ScenarioReader.MAX_NODES)
         int replicas,
 
+        @Default("1") @Range(min = 1, max = ScenarioReader.MAX_NODES)
+        int sites,
+
         @Default("60000") @Range(min = 1, max = FleetRow.MAX_UNITS)
         int units,
 

@@ -9,6 +9,7 @@ import tidewell.input.PoolRow;
 /**
  * Everything that a drill needs. Pools, fleet and events are in file order, and targets in time order.
  *
+ * @param sites node n stands at site n modulo this
  * @param deadlinesMillis of the pools that state one
  */
 public record Scenario(
@@ -21,6 +22,7 @@ public record Scenario(
         List<SimUnit> fleet,
         List<Target> targets,
         List<Event> events,
+        int sites,
         Map<String, Integer> deadlinesMillis) {
     public static final int USUAL_DEADLINE_MILLIS = 4_000;
 
@@ -28,7 +30,7 @@ public record Scenario(
     private static final int MIN_PERIOD_MILLIS = 500;
     private static final int MAX_PERIOD_MILLIS = 60_000;
 
-    /** With the usual deadline in every pool. */
+    /** At one site, and with the usual deadline in every pool. */
     public Scenario(
             String name,
             long seed,
@@ -39,7 +41,7 @@ public record Scenario(
             List<SimUnit> fleet,
             List<Target> targets,
             List<Event> events) {
-        this(name, seed, durationSeconds, nodes, replicas, pools, fleet, targets, events, Map.of());
+        this(name, seed, durationSeconds, nodes, replicas, pools, fleet, targets, events, 1, Map.of());
     }
 
     /** Reads and validates a scenario file and the tables that it names. */

@@ -41,6 +41,7 @@ final class ScenarioReader {
             @Range(max = MAX_SECONDS) @Nullable Double durationSeconds,
             @Range(min = 1, max = MAX_NODES) int nodes,
             @Range(min = 1, max = MAX_NODES) int replicas,
+            @Default("1") @Range(min = 1, max = MAX_NODES) int sites,
             Yaml pools,
             Yaml fleet,
             Yaml targets,
@@ -56,7 +57,7 @@ final class ScenarioReader {
                             + file + " --out DIR");
         }
         Keys keys = yaml.as(Keys.class);
-        requireRoom(yaml, keys.nodes, keys.replicas);
+        requireRoom(yaml, keys.nodes, keys.replicas, keys.sites);
         Map<String, Integer> deadlinesMillis = new HashMap<>();
         Map<String, PoolRow> pools = readPools(beside(file, keys.pools), deadlinesMillis);
         List<Target> targets = readTargets(beside(file, keys.targets), pools);
@@ -68,7 +69,7 @@ final class ScenarioReader {
                 fleet.add(unit);
             }
         });
-        EventReader events = new EventReader(keys.seed, keys.nodes, pools.keySet(), makers);
+        EventReader events = new EventReader(keys.seed, keys.nodes, keys.sites, pools.keySet(), makers);
         return new Scenario(
                 keys.name == null ? String.valueOf(file.getFileName()) : keys.name,
                 keys.seed,
@@ -81,10 +82,15 @@ final class ScenarioReader {
                 List.copyOf(fleet),
                 targets,
                 keys.events.stream().map(events::read).toList(),
+                keys.sites,
                 Map.copyOf(deadlinesMillis));
     }
 
-    static void requireRoom(Yaml file, int nodes, int replicas) {
+    static void requireRoom(Yaml file, int nodes, int replicas, int sites) {
+        if (sites > nodes) {
+            throw file.get("sites")
+                    .error(nodes + " nodes cannot fill " + sites + " sites. Use more nodes or fewer sites.");
+        }
         Replicas.problem(replicas).ifPresent(problem -> {
             throw file.get("replicas").error("a pool " + problem);
         });

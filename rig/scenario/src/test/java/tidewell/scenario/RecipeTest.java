@@ -199,6 +199,16 @@ class RecipeTest {
                 .hasMessageContainingAll("sim_meter", "sim_meter_ms");
     }
 
+    @Test
+    void anEventCanHitEveryNodeOfASite() {
+        Recipe recipe =
+                Recipe.parse("{units: 50, nodes: 7, sites: 3, events: [{at_s: 1, do: pause, node: {site: 1}}]}");
+        Scenario scenario = Scenario.load(recipe.writeTo(folder));
+        assertThat(scenario.sites()).isEqualTo(3);
+        assertThat(scenario.nodeEvents().getFirst().node()).isEqualTo(new NodeSelector.Numbered(List.of(1, 4)));
+        assertThatThrownBy(recipe.with("sites", 8)::generate).hasMessageContaining("7 nodes cannot fill 8 sites");
+    }
+
     private static double share(List<SimUnit> fleet, Predicate<SimUnit> test) {
         return (double) fleet.stream().filter(test).count() / fleet.size();
     }

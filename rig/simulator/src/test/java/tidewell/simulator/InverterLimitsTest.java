@@ -85,7 +85,8 @@ class InverterLimitsTest {
             assertThat(Math.abs(trace[ms] - trace[ms - 1])).isLessThan(1.5001);
             assertThat(trace[ms]).isLessThanOrEqualTo(5_000);
         }
-        assertThat(trace[2_300]).isCloseTo(3_000, within(20.0));
+        // It starts from rest, at 2.8 radians a second, and reaching the ramp limit r at a pull a costs r^2 / 2a.
+        assertThat(trace[2_300]).isCloseTo(3_000 - 1_500.0 * 1_500 / (2 * 2.8 * 2.8 * 5_000), within(2.0));
     }
 
     @ParameterizedTest

@@ -76,8 +76,9 @@ public final class LocalCluster implements AutoCloseable {
                 "node: " + id + "\ndata: data/node" + id + "\nreplicas: " + scenario.replicas() + "\nnodes:\n");
         for (int peer = 0; peer < ports.size(); peer++) {
             Ports its = ports.get(peer);
-            yaml.append("  - {id: %s, host: %s, peer_port: %s, http_port: %s, mqtt_port: %s}\n"
-                    .formatted(peer, Ports.HOST, its.peer(), its.http(), its.mqtt()));
+            String site = scenario.sites() == 1 ? "" : ", site: s" + peer % scenario.sites();
+            yaml.append("  - {id: %s, host: %s, peer_port: %s, http_port: %s, mqtt_port: %s%s}\n"
+                    .formatted(peer, Ports.HOST, its.peer(), its.http(), its.mqtt(), site));
         }
         ports.get(id).iec104().ifPresent(port -> yaml.append("iec104_port: " + port + "\n"));
         if (ports.size() > 1 && relaysPeers()) {
