@@ -3,7 +3,6 @@ package tidewell.settlement;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
+import tidewell.input.Moments;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Chain;
@@ -61,7 +61,7 @@ public record Question(Map<String, String> parameters) {
                 .orElseThrow(() -> new InputException("a statement is of one day: give one, such as 2027-03-28"));
         String zone = text("zone").orElse("UTC");
         try {
-            var quarters = new Quarters(LocalDate.parse(day), zone(zone));
+            var quarters = new Quarters(LocalDate.parse(day), Moments.zone(zone));
             if (quarters.day().getYear() < LocalDate.EPOCH.getYear()
                     || quarters.day().getYear() > MAX_YEAR) {
                 throw new DateTimeException("out of range");
@@ -101,13 +101,5 @@ public record Question(Map<String, String> parameters) {
             throw new InputException("from is not before to: swap them");
         }
         return Selection.period(fromMicros, toMicros);
-    }
-
-    private static ZoneId zone(String name) {
-        try {
-            return ZoneId.of(name);
-        } catch (DateTimeException problem) {
-            throw new InputException("zone is '" + name + "': give a time zone such as Europe/Berlin", problem);
-        }
     }
 }

@@ -22,7 +22,9 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.query.Times;
@@ -62,6 +64,31 @@ class StatementTest {
                 .containsExactly(pool.expected().size() + " ");
         assertThat(sql("select name from parquet_schema(" + parquet + ") where logical_type = 'StringType()'"))
                 .containsExactly("pool ", "unit ", "outcome ", "owner ", "impossible ");
+    }
+
+    @Test
+    void eachQuarterHourShowsItsOwnAward() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        long nextQuarterSecond = (replicas.time.wallSeconds() / 900 + 1) * 900;
+        var up = Steps.newBuilder().addFromS(nextQuarterSecond).addWatts(40_000);
+        var settings = Pools.defaults(Replicas.POOL, 100_000).toBuilder()
+                .setSchedule(Schedule.newBuilder().setUp(up));
+        replicas.commit(Entry.newBuilder()
+                .setEnrolment(Enrolment.newBuilder()
+                        .setSettings(settings)
+                        .addUnits(Unit.newBuilder().setName("u0")))
+                .build());
+        command(replicas, 1);
+        replicas.time.setWall(nextQuarterSecond * 1_000_000);
+        command(replicas, 2);
+        try (var desk = new Desk(replicas)) {
+            desk.run("statement", "--pool=p01", "--day=2027-01-15", "--out", root);
+        }
+
+        assertThat(sql(
+                        "select sold_up_kw::int, sold_down_kw::int from '%s' where sold_up_kw is not null order by quarter"
+                                .formatted(root.resolve("p01/2027-01-15_UTC/statement/statement.csv"))))
+                .containsExactly("100 100 ", "40 0 ");
     }
 
     @Test

@@ -6,9 +6,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidewell.input.TableWriter;
+import tidewell.protocol.Award;
 import tidewell.protocol.Pools;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Scanner;
@@ -19,7 +21,7 @@ public final class PoolStatement {
             + "delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record,"
             + "pjm_accuracy,pjm_delay,pjm_precision,pjm_score,"
             + "de_in_channel_s,de_accepted_up_kwh,de_accepted_down_kwh,de_lacking_up_kwh,de_lacking_down_kwh,"
-            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt";
+            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,sold_up_kw,sold_down_kw";
     private static final long SECOND_MICROS = 1_000_000;
     private static final int PRODUCT_HOURS = 4;
     private static final double SCORE_DECIMALS = 1e4;
@@ -35,12 +37,15 @@ public final class PoolStatement {
     /** Zero while no target is in force. */
     private final double[] soldWatts;
 
+    private final Award[] awards;
+
     private PoolStatement(PoolDay day, PowerCurve power) {
         this.day = day;
         requested = Stream.generate(Energy::new).limit(day.quarters).toList();
         meanWatts = power.wattsBySecond();
         targetWatts = new double[day.seconds()];
         soldWatts = new double[day.seconds()];
+        awards = new Award[day.seconds()];
         lowWatts = new double[day.seconds()];
         highWatts = new double[day.seconds()];
         Arrays.fill(lowWatts, Double.POSITIVE_INFINITY);
@@ -78,6 +83,7 @@ public final class PoolStatement {
             if (middleMicros >= fromMicros && middleMicros < toMicros) {
                 targetWatts[t] = (double) request.watts();
                 soldWatts[t] = (double) request.settings().getSoldW();
+                awards[t] = Award.at(request.settings(), day.fromMicros / SECOND_MICROS + second);
             }
         }
     }
@@ -113,9 +119,20 @@ public final class PoolStatement {
                         1e6 * (double) seconds(quarter).mapToLong(t -> kw[t]).sum()));
             }
             day.estimated.get(quarter).write(table);
-            table.whole(day.impossible[quarter]).whole(day.timeInDoubt[quarter]).endRow();
+            table.whole(day.impossible[quarter]).whole(day.timeInDoubt[quarter]);
+            writeMeanKw(quarter, Award::upWatts, table);
+            writeMeanKw(quarter, Award::downWatts, table);
+            table.endRow();
         }
         table.flush();
+    }
+
+    private void writeMeanKw(int quarter, ToLongFunction<Award> way, TableWriter table) {
+        double watts = requestedSeconds(quarter)
+                .mapToLong(t -> way.applyAsLong(awards[t]))
+                .average()
+                .orElse(Double.NaN);
+        table.number(Math.rint(watts) / 1_000);
     }
 
     private void writePjm(int quarter, TableWriter table) {
