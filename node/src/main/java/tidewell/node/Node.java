@@ -115,7 +115,8 @@ public final class Node implements AutoCloseable {
         peers.onDisconnect(catalog::disconnected);
         peers.onDisconnect(node -> pools.all().forEach(pool -> pool.disconnected(node)));
         peers.serve();
-        mqtt.serve(new Switchboard(pools, pool -> catalog.directory().pool(pool), tally));
+        var calls = new Calls(peers);
+        mqtt.serve(new Switchboard(pools, catalog::directory, calls, tally));
         mount(
                 new SelfCheck.Subject(
                         premises,
@@ -127,6 +128,7 @@ public final class Node implements AutoCloseable {
                         clock,
                         credentials,
                         mqtt::links),
+                calls,
                 station);
         TargetRoute.rehearse();
         // Only now, so that until then an operator is refused at once and turns to another node, rather than waiting.
@@ -136,10 +138,9 @@ public final class Node implements AutoCloseable {
                 inUse -> own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets))));
     }
 
-    private void mount(SelfCheck.Subject parts, StationPort station) {
+    private void mount(SelfCheck.Subject parts, Calls calls, StationPort station) {
         Catalog catalog = parts.catalog();
         Premises premises = parts.premises();
-        var calls = new Calls(premises.peers());
         new ClockPoll(
                         clock,
                         calls,

@@ -15,6 +15,9 @@ public final class Shards {
     /** Enough for the largest pool, and their addresses fit the 2 KiB that a unit allows for a Welcome. */
     public static final int MAX_AT_ONCE = 47;
 
+    /** Whichever log or node refuses a unit, it says the same, so that the answer tells a stranger nothing. */
+    public static final String NOT_ENROLLED = "not enrolled in this pool, or not this client's unit";
+
     private static final int UNITS_PER_NEW_SHARD = 43_000;
 
     /** No pool's name has it, and it is safe in a folder's name and in a URL. */

@@ -9,7 +9,7 @@ import tidewell.protocol.unit.Reports;
  *
  * @param empty it is only a cloud's heartbeat. Those are all alike, and each of them is news.
  */
-record Batch(int shard, ByteString bytes, long fingerprint, boolean empty, long readMillis) {
+record Batch(int bucket, ByteString bytes, long fingerprint, boolean empty, long readMillis) {
     static Batch of(Reports reports, ByteString bytes, long readMillis) {
         return new Batch(
                 reports.getShard(),

@@ -1,7 +1,7 @@
 package tidewell.dispatch;
 
 import java.util.Optional;
-import tidewell.planner.Planner;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.ClockEcho;
 import tidewell.protocol.log.Entry;
@@ -17,11 +17,11 @@ final class Commander {
     private static final int AFFORDABLE_ROUND_TRIP_MILLIS = 550;
 
     private final Parts parts;
-    private final Shards shards;
+    private final Clients clients;
 
-    Commander(Parts parts, Shards shards) {
+    Commander(Parts parts, Clients clients) {
         this.parts = parts;
-        this.shards = shards;
+        this.clients = clients;
     }
 
     /** Says whether its commands could still be applied. */
@@ -31,7 +31,7 @@ final class Commander {
         // An echo that is older than the fence window gives only dead commands.
         Optional<ClockEcho> echo =
                 ownEcho(allocation).filter(reading -> nowMillis < reading.getClockMs() + allocation.getFenceMs());
-        Planner planner = parts.planner();
+        PoolPlanner planner = parts.planner();
         if (echo.isEmpty()) {
             planner.commandsMissed(nowMillis);
             return false;
@@ -59,7 +59,7 @@ final class Commander {
             // What was added to the window for a slow commit is no part of a command's way to its unit.
             int unitsWindowMillis = allocation.getFenceMs() - allocation.getCommitAllowanceMs();
             int windowMillis = (int) Math.min(allocation.getFenceMs(), nowMillis - echoMillis + unitsWindowMillis);
-            shards.command(
+            clients.command(
                     parts.ledger().tokenBase() + entry.getToken(), allocation, echoMillis, windowMillis, sendByMillis);
         }
     }

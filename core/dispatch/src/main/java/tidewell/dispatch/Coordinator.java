@@ -1,17 +1,16 @@
 package tidewell.dispatch;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.shares.PoolPlanner;
+import tidewell.dispatch.shares.ShardTable;
+import tidewell.dispatch.wire.Grant;
+import tidewell.dispatch.wire.GroupMessage;
 import tidewell.planner.Plan;
 import tidewell.protocol.Award;
-import tidewell.protocol.Clock;
-import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
-import tidewell.protocol.log.ClockEcho;
-import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
@@ -20,37 +19,27 @@ import tidewell.protocol.log.Setpoints;
  * Turns targets into epochs and plans into revisions, for one term. The target and all its setpoints go into one entry,
  * and no command leaves until that entry is committed.
  */
-final class Coordinator {
-    /** A revision this close before the next target would only be in its way. */
-    private static final int HUSH_MILLIS = 80;
-
+final class Coordinator implements Leader {
     /** The planner goes on correcting for this long after a ramp has reached zero. */
     private static final int SETTLING_MILLIS = 3_000;
-    /** The pool's own window has room for a round trip of this length. */
-    private static final int NEAR_ROUND_TRIP_MILLIS = 20;
 
     private final Parts parts;
     private final Surroundings world;
     private final PoolState state;
-    private final Proposer proposer;
+    private final Reviser reviser;
     private final Watch watch;
     private final Intake intake;
-    private final long fenceEndMillis;
     private @Nullable Attempt proposed;
     private long proposedMillis;
     private boolean acceptedAny;
 
-    /** Nothing inherited is ever sent, and the units have waited out the fence, so the first plan is a full one. */
-    private boolean fullPlanDue = true;
-
-    Coordinator(Parts parts, Proposer proposer, Watch watch, long fenceEndMillis) {
+    Coordinator(Parts parts, Reviser reviser, Watch watch) {
         this.parts = parts;
         this.world = parts.world();
         this.state = parts.state();
-        this.proposer = proposer;
+        this.reviser = reviser;
         this.watch = watch;
         this.intake = new Intake(parts);
-        this.fenceEndMillis = fenceEndMillis;
     }
 
     void offer(Attempt attempt) {
@@ -58,26 +47,30 @@ final class Coordinator {
         acceptNext();
     }
 
-    void tick() {
+    @Override
+    public void tick() {
         long nowMillis = world.nowMillis();
         acceptNext();
         // A target is held for as long as the fence wait lasts, since that has a known end.
-        if (nowMillis >= fenceEndMillis) {
+        if (reviser.fenceHasEnded()) {
             intake.refuse(
                     attempt -> attempt.waitedTooLong(nowMillis), "the pool's log is not taking entries: try again");
         }
         if (proposed != null && nowMillis - proposedMillis >= Attempt.PATIENCE_MILLIS) {
             proposed.answer(new Answer.Unknown("a majority has not stored the target yet: try again"));
         }
-        if (mayAllocate()) {
+        if (reviser.mayPropose()) {
             revise(nowMillis);
         }
     }
 
-    /** One of this term's allocations is committed. */
-    void committed(Allocation allocation) {
+    @Override
+    public void committed(Allocation allocation) {
+        if (allocation.getSetpoints().getSharesCount() > 0) {
+            grant(allocation);
+        }
         if (proposed != null) {
-            proposed.answer(new Answer.Accepted(allocation.getEpoch(), allocation.getOutdated()));
+            parts.acceptance().accept(proposed, new Answer.Accepted(allocation.getEpoch(), allocation.getOutdated()));
             intake.accepted();
             proposed = null;
         }
@@ -92,29 +85,16 @@ final class Coordinator {
         world.loop().execute(this::acceptNext);
     }
 
-    void resign() {
+    @Override
+    public void resign() {
         intake.refuse(_ -> true, "this node no longer coordinates the pool: try again");
         if (proposed != null) {
             proposed.answer(new Answer.Unknown("the coordinator changed before the target was stored: try again"));
         }
     }
 
-    /** Whether the next target is about to arrive, so that the log should be left free for it. */
-    boolean hushed(long nowMillis) {
-        OptionalLong dueMillis = parts.target().dueMillis();
-        long untilNextMillis = dueMillis.orElse(nowMillis) + state.settings().getPeriodMs() - nowMillis;
-        int hushMillis = Math.max(
-                HUSH_MILLIS,
-                Math.min(parts.peers().roundTripMillis(), state.settings().getPeriodMs() / 2));
-        return dueMillis.isPresent() && untilNextMillis <= hushMillis && untilNextMillis > -HUSH_MILLIS / 4;
-    }
-
-    private boolean mayAllocate() {
-        return world.nowMillis() >= fenceEndMillis && proposer.idle(Entry.KindCase.ALLOCATION);
-    }
-
     private void acceptNext() {
-        if (mayAllocate()) {
+        if (reviser.mayPropose()) {
             intake.next().ifPresent(this::accept);
         }
     }
@@ -185,9 +165,9 @@ final class Coordinator {
         boolean ranOut = ageMillis > pool.getKeepTargetMs()
                 && (long) last.getAgeMs() + last.getKeptMs() <= pool.getKeepTargetMs();
         Optional<Plan> plan = Optional.empty();
-        if (newAim || fullPlanDue || ranOut) {
+        if (newAim || reviser.fullPlanDue() || ranOut) {
             plan = Optional.of(parts.planner().plan(nowMillis));
-        } else if (!atRest && !hushed(nowMillis)) {
+        } else if (!atRest && !reviser.hushed(nowMillis)) {
             plan = parts.planner().revise(nowMillis);
         }
         if (plan.isPresent()) {
@@ -215,48 +195,23 @@ final class Coordinator {
     }
 
     private boolean propose(Allocation.Builder allocation, Plan plan, long dueMillis, long givenUpWatts) {
-        requireSound(plan.setpoints());
-        List<ClockEcho> echoes = parts.peers().echoes();
-        // A follower's echo is half a round trip old at the proposal, and the commit takes another to come.
-        int allowanceMillis = Math.max(0, parts.peers().roundTripMillis() - NEAR_ROUND_TRIP_MILLIS) * 3 / 2;
-        allocation
-                .setSetpoints(plan.setpoints())
-                .setAllocatedW(plan.allocatedWatts())
-                .setHeldW(plan.heldWatts())
-                .setShortW(shortWatts(allocation.getTargetW(), plan, givenUpWatts))
-                .setNode(world.node())
-                .setProposedUs(world.clock().wallMicros())
-                .setTimeInDoubt(world.clock().wallTrust() == Clock.Trust.DISPUTED)
-                .setAgeMs(Math.clamp(echoes.getFirst().getClockMs() - dueMillis, 0, Integer.MAX_VALUE))
-                .setFenceMs(
-                        Math.max(state.settings().getFenceMs(), plan.setpoints().getFenceMs()) + allowanceMillis)
-                .setCommitAllowanceMs(allowanceMillis)
-                .clearOpenEpochs()
-                .addAllOpenEpochs(watch.newestOpenEpochs())
-                .addAllEchoes(echoes);
-        boolean appended = proposer.propose(Entry.newBuilder().setAllocation(allocation));
-        fullPlanDue = !appended;
-        return appended;
+        allocation.clearOpenEpochs().addAllOpenEpochs(watch.newestOpenEpochs());
+        return reviser.propose(allocation, plan, dueMillis, givenUpWatts, Reviser.NO_END);
     }
 
-    /** Allocated, held and short sum to the target within its band, whatever the planner left out. */
-    private long shortWatts(long targetWatts, Plan plan, long givenUpWatts) {
-        long restWatts = targetWatts - plan.allocatedWatts() - plan.heldWatts();
-        long statedWatts = plan.shortWatts() + givenUpWatts;
-        return Math.abs(restWatts - statedWatts) < Pools.bandWatts(state.settings(), targetWatts)
-                ? statedWatts
-                : restWatts;
-    }
-
-    /** An unsound plan must stop this replica, since in the log it would stop them all. */
-    private void requireSound(Setpoints setpoints) {
-        int count = setpoints.getSlotsCount();
-        boolean sound = setpoints.getWattsCount() == count
-                && setpoints.getHoldMsCount() == count
-                && (setpoints.getPaceMsCount() == 0 || setpoints.getPaceMsCount() == count)
-                && (count == 0 || state.roster().has(setpoints.getSlots(count - 1)));
-        if (!sound) {
-            throw new IllegalStateException("a plan's lists differ in length, or name a slot that is not enrolled");
+    /** No grant leaves before its revision is committed, or a successor might not know to wait for it. */
+    private void grant(Allocation allocation) {
+        long ageMillis = allocation.getAgeMs()
+                + world.nowMillis()
+                - allocation.getEchoes(0).getClockMs();
+        var grant = Grant.newBuilder()
+                .setToken(reviser.token())
+                .setRevision(
+                        state.last().toBuilder().clearEchoes().setAgeMs(Math.clamp(ageMillis, 0, Integer.MAX_VALUE)))
+                .setGrantMs(Math.min(allocation.getFenceMs(), ShardTable.LONGEST_GRANT_MILLIS));
+        for (PoolPlanner.Grantee to : parts.planner().grantees()) {
+            grant.setShareW(to.shareWatts()).setEcho(to.echo());
+            parts.groups().send(to.node(), to.shard(), GroupMessage.newBuilder().setGrant(grant));
         }
     }
 }

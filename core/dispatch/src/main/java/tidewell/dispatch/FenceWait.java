@@ -6,7 +6,7 @@ import tidewell.protocol.log.Allocation;
  * The successor's half of the fence: when the last command of an earlier coordinator is sure to be dead.
  *
  * <p>A command dies one fence window after its holder's echo, which was read before the entry was proposed, and so
- * before this replica received it. Raft guarantees that a leader has received every entry that produced a command.
+ * before this replica received it. So does a grant, and with it every command that a shard has sent under it. Raft guarantees that a leader has received every entry that produced a command.
  */
 final class FenceWait {
     private long lastDeathMillis;
@@ -18,7 +18,8 @@ final class FenceWait {
     }
 
     void received(Allocation allocation, long nowMillis) {
-        if (allocation.getSetpoints().getSlotsCount() > 0) {
+        if (allocation.getSetpoints().getSlotsCount() > 0
+                || allocation.getSetpoints().getSharesCount() > 0) {
             lastDeathMillis = Math.max(lastDeathMillis, nowMillis + stretched(allocation.getFenceMs()));
         }
     }

@@ -104,7 +104,7 @@ final class Intake {
         long nowMillis = parts.world().nowMillis();
         boolean newest = attempt.seq() == state.last().getSeq();
         boolean followed = newest && parts.target().isFollowed(nowMillis);
-        attempt.answer(new Answer.Accepted(epoch, !followed));
+        parts.acceptance().accept(attempt, new Answer.Accepted(epoch, !followed));
         boolean takenForNew = nowMillis - attempt.dueMillis() < state.settings().getPeriodMs();
         if (!followed && takenForNew && (newest || !state.isRecent(epoch))) {
             String cause = "seq %d was sent before, and is no longer followed. %s".formatted(attempt.seq(), wayOn());

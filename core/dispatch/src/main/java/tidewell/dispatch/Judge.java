@@ -1,8 +1,8 @@
 package tidewell.dispatch;
 
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.Summary;
 import tidewell.dispatch.wire.Verdicts;
-import tidewell.planner.Planner;
 import tidewell.planner.Standing;
 
 /** All that a replica does so that no miss is silent: the verdict on each target, and the watch on the one in force. */
@@ -15,7 +15,7 @@ final class Judge {
     private final LapseWatch lapses;
     private final Tardiness tardiness = new Tardiness();
 
-    Judge(PoolState state, Planner planner, TargetInForce target, Notices notices, Dating dating, long nowMillis) {
+    Judge(PoolState state, PoolPlanner planner, TargetInForce target, Notices notices, Dating dating, long nowMillis) {
         this.dating = dating;
         watch = new Watch(state, planner, notices, dating);
         lapses = new LapseWatch(state, planner, target, notices, nowMillis);

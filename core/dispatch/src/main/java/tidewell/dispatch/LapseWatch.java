@@ -1,8 +1,8 @@
 package tidewell.dispatch;
 
 import java.util.Optional;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.planner.Outlook;
-import tidewell.planner.Planner;
 import tidewell.planner.Standing;
 import tidewell.protocol.log.Allocation;
 
@@ -17,7 +17,7 @@ final class LapseWatch {
     private static final int CATCHING_UP_MILLIS = 500;
 
     private final PoolState state;
-    private final Planner planner;
+    private final PoolPlanner planner;
     private final TargetInForce target;
     private final Notices notices;
     private long insideMillis = Standing.NEVER;
@@ -28,7 +28,7 @@ final class LapseWatch {
     private long tickedMillis;
     private long quietUntilMillis;
 
-    LapseWatch(PoolState state, Planner planner, TargetInForce target, Notices notices, long nowMillis) {
+    LapseWatch(PoolState state, PoolPlanner planner, TargetInForce target, Notices notices, long nowMillis) {
         this.state = state;
         this.planner = planner;
         this.target = target;

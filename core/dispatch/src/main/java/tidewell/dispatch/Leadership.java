@@ -1,24 +1,28 @@
 package tidewell.dispatch;
 
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.unit.Report;
 
-/** Makes a coordinator and a clerk for each term in which this replica leads, and drops them when the term ends. */
+/** Makes a leader and a clerk for each term in which this replica leads, and drops them when the term ends. */
 final class Leadership {
-    private record Term(Proposer proposer, Coordinator coordinator, Clerk clerk) {}
+    private record Term(Proposer proposer, Reviser reviser, Leader leader, Clerk clerk) {}
 
     private final Parts parts;
     private final FenceWait fence;
     private final Watch watch;
+    private final Supplier<ShardReporter> reporters;
     private int successor = ReplicatedLog.NOBODY;
     private long lastTokenHeld;
     private boolean stopped;
     private @Nullable Term term;
 
-    Leadership(Parts parts, FenceWait fence, Watch watch) {
+    Leadership(Parts parts, FenceWait fence, Watch watch, Supplier<ShardReporter> reporters) {
+        this.reporters = reporters;
         this.parts = parts;
         this.fence = fence;
         this.watch = watch;
@@ -45,30 +49,43 @@ final class Leadership {
         long nowMillis = parts.world().nowMillis();
         long fenceEndMillis = fence.endMillis(parts.state().largestFenceMillis());
         var proposer = new Proposer(parts.log());
+        var reviser = new Reviser(parts, proposer, fenceEndMillis);
         term = new Term(
                 proposer,
-                new Coordinator(parts, proposer, watch, fenceEndMillis),
+                reviser,
+                parts.groups().isShard()
+                        ? new ShardLeader(parts, reviser, reporters.get())
+                        : new Coordinator(parts, reviser, watch),
                 new Clerk(parts.state(), parts.ledger(), proposer, nowMillis));
-        watch.takeOver();
+        if (!parts.groups().isShard()) {
+            watch.takeOver();
+        }
         parts.world().loop().schedule(this::fenceEnded, Math.max(0, fenceEndMillis - nowMillis) + 1);
     }
 
     private void fenceEnded() {
         follow();
         if (term != null) {
-            term.coordinator().tick();
+            term.leader().tick();
         }
     }
 
     void offer(Attempt attempt) {
         follow();
-        if (term == null || !parts.peers().majorityInReach()) {
+        if (term == null
+                || !(term.leader() instanceof Coordinator coordinator)
+                || !parts.peers().majorityInReach()) {
             attempt.refuseForWantOfCoordinator();
         } else if (!parts.state().roster().defined()) {
             attempt.refuse(Answer.Cause.UNAVAILABLE, "the pool is still being set up: try again");
         } else {
-            term.coordinator().offer(attempt);
+            coordinator.offer(attempt);
         }
+    }
+
+    Optional<ShardLeader> shardLeader() {
+        follow();
+        return term != null && term.leader() instanceof ShardLeader leader ? Optional.of(leader) : Optional.empty();
     }
 
     void takeRecords(Report report) {
@@ -91,7 +108,7 @@ final class Leadership {
         }
         leading.proposer().committed(entry);
         if (entry.hasAllocation()) {
-            leading.coordinator().committed(entry.getAllocation());
+            leading.leader().committed(entry.getAllocation());
         }
     }
 
@@ -105,9 +122,9 @@ final class Leadership {
         if (ageMillis > 2L * state.settings().getPeriodMs()) {
             handOverIfAsked();
         }
-        leading.coordinator().tick();
+        leading.leader().tick();
         parts.notices().retry(leading.clerk()::log);
-        if (!leading.coordinator().hushed(nowMillis)) {
+        if (!leading.reviser().hushed(nowMillis)) {
             leading.clerk().tick(wanted, nowMillis);
         }
     }
@@ -128,7 +145,7 @@ final class Leadership {
         term = null;
         successor = ReplicatedLog.NOBODY;
         if (ended != null) {
-            ended.coordinator().resign();
+            ended.leader().resign();
         }
     }
 

@@ -31,17 +31,17 @@ final class Offers {
     private final List<Kept> kept = new ArrayList<>();
     private final List<Batch> wanted = new ArrayList<>();
     private final Deque<Heard> unanswered = new ArrayDeque<>();
-    private List<Integer> servedShards = List.of();
+    private List<Integer> servedBuckets = List.of();
     private long firstKept;
     private long nextOffer;
 
     /** Says false for a batch that must be relayed, since the peer has no other way to get it. */
     boolean keep(Batch batch, long nowMillis) {
-        return !batch.empty() && servedShards.contains(batch.shard()) && kept.add(new Kept(batch, nowMillis));
+        return !batch.empty() && servedBuckets.contains(batch.bucket()) && kept.add(new Kept(batch, nowMillis));
     }
 
     void heard(Summary summary, long nowMillis) {
-        servedShards = summary.getServedShardsList();
+        servedBuckets = summary.getServedBucketsList();
         for (long number : summary.getWantedOffersList()) {
             if (number >= firstKept && number < nextOffer) {
                 wanted.add(kept.get((int) (number - firstKept)).batch());

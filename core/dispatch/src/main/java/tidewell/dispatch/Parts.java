@@ -1,6 +1,6 @@
 package tidewell.dispatch;
 
-import tidewell.planner.Planner;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.ReplicatedLog;
 
@@ -9,8 +9,10 @@ record Parts(
         Surroundings world,
         ReplicatedLog log,
         PoolState state,
-        Planner planner,
+        PoolPlanner planner,
         Ledger ledger,
         Peers peers,
         TargetInForce target,
-        Notices notices) {}
+        Notices notices,
+        Acceptance acceptance,
+        Groups groups) {}

@@ -11,12 +11,12 @@ import tidewell.protocol.Layout;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.ClockEcho;
 
-/** The pool's other replicas: which shards they hold, whether they are in reach, and what they said of their clocks. */
+/** The pool's other replicas: which buckets they hold, whether they are in reach, and what they said of their clocks. */
 final class Peers {
     /** With no summary for this long, a replica counts as out of reach. */
     private static final int SILENCE_MILLIS = 800;
 
-    /** With none for this long, another holder is asked to relay its shards. */
+    /** With none for this long, another holder is asked to relay its buckets. */
     private static final int FALTERING_MILLIS = 180;
 
     private static final long NEVER = Long.MIN_VALUE;
@@ -28,16 +28,18 @@ final class Peers {
     private final ReplicatedLog log;
     private final Map<Integer, Heard> heard = new TreeMap<>();
     private final Map<Integer, RoundTrips> roundTrips = new TreeMap<>();
-    private List<List<Integer>> holdersByShard = List.of();
+    private List<List<Integer>> holdersByBucket = List.of();
 
     Peers(Surroundings world, ReplicatedLog log) {
         this.world = world;
         this.log = log;
     }
 
-    void layout(Layout layout) {
-        holdersByShard = IntStream.range(0, layout.shards())
-                .mapToObj(shard -> layout.holdersOf(shard).stream()
+    /** Buckets of the pool's other logs have no holder here. */
+    void layout(Layout layout, int shard) {
+        holdersByBucket = IntStream.range(0, layout.buckets().size())
+                .mapToObj(bucket -> layout.holdersOf(bucket).stream()
+                        .filter(_ -> layout.buckets().get(bucket).shard() == shard)
                         .map(Layout.Holder::node)
                         .toList())
                 .toList();
@@ -121,30 +123,30 @@ final class Peers {
         return node == world.node() ? world.nowMillis() : last == null ? NEVER : last.inTouchMillis();
     }
 
-    boolean holds(int node, int shard) {
-        return holdersOf(shard).contains(node);
+    boolean holds(int node, int bucket) {
+        return holdersOf(bucket).contains(node);
     }
 
-    /** The shards whose reports this replica gets from its own links, or from another holder than the peer. */
-    List<Integer> shardsServedWithout(int peer) {
-        return IntStream.range(0, holdersByShard.size())
-                .filter(shard -> holds(world.node(), shard)
-                        || holdersOf(shard).stream()
+    /** The buckets whose reports this replica gets from its own links, or from another holder than the peer. */
+    List<Integer> bucketsServedWithout(int peer) {
+        return IntStream.range(0, holdersByBucket.size())
+                .filter(bucket -> holds(world.node(), bucket)
+                        || holdersOf(bucket).stream()
                                 .takeWhile(holder -> holder != peer)
                                 .anyMatch(holder -> heardWithin(holder, FALTERING_MILLIS)))
                 .boxed()
                 .toList();
     }
 
-    int holdersInReach(int slot) {
-        return holdersByShard.isEmpty()
+    int holdersInReach(int poolSlot) {
+        return holdersByBucket.isEmpty()
                 ? 1
-                : (int) holdersOf(slot % holdersByShard.size()).stream()
+                : (int) holdersOf(poolSlot % holdersByBucket.size()).stream()
                         .filter(this::inReach)
                         .count();
     }
 
-    private List<Integer> holdersOf(int shard) {
-        return shard >= 0 && shard < holdersByShard.size() ? holdersByShard.get(shard) : List.of();
+    private List<Integer> holdersOf(int bucket) {
+        return bucket >= 0 && bucket < holdersByBucket.size() ? holdersByBucket.get(bucket) : List.of();
     }
 }

@@ -7,13 +7,19 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.shares.PoolPlanner;
+import tidewell.dispatch.shares.Statuses;
+import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.PeerMessage;
+import tidewell.dispatch.wire.ShardNews;
+import tidewell.dispatch.wire.ShardStatus;
 import tidewell.dispatch.wire.Summary;
 import tidewell.planner.Figures;
 import tidewell.planner.Planner;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.Shards;
 import tidewell.protocol.StateMachine;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Enrolment;
@@ -24,7 +30,7 @@ import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 
 /**
- * One node's part in one pool. It always holds shards, follows the fleet and watches deadlines; while its log leads,
+ * One node's part in one pool. It always holds clients, follows the fleet and watches deadlines; while its log leads,
  * it coordinates too. It has no socket, thread or clock of its own, and every call is on the pool's loop.
  */
 public final class PoolReplica implements StateMachine {
@@ -39,11 +45,14 @@ public final class PoolReplica implements StateMachine {
             ReplicatedLog log, Peers peers, Reception reception, Leadership leadership, Commander commander) {}
 
     private final Surroundings world;
-    private final Planner planner;
+    private final Planner unitPlanner;
+    private final PoolPlanner planner;
+    private final Groups groups;
+    private final Acceptance acceptance;
     private final Ledger ledger;
     private final PoolState state = new PoolState();
     private final Uncommitted uncommitted = new Uncommitted();
-    private final Shards shards;
+    private final Clients clients;
     private final ReportFeed feed;
     private final FenceWait fence;
     private final TargetInForce target;
@@ -54,36 +63,47 @@ public final class PoolReplica implements StateMachine {
     private final Tutor tutor;
     private Enrolment wanted = Enrolment.getDefaultInstance();
     private Layout layout = new Layout(0, List.of());
+    private Consumer<List<Unit>> enrolled = _ -> {};
     private Runnable takeHeldReports = () -> {};
     private @Nullable Running running;
     private @Nullable Figures figures;
     private long figuresMillis;
 
+    /** For a pool that has one log. */
     public PoolReplica(Surroundings world, Planner planner, Ledger ledger) {
+        this(world, planner, ledger, Shards.NONE, (_, _, _) -> {});
+    }
+
+    /** @param shard whose log this is a replica of, or {@link Shards#NONE} for the pool's own */
+    public PoolReplica(Surroundings world, Planner unitPlanner, Ledger ledger, int shard, GroupWire groupWire) {
         this.world = world;
-        this.planner = planner;
+        this.unitPlanner = unitPlanner;
+        planner = new PoolPlanner(unitPlanner, world.processId());
+        groups = new Groups(shard, groupWire);
         this.ledger = ledger;
-        feed = new ReportFeed(state, planner, this::takeRecords);
-        shards = new Shards(state, ledger);
+        feed = new ReportFeed(state, unitPlanner, this::takeRecords);
+        clients = new Clients(state, ledger);
         fence = new FenceWait(world.nowMillis());
         dating = new Dating(world);
         target = new TargetInForce(state, planner, dating);
         notices = new Notices(world, state);
         judge = new Judge(state, planner, target, notices, dating, world.nowMillis());
         forwarder = new Forwarder(world, dating);
-        tutor = new Tutor(world, state, planner);
+        tutor = new Tutor(world, state, unitPlanner);
+        acceptance = new Acceptance(world, state, planner.shards(), notices);
     }
 
     public void start(ReplicatedLog log) {
         var peers = new Peers(world, log);
-        peers.layout(layout);
-        var parts = new Parts(world, log, state, planner, ledger, peers, target, notices);
+        peers.layout(layout, groups.shard());
+        var parts = new Parts(world, log, state, planner, ledger, peers, target, notices, acceptance, groups);
         running = new Running(
                 log,
                 peers,
-                new Reception(parts, shards, feed),
-                new Leadership(parts, fence, judge.watch()),
-                new Commander(parts, shards));
+                new Reception(parts, clients, feed),
+                new Leadership(
+                        parts, fence, judge.watch(), () -> new ShardReporter(parts, unitPlanner, this::shardStatus)),
+                new Commander(parts, clients));
         tickIn(0);
     }
 
@@ -92,11 +112,17 @@ public final class PoolReplica implements StateMachine {
         takeHeldReports = handThemOver;
     }
 
+    /** The listener is given the units that are new or changed, as the log enrols them. */
+    public void whenEnrolled(Consumer<List<Unit>> listener) {
+        enrolled = listener;
+    }
+
     public void stop() {
         if (running != null) {
             running.leadership().stop();
         }
         running = null;
+        acceptance.review(false);
         forwarder.expire(ReplicatedLog.NOBODY);
     }
 
@@ -104,9 +130,10 @@ public final class PoolReplica implements StateMachine {
 
     public void layout(Layout next) {
         layout = next;
-        shards.layout(next);
+        clients.layout(next);
+        groups.layout(next);
         if (running != null) {
-            running.peers().layout(next);
+            running.peers().layout(next, groups.shard());
         }
     }
 
@@ -168,7 +195,7 @@ public final class PoolReplica implements StateMachine {
         long wallAgeMillis = last.getEpoch() == 0 ? 0 : (world.clock().wallMicros() - last.getDueUs()) / 1_000;
         return Optional.of(new PoolStatus(
                 state.settings(),
-                state.roster().version(),
+                planner.shards().enrolmentVersion(state.roster().version()),
                 log.members(),
                 log.leader(),
                 ledger.tokenBase() + log.term(),
@@ -180,11 +207,18 @@ public final class PoolReplica implements StateMachine {
                 last.getSeq(),
                 last.getTargetW(),
                 nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis),
-                feed.unitsWithUnstoredRecords(),
+                feed.unitsWithUnstoredRecords() + planner.shards().unstoredUnits(),
                 figures(nowMillis),
                 notices.trouble(),
                 target.hasRunOut(nowMillis),
                 world.clock().wallSeconds()));
+    }
+
+    private ShardStatus shardStatus() {
+        return Statuses.of(figures(world.nowMillis()))
+                .setEnrolmentVersion(state.roster().version())
+                .setUnstoredUnits(feed.unitsWithUnstoredRecords())
+                .build();
     }
 
     private Figures figures(long nowMillis) {
@@ -199,7 +233,7 @@ public final class PoolReplica implements StateMachine {
     // ---- From units ----
 
     public void hello(UnitLink link, Hello hello) {
-        shards.hello(link, hello, rosterComplete());
+        clients.hello(link, hello, rosterComplete());
     }
 
     private boolean rosterComplete() {
@@ -211,7 +245,7 @@ public final class PoolReplica implements StateMachine {
 
     /** @param readMillis read from the clock after the payload left the socket */
     public void reports(UnitLink link, ByteString payload, long readMillis) {
-        if (running != null) {
+        if (running != null && (state.roster().defined() || !groups.isShard())) {
             running.reception().reports(link, payload, readMillis, rosterComplete());
         }
     }
@@ -253,6 +287,31 @@ public final class PoolReplica implements StateMachine {
         now.reception().summarized(node, summary);
     }
 
+    // ---- From the pool's other logs ----
+
+    public void receiveFromGroup(int node, ByteString bytes) {
+        GroupMessage message = Messages.parse(GroupMessage.parser(), bytes).orElse(GroupMessage.getDefaultInstance());
+        if (running == null) {
+            return;
+        }
+        Leadership leadership = running.leadership();
+        switch (message.getKindCase()) {
+            case NEWS -> heard(node, message.getNews(), leadership.isHeld());
+            case GRANT -> leadership.shardLeader().ifPresent(leader -> leader.granted(message.getGrant()));
+            case CLOCK ->
+                leadership.shardLeader().ifPresent(leader -> leader.reporter().heard(node, message.getClock()));
+            case KIND_NOT_SET -> {} // From a newer release.
+        }
+    }
+
+    private void heard(int node, ShardNews news, boolean coordinating) {
+        planner.shards().heard(node, news, world.nowMillis());
+        if (news.hasStatus() || news.getEcho().getProcessId() != world.processId()) {
+            groups.send(node, news.getShard(), GroupMessage.newBuilder().setClock(world.readClock()));
+        }
+        acceptance.review(coordinating);
+    }
+
     // ---- From the log ----
 
     @Override
@@ -262,7 +321,9 @@ public final class PoolReplica implements StateMachine {
         if (entry.hasAllocation() && entry.getToken() == appendedTerm) {
             Allocation allocation = entry.getAllocation();
             fence.received(allocation, nowMillis);
-            judge.watch().appended(allocation, nowMillis);
+            if (!groups.isShard()) {
+                judge.watch().appended(allocation, nowMillis);
+            }
         }
     }
 
@@ -297,6 +358,7 @@ public final class PoolReplica implements StateMachine {
             notices.logged(
                     entry.getNotice(),
                     arrival.isPresent() && running != null && running.log().caughtUp());
+            acceptance.logged(entry.getNotice());
         }
         if (!entry.hasAllocation()) {
             return false;
@@ -309,15 +371,19 @@ public final class PoolReplica implements StateMachine {
             planner.commandsMissed(nowMillis);
             return false;
         }
+        if (arrival.isPresent()) {
+            acceptance.committed(entry.getAllocation(), running.peers().roundTripMillis());
+        }
         return running.commander().committed(entry);
     }
 
     private void enrol(Enrolment enrolment) {
         state.apply(enrolment);
-        shards.enrolled(enrolment.getUnitsList());
+        clients.enrolled(enrolment.getUnitsList());
         feed.grow(state.roster().size());
         figures = null;
-        planner.enrol(enrolment.getSettings(), enrolment.getUnitsList());
+        planner.enrol(enrolment.getSettings(), enrolment.getUnitsList(), world.nowMillis());
+        enrolled.accept(enrolment.getUnitsList());
     }
 
     @Override
@@ -352,7 +418,7 @@ public final class PoolReplica implements StateMachine {
                 Running(ReplicatedLog log, Peers peers, Reception reception, Leadership leadership, var _))) {
             return;
         }
-        shards.announceIfRestored();
+        clients.announceIfRestored();
         leadership.follow();
         boolean leading = leadership.isHeld();
         tickIn(Cadence.gapMillis(world.nowMillis(), target.dueMillis(), leading));
@@ -362,7 +428,11 @@ public final class PoolReplica implements StateMachine {
         boolean led = leader != world.node() && leader != ReplicatedLog.NOBODY;
         Role role = !peers.majorityInReach() ? Role.CUT_OFF : leading ? Role.COORDINATOR : Role.FOLLOWER;
         target.tick(nowMillis);
-        judge.tick(nowMillis, plannedMillis, role, log.caughtUp());
+        // A share is no promise to anyone. Its pool judges the target, by all the shards' sums.
+        if (!groups.isShard()) {
+            judge.tick(nowMillis, plannedMillis, role, log.caughtUp());
+            acceptance.review(leading);
+        }
         reception.tick(leading ? Optional.of(judge.verdicts(nowMillis)) : Optional.empty());
         forwarder.expire(leader);
         leadership.tick(wanted, nowMillis);

@@ -16,6 +16,7 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
 
 /** What all replicas of a pool agree on. Only committed entries and snapshots change it. */
 final class PoolState {
@@ -87,6 +88,12 @@ final class PoolState {
 
     long lastStamp() {
         return Stamp.of(last.getEpoch(), last.getRevision());
+    }
+
+    /** A shard commands nothing up to this epoch, nor at all until its units are its own. */
+    long afterEpoch() {
+        Shard shard = settings().getShard();
+        return roster.defined() && shard.getStage() == Shard.Stage.OWNING ? shard.getAfterEpoch() : Long.MAX_VALUE;
     }
 
     Optional<AcceptedTarget> accepted(long seq) {

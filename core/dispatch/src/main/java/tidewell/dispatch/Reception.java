@@ -8,36 +8,43 @@ import java.util.Optional;
 import tidewell.dispatch.wire.Relayed;
 import tidewell.dispatch.wire.Summary;
 import tidewell.dispatch.wire.Verdicts;
+import tidewell.protocol.Shards;
 import tidewell.protocol.unit.Reports;
 
 /** The way of reports through a replica: from its own links and from its peers, to its planner and to those peers. */
 final class Reception {
     private final Surroundings world;
+    private final PoolState state;
     private final Peers peers;
-    private final Shards shards;
+    private final Clients clients;
     private final ReportFeed feed;
     private final Summaries summaries;
     private final Backlog ownBacklog = new Backlog();
     private final Map<Integer, Relays> relaysByPeer = new HashMap<>();
 
-    Reception(Parts parts, Shards shards, ReportFeed feed) {
+    Reception(Parts parts, Clients clients, ReportFeed feed) {
         this.world = parts.world();
+        this.state = parts.state();
         this.peers = parts.peers();
-        this.shards = shards;
+        this.clients = clients;
         this.feed = feed;
         summaries = new Summaries(world, parts.log(), peers);
     }
 
-    void reports(UnitLink link, ByteString payload, long readMillis, boolean rosterComplete) {
+    void reports(UnitLink link, ByteString sent, long readMillis, boolean rosterComplete) {
         if (ownBacklog.isStale(readMillis, world.nowMillis())) {
             return;
         }
+        // A malformed one stays as it is, to be refused below.
+        ByteString payload = state.settings().hasShard()
+                ? LocalSlots.in(sent, state.settings().getShard()).orElse(sent)
+                : sent;
         Optional<Reports> claimed = Messages.parse(Reports.parser(), payload);
         if (claimed.isEmpty()) {
             link.reject("the payload is not a Reports message");
             return;
         }
-        shards.take(link, claimed.get(), rosterComplete, readMillis).ifPresent(sure -> {
+        clients.take(link, claimed.get(), rosterComplete, readMillis).ifPresent(sure -> {
             // What was left out was not vouched for, and a peer that knows those slots would believe it.
             boolean whole = sure.getReportsCount() == claimed.get().getReportsCount();
             var batch = Batch.of(sure, whole ? payload : sure.toByteString(), readMillis);
@@ -47,7 +54,7 @@ final class Reception {
     }
 
     void closed(UnitLink link) {
-        List<Integer> slots = shards.closed(link);
+        List<Integer> slots = clients.closed(link);
         summaries.relayClosed(slots);
         linksClosed(slots);
     }
@@ -71,6 +78,9 @@ final class Reception {
     }
 
     private void linksClosed(List<Integer> slots) {
-        slots.forEach(slot -> feed.linkClosed(slot, peers.holdersInReach(slot), world.nowMillis()));
+        slots.forEach(slot -> feed.linkClosed(
+                slot,
+                peers.holdersInReach(Shards.poolSlot(Shards.slotsOf(state.settings()), slot)),
+                world.nowMillis()));
     }
 }

@@ -10,7 +10,7 @@ import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 
-/** Merges the copies of reports that come through a shard's holders, and passes each on once, in order. */
+/** Merges the copies of reports that come through a bucket's holders, and passes each on once, in order. */
 final class ReportFeed {
     // A unit's row is kept in one piece, since each piece costs a wait for memory.
     private static final int BOOT_ID = 0;

@@ -69,7 +69,7 @@ final class Summaries {
             var summary = Summary.newBuilder()
                     .setClock(clock)
                     .addAllClosedSlots(closedSlots)
-                    .addAllServedShards(peers.shardsServedWithout(peer));
+                    .addAllServedBuckets(peers.bucketsServedWithout(peer));
             peers.echo(peer, summary);
             Offers offers = offersWith(peer);
             // A link's last reports must come before the news of its closing, or they would undo it.
@@ -77,7 +77,7 @@ final class Summaries {
                     closedSlots.isEmpty() && peers.inTouchMillis(peer) > clock.getClockMs() - Offers.PROMPT_MILLIS;
             for (Batch batch : batches) {
                 // A fellow holder hears these units itself. The coordinator must, even if one of their links is down.
-                boolean owed = peer == leader || !peers.holds(peer, batch.shard());
+                boolean owed = peer == leader || !peers.holds(peer, batch.bucket());
                 if (owed && !(mayKeep && offers.keep(batch, clock.getClockMs()))) {
                     summary.addRelayed(batch.relayed(clock.getClockMs()));
                 }

@@ -3,8 +3,8 @@ package tidewell.dispatch;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.planner.Outlook;
-import tidewell.planner.Planner;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.PoolSettings;
 
@@ -13,14 +13,14 @@ final class TargetInForce {
     private static final int RAMP_STEP_MILLIS = 1_000;
 
     private final PoolState state;
-    private final Planner planner;
+    private final PoolPlanner planner;
     private final Dating dating;
     private Allocation newest = Allocation.getDefaultInstance();
     private @Nullable Due due;
     private long aimedEpoch;
     private long aimedWatts;
 
-    TargetInForce(PoolState state, Planner planner, Dating dating) {
+    TargetInForce(PoolState state, PoolPlanner planner, Dating dating) {
         this.state = state;
         this.planner = planner;
         this.dating = dating;

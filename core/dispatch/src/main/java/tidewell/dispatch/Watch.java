@@ -7,9 +7,9 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.Verdicts;
 import tidewell.planner.Outlook;
-import tidewell.planner.Planner;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
@@ -44,7 +44,7 @@ final class Watch {
     }
 
     private final PoolState state;
-    private final Planner planner;
+    private final PoolPlanner planner;
     private final Notices notices;
     private final Dating dating;
     private final NavigableMap<Long, Watched> watched = new TreeMap<>();
@@ -55,7 +55,7 @@ final class Watch {
 
     private Verdicts lastHeard = Verdicts.getDefaultInstance();
 
-    Watch(PoolState state, Planner planner, Notices notices, Dating dating) {
+    Watch(PoolState state, PoolPlanner planner, Notices notices, Dating dating) {
         this.state = state;
         this.planner = planner;
         this.notices = notices;

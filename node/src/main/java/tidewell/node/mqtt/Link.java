@@ -1,6 +1,8 @@
 package tidewell.node.mqtt;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import tidewell.dispatch.UnitLink;
 import tidewell.mqtt.Inlet;
@@ -17,6 +19,7 @@ public final class Link implements UnitLink, Inlet {
     private final Tally tally;
     private final FairShare inboxes;
     private final AtomicInteger inboxBytes = new AtomicInteger();
+    private Map<String, Link> branches = Map.of();
 
     Link(Outlet outlet, Uplink uplink, Tally tally, FairShare inboxes) {
         this.inboxes = inboxes;
@@ -29,6 +32,22 @@ public final class Link implements UnitLink, Inlet {
 
     public String pool() {
         return pool;
+    }
+
+    /** The same connection as one of the pool's logs sees it, with an allowance of its own. Only its thread may ask. */
+    public Link toward(String group) {
+        if (group.equals(pool)) {
+            return this;
+        }
+        if (branches.isEmpty()) {
+            branches = HashMap.newHashMap(1);
+        }
+        return branches.computeIfAbsent(group, _ -> new Link(outlet, uplink, tally, inboxes));
+    }
+
+    /** By the name of the shard. */
+    public Map<String, Link> branches() {
+        return branches;
     }
 
     /** The room in the inboxes of all this node's pools. */

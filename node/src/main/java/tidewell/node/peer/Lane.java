@@ -30,6 +30,7 @@ enum Lane {
             case RAFT -> bytes <= LARGEST_URGENT_BYTES ? URGENT : BULK;
             case CATALOG -> bytes <= LARGEST_URGENT_CATALOG_BYTES ? URGENT : BULK;
             case DISPATCH, CALL, REPLY -> bytes <= SMALL_BYTES ? URGENT : REPORTS;
+            case SHARES -> bytes <= LARGEST_URGENT_CATALOG_BYTES ? URGENT : REPORTS;
             case LEDGER -> BULK;
         };
     }

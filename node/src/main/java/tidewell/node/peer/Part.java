@@ -9,7 +9,9 @@ public enum Part {
     LEDGER(3),
     CATALOG(4),
     CALL(5),
-    REPLY(6);
+    REPLY(6),
+    /** Between a pool and its shards. The group is the receiver. */
+    SHARES(20);
 
     private static final Part[] BY_CODE = new Part[Byte.MAX_VALUE + 1];
 

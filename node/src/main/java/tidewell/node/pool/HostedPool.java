@@ -33,13 +33,16 @@ public final class HostedPool {
     private record Failure(String cause, long atMillis, long pauseMillis) {}
 
     private final Premises premises;
+    private final UnitIndex index;
     private volatile Placement placement;
+    private volatile long definedVersion = Long.MAX_VALUE;
     private Consumer<Replica> definition = _ -> {};
     private boolean stopped;
     private volatile @Nullable Life life;
     private volatile @Nullable Failure failure;
 
-    HostedPool(Premises premises, Placement placement) {
+    HostedPool(Premises premises, Placement placement, UnitIndex index) {
+        this.index = index;
         this.premises = premises;
         this.placement = placement;
     }
@@ -90,6 +93,13 @@ public final class HostedPool {
         run(replica -> replica.log().vouch());
     }
 
+    boolean hasWholeRoster() {
+        return sighting()
+                .flatMap(Sighting::pool)
+                .filter(status -> status.enrolmentVersion() >= definedVersion)
+                .isPresent();
+    }
+
     Optional<Life> life() {
         return Optional.ofNullable(life);
     }
@@ -108,7 +118,7 @@ public final class HostedPool {
             life = new Life(
                     first.pool(),
                     premises.clock(),
-                    loop -> Replica.start(premises, first, folder(), loop),
+                    loop -> Replica.start(premises, first, folder(), index, loop),
                     this::failed);
             run(definition);
         }
@@ -120,6 +130,7 @@ public final class HostedPool {
     }
 
     synchronized void define(long version, PoolSettings settings, List<Unit> unitsBySlot) {
+        definedVersion = version;
         definition = replica -> replica.dispatch().define(version, settings, unitsBySlot);
         run(definition);
     }

@@ -20,10 +20,11 @@ import tidewell.input.Folders;
 import tidewell.node.peer.Message;
 import tidewell.node.peer.Part;
 import tidewell.node.runtime.Tally;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 
-/** The pools that this node replicates. The catalog starts, changes and drops them. */
+/** The pools and shards that this node replicates. The catalog starts, changes and drops them. */
 public final class HostedPools implements PoolHost, AutoCloseable {
     private static final long REFRESH_PATIENCE_MILLIS = 300;
     private static final Logger LOG = LoggerFactory.getLogger(HostedPools.class);
@@ -31,12 +32,13 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     private final Premises premises;
     private final Consumer<NodeAddress> locate;
     private final Map<String, HostedPool> pools = new ConcurrentHashMap<>();
+    private final Map<String, UnitIndex> indexByPool = new ConcurrentHashMap<>();
 
     /** {@code locate} is told the address of each node of the cluster. */
     public HostedPools(Premises premises, Consumer<NodeAddress> locate) {
         this.premises = premises;
         this.locate = locate;
-        for (Part part : List.of(Part.RAFT, Part.DISPATCH, Part.LEDGER)) {
+        for (Part part : List.of(Part.RAFT, Part.DISPATCH, Part.LEDGER, Part.SHARES)) {
             premises.peers().on(part, this::receive);
         }
     }
@@ -45,7 +47,19 @@ public final class HostedPools implements PoolHost, AutoCloseable {
         return Optional.ofNullable(pools.get(pool));
     }
 
-    /** By name. */
+    UnitIndex index(String pool) {
+        return indexByPool.computeIfAbsent(pool, _ -> new UnitIndex());
+    }
+
+    /** The pool's shards here that have enrolled all that the catalog has given them. */
+    List<Integer> shardsWithWholeRosters(String pool) {
+        return pools.values().stream()
+                .filter(hosted -> Shards.poolOf(hosted.placement().pool()).equals(pool) && hosted.hasWholeRoster())
+                .map(hosted -> Shards.numberOf(hosted.placement().pool()))
+                .toList();
+    }
+
+    /** Shards too, by name. */
     public List<HostedPool> all() {
         return pools.values().stream()
                 .sorted(Comparator.comparing(pool -> pool.placement().pool()))
@@ -77,7 +91,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
         if (running != null) {
             running.place(placement);
         } else {
-            var pool = new HostedPool(premises, placement);
+            var pool = new HostedPool(premises, placement, index(Shards.poolOf(placement.pool())));
             pool.start();
             pools.put(placement.pool(), pool);
         }
@@ -95,6 +109,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
             return;
         }
         pool.stop();
+        index(Shards.poolOf(name)).dropped(Shards.numberOf(name));
         try {
             Folders.delete(pool.folder());
         } catch (IOException problem) {

@@ -11,6 +11,7 @@ import tidewell.node.peer.Message;
 import tidewell.node.peer.Part;
 import tidewell.planner.Planner;
 import tidewell.protocol.Loop;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
 import tidewell.replication.FileDisk;
 import tidewell.replication.RaftLog;
@@ -20,7 +21,7 @@ import tidewell.settlement.ledger.PoolLedger;
 record Replica(RaftLog log, PoolReplica dispatch, PoolLedger ledger) {
     private static final SecureRandom SEEDS = new SecureRandom();
 
-    static Replica start(Premises premises, Placement placement, Path folder, Loop loop) {
+    static Replica start(Premises premises, Placement placement, Path folder, UnitIndex index, Loop loop) {
         String pool = placement.pool();
         var peers = premises.peers();
         Consumer<Notice> notices = notice -> premises.notices().post(pool, notice);
@@ -28,7 +29,16 @@ record Replica(RaftLog log, PoolReplica dispatch, PoolLedger ledger) {
         var world = new Surroundings(
                 premises.node(), SEEDS.nextLong(), premises.clock(), loop, peers.wire(Part.DISPATCH, pool), notices);
         PoolLedger ledger = premises.archive().ledger(pool, premises.clock(), loop, peers.wire(Part.LEDGER, pool));
-        var dispatch = new PoolReplica(world, new PipelinedPlanner(Planner.create()), ledger);
+        var dispatch = new PoolReplica(
+                world,
+                new PipelinedPlanner(Planner.create()),
+                ledger,
+                Shards.numberOf(pool),
+                (node, shard, message) ->
+                        peers.send(node, new Message(Part.SHARES, Shards.group(Shards.poolOf(pool), shard), message)));
+        if (placement.settings().hasShard()) {
+            dispatch.whenEnrolled(changed -> index.enrolled(placement.settings().getShard(), changed));
+        }
         RaftLog log = RaftLog.open(
                 new RaftLog.Group(pool, premises.node(), placement.founders(), placement.joined(premises.node())),
                 new FileDisk(folder),
@@ -53,6 +63,7 @@ record Replica(RaftLog log, PoolReplica dispatch, PoolLedger ledger) {
         switch (message.part()) {
             case RAFT -> log.receive(from, message.payload());
             case DISPATCH -> dispatch.receive(from, message.payload());
+            case SHARES -> dispatch.receiveFromGroup(from, message.payload());
             case LEDGER -> ledger.receive(from, message.payload());
             case CATALOG, CALL, REPLY -> throw new IllegalArgumentException(message.part() + " is not for a pool");
         }

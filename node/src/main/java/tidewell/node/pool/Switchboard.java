@@ -1,58 +1,142 @@
 package tidewell.node.pool;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import tidewell.catalog.Placement;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import tidewell.catalog.Directory;
 import tidewell.node.mqtt.Link;
 import tidewell.node.mqtt.Uplink;
+import tidewell.node.peer.Calls;
+import tidewell.node.pool.UnitIndex.Listing;
 import tidewell.node.runtime.Tally;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Welcome;
 
-/** Puts a unit through to its pool, or tells it which nodes hold the pool if this one does not. */
+/** Puts a unit through to the log that steers it, or tells it which nodes to link to if this is not one of them. */
 public final class Switchboard implements Uplink {
     private final HostedPools pools;
-    private final Function<String, Optional<Placement>> directory;
+    private final Supplier<Directory> directory;
+    private final SlotFinder finder;
     private final Tally tally;
+    private final Map<String, Routes> routesByPool = new ConcurrentHashMap<>();
 
-    public Switchboard(HostedPools pools, Function<String, Optional<Placement>> directory, Tally tally) {
+    public Switchboard(HostedPools pools, Supplier<Directory> directory, Calls calls, Tally tally) {
         this.pools = pools;
         this.directory = directory;
         this.tally = tally;
+        finder = new SlotFinder(pools, calls, pool -> directory.get().shardsOf(pool));
     }
 
     @Override
     public void hello(Link link, ByteString payload) {
-        if (!pass(new Inbox.Greeted(link, payload))) {
-            redirect(link);
+        Routes routes = routes(link.pool());
+        var greeted = new Inbox.Greeted(link, payload);
+        if (routes.sharded()) {
+            greeted.hello().ifPresent(hello -> deal(link, hello, routes));
+        } else if (!pass(link.pool(), greeted)) {
+            send(link, routes.directions());
+        }
+    }
+
+    /** Each log on this node is greeted with the names that are its own. The rest are looked for on other nodes. */
+    private void deal(Link link, Hello hello, Routes routes) {
+        UnitIndex index = pools.index(link.pool());
+        var helloByGroup = new HashMap<String, Hello.Builder>();
+        var strangers = new ArrayList<String>();
+        for (String name : hello.getUnitsList()) {
+            Optional<Listing> listing = index.find(name).filter(found -> !found.retired());
+            if (listing.isEmpty()) {
+                strangers.add(name);
+            }
+            listing.map(found -> routes.groupOfSlot(found.slot()))
+                    .or(routes::unfinishedPool)
+                    .ifPresent(group -> helloByGroup
+                            .computeIfAbsent(group, _ -> Hello.newBuilder())
+                            .addUnits(name));
+        }
+        boolean answered = false;
+        for (var part : helloByGroup.entrySet()) {
+            ByteString names = part.getValue().build().toByteString();
+            answered |= pass(part.getKey(), new Inbox.Greeted(link.toward(part.getKey()), names));
+        }
+        if (!answered) {
+            send(link, routes.directions());
+        }
+        if (!strangers.isEmpty()) {
+            finder.find(link.pool(), strangers, found -> admit(link, strangers, found));
+        }
+    }
+
+    private void admit(Link link, List<String> names, SlotFinder.Found found) {
+        Welcome.Builder welcome = routes(link.pool()).directions().toBuilder();
+        for (String name : names) {
+            Listing listing = found.listings().get(name);
+            var admission = Admission.newBuilder().setUnit(name);
+            if (listing != null
+                    && link.speaksFor(Unit.newBuilder()
+                            .setName(name)
+                            .setMaker(listing.maker())
+                            .build())) {
+                welcome.addUnits(admission.setSlot(listing.slot()));
+            } else if (found.complete()) {
+                welcome.addUnits(admission.setRefusal(Shards.NOT_ENROLLED));
+            }
+        }
+        if (welcome.getUnitsCount() > 0) {
+            send(link, welcome.build());
         }
     }
 
     @Override
     public void reports(Link link, ByteString payload, long readMillis) {
-        if (!pass(new Inbox.Reported(link, payload, readMillis))) {
-            redirect(link);
+        Routes routes = routes(link.pool());
+        String group = routes.sharded() ? routes.groupOfReports(payload) : link.pool();
+        if (!pass(group, new Inbox.Reported(link.toward(group), payload, readMillis))) {
+            send(link, routes.directions());
         }
     }
 
     @Override
     public void closed(Link link) {
-        pass(new Inbox.Closed(link));
+        pass(link.pool(), new Inbox.Closed(link));
+        link.branches().forEach((group, branch) -> pass(group, new Inbox.Closed(branch)));
     }
 
-    /** False if no replica of the pool runs here. */
-    private boolean pass(Inbox.Item item) {
-        Life life = pools.find(item.link().pool()).flatMap(HostedPool::life).orElse(null);
+    /** False if no replica of that log runs here. */
+    private boolean pass(String group, Inbox.Item item) {
+        Life life = pools.find(group).flatMap(HostedPool::life).orElse(null);
         if (life != null && !life.take(item)) {
             tally.add(Tally.Count.REPORT_MESSAGES_SHED);
         }
         return life != null;
     }
 
-    private void redirect(Link link) {
-        Welcome welcome =
-                directory.apply(link.pool()).map(Placement::directions).orElseGet(Welcome::getDefaultInstance);
+    private Routes routes(String pool) {
+        Directory newest = directory.get();
+        Routes known = routesByPool.get(pool);
+        if (known != null && known.version() == newest.version()) {
+            return known;
+        }
+        Routes routes = newest.pool(pool)
+                .map(placement -> Routes.of(newest.version(), placement))
+                .orElse(Routes.UNKNOWN);
+        // Clients choose the names, so those of no pool are not kept.
+        if (!routes.equals(Routes.UNKNOWN)) {
+            routesByPool.put(pool, routes);
+        }
+        return routes;
+    }
+
+    private static void send(Link link, Welcome welcome) {
         link.send(Downlink.newBuilder().setWelcome(welcome).build());
     }
 }

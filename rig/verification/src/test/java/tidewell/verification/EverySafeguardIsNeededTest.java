@@ -163,7 +163,7 @@ class EverySafeguardIsNeededTest {
     private static BySeeds commitBeforeSend(Check check) {
         String anchor = "fence.received(allocation, nowMillis);";
         String send =
-                "shards.command(entry.getToken(), allocation, nowMillis, allocation.getFenceMs(), Long.MAX_VALUE);";
+                "clients.command(entry.getToken(), allocation, nowMillis, allocation.getFenceMs(), Long.MAX_VALUE);";
         return inPool("commit before send", "dispatch.PoolReplica", anchor, anchor + send, check);
     }
 

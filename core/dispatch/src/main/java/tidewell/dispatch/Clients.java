@@ -11,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Ledger;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
@@ -26,8 +27,8 @@ import tidewell.protocol.unit.Receipts;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 
-/** The shards that this replica holds: their links, and the commands and receipts that go down them. */
-final class Shards {
+/** The clients that are linked to this replica, and the commands and receipts that go down their links. */
+final class Clients {
     private static final int MAX_COMMANDS_PER_MESSAGE = 4_096;
 
     /** A report with this many records is a backlog, which cannot wait for a command to carry its receipt. */
@@ -54,7 +55,7 @@ final class Shards {
     private Layout layout = new Layout(0, List.of());
     private long announcedBase;
 
-    Shards(PoolState state, Ledger ledger) {
+    Clients(PoolState state, Ledger ledger) {
         this.state = state;
         this.ledger = ledger;
     }
@@ -97,9 +98,9 @@ final class Shards {
             var admission = Admission.newBuilder().setUnit(name);
             Optional<Unit> unit = state.roster().named(name).filter(link::speaksFor);
             if (unit.isPresent()) {
-                welcome.addUnits(admission.setSlot(unit.get().getSlot()));
+                welcome.addUnits(admission.setSlot(poolSlot(unit.get().getSlot())));
             } else if (rosterComplete) {
-                welcome.addUnits(admission.setRefusal("not enrolled in this pool, or not this client's unit"));
+                welcome.addUnits(admission.setRefusal(Shards.NOT_ENROLLED));
             }
         }
         clients.computeIfAbsent(link, Client::new).seating.welcomed(hello, welcome.getLayoutVersion(), rosterComplete);
@@ -124,7 +125,7 @@ final class Shards {
             if (needsReceipt(report)) {
                 long stored = state.storedThrough(slot);
                 receipts.addReceipts(Receipt.newBuilder()
-                        .setSlot(slot)
+                        .setSlot(poolSlot(slot))
                         .setEpoch(Stamp.epoch(stored))
                         .setRevision(Stamp.revision(stored)));
             }
@@ -146,7 +147,7 @@ final class Shards {
             int slot = report.getSlot();
             if (!client.equals(clientBySlot[slot])
                     && !client.link.speaksFor(state.roster().unit(slot))) {
-                client.link.reject("slot " + slot + " is not this client's unit");
+                client.link.reject("slot " + poolSlot(slot) + " is not this client's unit");
                 return false;
             }
         }
@@ -188,14 +189,11 @@ final class Shards {
                 continue;
             }
             if (client.gathering == null) {
-                client.gathering = Commands.newBuilder()
-                        .setToken(token)
-                        .setEpoch(allocation.getEpoch())
-                        .setRevision(allocation.getRevision());
+                client.gathering = header(token, allocation);
                 addressed.add(client);
             }
             client.gathering.addCommands(Command.newBuilder()
-                    .setSlot(slot)
+                    .setSlot(poolSlot(slot))
                     .setBootId(clocks.bootId(slot))
                     .setApplyByMs(applyByMillis)
                     .setSetpointW(setpoints.getWatts(i))
@@ -208,6 +206,20 @@ final class Shards {
             }
         }
         addressed.forEach(client -> flush(client, sendByMillis));
+    }
+
+    /** To a unit the token is always its pool's coordinator's. */
+    private Commands.Builder header(long token, Allocation allocation) {
+        var header = Commands.newBuilder().setEpoch(allocation.getEpoch()).setRevision(allocation.getRevision());
+        return state.settings().hasShard()
+                ? header.setToken(allocation.getPoolToken())
+                        .setShard(state.settings().getShard().getNumber())
+                        .setShardToken(token)
+                : header.setToken(token);
+    }
+
+    private int poolSlot(int slot) {
+        return Shards.poolSlot(Shards.slotsOf(state.settings()), slot);
     }
 
     private static void flush(Client client, long sendByMillis) {

@@ -1,0 +1,127 @@
+package tidewell.dispatch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tidewell.dispatch.shares.ShardTable;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.Share;
+
+/**
+ * Holds back "accepted" until a target's setpoints are durable too: until every shard has committed its split, or the
+ * log has a notice for those in doubt. It also sees to it that the splits sum to the target, or that the operator is told.
+ */
+final class Acceptance {
+    /** From a target's due time. It lets a shard change its leader, and the answer still comes before the next target. */
+    private static final int START_BY_MILLIS = 1_500;
+
+    /** However late the pool's own commit was, the shards get this long, and a round trip for each step. */
+    private static final int LEAST_WAIT_MILLIS = 400;
+
+    private static final int ROUND_TRIPS = 2;
+
+    private record Waiting(Attempt attempt, Answer answer) {}
+
+    private record Open(Allocation first, long startByMillis, long dropMillis, List<Waiting> waiting) {}
+
+    private final Surroundings world;
+    private final PoolState state;
+    private final ShardTable shards;
+    private final Notices notices;
+    private final NavigableMap<Long, Open> openByEpoch = new TreeMap<>();
+
+    Acceptance(Surroundings world, PoolState state, ShardTable shards, Notices notices) {
+        this.world = world;
+        this.state = state;
+        this.shards = shards;
+        this.notices = notices;
+    }
+
+    /** On every replica, so that a successor answers a retry by the same rule. */
+    void committed(Allocation allocation, int roundTripMillis) {
+        if (allocation.getRevision() == 0 && allocation.getSetpoints().getSharesCount() > 0) {
+            long nowMillis = world.nowMillis();
+            long startByMillis = nowMillis
+                    + Math.max(
+                            START_BY_MILLIS - allocation.getAgeMs(), LEAST_WAIT_MILLIS + ROUND_TRIPS * roundTripMillis);
+            long dropMillis = startByMillis + allocation.getDeadlineMs();
+            openByEpoch.put(allocation.getEpoch(), new Open(allocation, startByMillis, dropMillis, new ArrayList<>()));
+        }
+    }
+
+    void accept(Attempt attempt, Answer.Accepted answer) {
+        Open open = openByEpoch.get(answer.epoch());
+        if (open == null) {
+            attempt.answer(answer);
+        } else {
+            open.waiting().add(new Waiting(attempt, answer));
+        }
+    }
+
+    void logged(Notice notice) {
+        boolean warning = notice.getKind() == Notice.Kind.SHORT || notice.getKind() == Notice.Kind.UNCONFIRMED;
+        Open open = warning ? openByEpoch.remove(notice.getEpoch()) : null;
+        if (open != null) {
+            release(open);
+        }
+    }
+
+    /** After news from a shard, and at each tick. Only a coordinator's silence of a shard is worth a notice. */
+    void review(boolean coordinating) {
+        long nowMillis = world.nowMillis();
+        openByEpoch.values().removeIf(open -> settle(open, coordinating, nowMillis));
+    }
+
+    private boolean settle(Open open, boolean coordinating, long nowMillis) {
+        Allocation first = open.first();
+        long allocatedWatts = first.getAllocatedW();
+        long doubtfulWatts = 0;
+        int late = 0;
+        for (Share share : first.getSetpoints().getSharesList()) {
+            OptionalLong started = shards.allocatedAtStart(share.getShard(), first.getEpoch());
+            allocatedWatts += started.orElse(share.getAllocatedW()) - share.getAllocatedW();
+            doubtfulWatts += started.isEmpty() ? share.getWatts() : 0;
+            late += started.isEmpty() ? 1 : 0;
+        }
+        long restWatts = first.getTargetW() - allocatedWatts;
+        if (late == 0) {
+            if (Math.abs(restWatts) >= Pools.bandWatts(state.settings(), first.getTargetW())) {
+                warn(first, restWatts, "the setpoints of answering units do not sum to the target");
+            }
+            release(open);
+            return true;
+        }
+        if (coordinating && nowMillis >= open.startByMillis()) {
+            warn(first, doubtfulWatts, late + " of the pool's shards have not stored their setpoints in time");
+        }
+        if (!coordinating || nowMillis >= open.dropMillis()) {
+            answer(
+                    open,
+                    waiting -> waiting.attempt()
+                            .answer(new Answer.Unknown(
+                                    "not every shard is known to have stored its setpoints: try again")));
+        }
+        return nowMillis >= open.dropMillis();
+    }
+
+    private void warn(Allocation first, long watts, String cause) {
+        if (first.getKeptMs() == 0) {
+            notices.raise(notices.draft(first.getEpoch(), Notice.Kind.UNCONFIRMED, watts, cause)
+                    .setSeq(first.getSeq()));
+        }
+    }
+
+    private static void release(Open open) {
+        answer(open, waiting -> waiting.attempt().answer(waiting.answer()));
+    }
+
+    private static void answer(Open open, Consumer<Waiting> how) {
+        open.waiting().forEach(how);
+        open.waiting().clear();
+    }
+}

@@ -1,0 +1,116 @@
+package tidewell.dispatch;
+
+import java.util.List;
+import java.util.OptionalLong;
+import tidewell.planner.Plan;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.ClockEcho;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Setpoints;
+
+/** Puts plans into the log as revisions, for one term: one at a time, and none until the fence has been waited out. */
+final class Reviser {
+    /** For a log that needs nobody's leave to command its units. */
+    static final long NO_END = PeerClock.UNBOUNDED_MILLIS;
+
+    /** A revision this close before the next target would only be in its way. */
+    private static final int HUSH_MILLIS = 80;
+
+    /** The pool's own window has room for a round trip of this length. */
+    private static final int NEAR_ROUND_TRIP_MILLIS = 20;
+
+    private final Parts parts;
+    private final Surroundings world;
+    private final PoolState state;
+    private final Proposer proposer;
+    private final long fenceEndMillis;
+
+    /** Nothing inherited is ever sent, and the units have waited out the fence, so the first plan is a full one. */
+    private boolean fullPlanDue = true;
+
+    Reviser(Parts parts, Proposer proposer, long fenceEndMillis) {
+        this.parts = parts;
+        this.world = parts.world();
+        this.state = parts.state();
+        this.proposer = proposer;
+        this.fenceEndMillis = fenceEndMillis;
+    }
+
+    /** What units see of this term. */
+    long token() {
+        return parts.ledger().tokenBase() + proposer.token();
+    }
+
+    boolean fenceHasEnded() {
+        return world.nowMillis() >= fenceEndMillis;
+    }
+
+    boolean mayPropose() {
+        return fenceHasEnded() && proposer.idle(Entry.KindCase.ALLOCATION);
+    }
+
+    boolean fullPlanDue() {
+        return fullPlanDue;
+    }
+
+    /** Whether the next target is about to arrive, so that the log should be left free for it. */
+    boolean hushed(long nowMillis) {
+        OptionalLong dueMillis = parts.target().dueMillis();
+        long untilNextMillis = dueMillis.orElse(nowMillis) + state.settings().getPeriodMs() - nowMillis;
+        int hushMillis = Math.max(
+                HUSH_MILLIS,
+                Math.min(parts.peers().roundTripMillis(), state.settings().getPeriodMs() / 2));
+        return dueMillis.isPresent() && untilNextMillis <= hushMillis && untilNextMillis > -HUSH_MILLIS / 4;
+    }
+
+    /** @param grantEndMillis no command of this revision may be applied after this time */
+    boolean propose(Allocation.Builder allocation, Plan plan, long dueMillis, long givenUpWatts, long grantEndMillis) {
+        requireSound(plan.setpoints());
+        List<ClockEcho> echoes = parts.peers().echoes();
+        // A follower's echo is half a round trip old at the proposal, and the commit takes another to come.
+        int allowanceMillis = Math.max(0, parts.peers().roundTripMillis() - NEAR_ROUND_TRIP_MILLIS) * 3 / 2;
+        int wantedMillis =
+                Math.max(state.settings().getFenceMs(), plan.setpoints().getFenceMs()) + allowanceMillis;
+        // Every echo was read before now, so a window of what is left closes in time on any holder.
+        double leftMillis = (grantEndMillis - world.nowMillis()) * (1 - ClockPairs.DRIFT) - 1;
+        int fenceMillis = (int) Math.clamp(leftMillis, 0, wantedMillis);
+        allocation
+                .setSetpoints(plan.setpoints())
+                .setAllocatedW(plan.allocatedWatts())
+                .setHeldW(plan.heldWatts())
+                .setShortW(shortWatts(allocation.getTargetW(), plan, givenUpWatts))
+                .setNode(world.node())
+                .setProposedUs(world.clock().wallMicros())
+                .setTimeInDoubt(world.clock().wallTrust() == Clock.Trust.DISPUTED)
+                .setAgeMs(Math.clamp(echoes.getFirst().getClockMs() - dueMillis, 0, Integer.MAX_VALUE))
+                .setFenceMs(fenceMillis)
+                .setCommitAllowanceMs(Math.max(0, allowanceMillis - (wantedMillis - fenceMillis)))
+                .addAllEchoes(echoes);
+        boolean appended = proposer.propose(Entry.newBuilder().setAllocation(allocation));
+        fullPlanDue = !appended;
+        return appended;
+    }
+
+    /** Allocated, held and short sum to the target within its band, whatever the planner left out. */
+    private long shortWatts(long targetWatts, Plan plan, long givenUpWatts) {
+        long restWatts = targetWatts - plan.allocatedWatts() - plan.heldWatts();
+        long statedWatts = plan.shortWatts() + givenUpWatts;
+        return Math.abs(restWatts - statedWatts) < Pools.bandWatts(state.settings(), targetWatts)
+                ? statedWatts
+                : restWatts;
+    }
+
+    /** An unsound plan must stop this replica, since in the log it would stop them all. */
+    private void requireSound(Setpoints setpoints) {
+        int count = setpoints.getSlotsCount();
+        boolean sound = setpoints.getWattsCount() == count
+                && setpoints.getHoldMsCount() == count
+                && (setpoints.getPaceMsCount() == 0 || setpoints.getPaceMsCount() == count)
+                && (count == 0 || state.roster().has(setpoints.getSlots(count - 1)));
+        if (!sound) {
+            throw new IllegalStateException("a plan's lists differ in length, or name a slot that is not enrolled");
+        }
+    }
+}

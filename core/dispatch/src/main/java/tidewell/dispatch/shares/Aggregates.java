@@ -1,0 +1,70 @@
+package tidewell.dispatch.shares;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tidewell.dispatch.wire.Sums;
+import tidewell.planner.Aggregate;
+import tidewell.planner.Planner;
+
+/** A planner's sums on their way to the pool, and back. */
+public final class Aggregates {
+    private Aggregates() {}
+
+    /** @param proving false spares the planner a pass over its units, while there is no target to prove */
+    public static Sums.Builder of(Planner planner, boolean proving, long nowMillis) {
+        Aggregate aggregate = planner.aggregate(nowMillis);
+        var sums = Sums.newBuilder()
+                .setUp(of(aggregate.up()))
+                .setDown(of(aggregate.down()))
+                .setHeldW(aggregate.heldWatts())
+                .addAllForecastW(aggregate.forecastWatts())
+                .setWantedFenceMs(aggregate.wantedFenceMillis());
+        return sums;
+    }
+
+    private static Sums.Side.Builder of(Aggregate.Side side) {
+        return Sums.Side.newBuilder()
+                .setUsableW(side.usableWatts())
+                .setLastingW(side.lastingWatts())
+                .setAvailableW(side.availableWatts());
+    }
+
+    /** The forecast begins so much later than it did when it was made. */
+    static Aggregate read(Sums sums, long ageMillis) {
+        int pastSteps =
+                Math.clamp(ageMillis / Aggregate.FORECAST_STEP_MILLIS, 0, Math.max(0, sums.getForecastWCount() - 1));
+        return new Aggregate(
+                read(sums.getUp()),
+                read(sums.getDown()),
+                sums.getHeldW(),
+                sums.getForecastWList().subList(pastSteps, sums.getForecastWCount()),
+                sums.getWantedFenceMs());
+    }
+
+    private static Aggregate.Side read(Sums.Side side) {
+        return new Aggregate.Side(side.getUsableW(), side.getLastingW(), side.getAvailableW());
+    }
+
+    static Aggregate sum(Aggregate one, Aggregate other) {
+        int steps = Math.max(one.forecastWatts().size(), other.forecastWatts().size());
+        return new Aggregate(
+                sum(one.up(), other.up()),
+                sum(one.down(), other.down()),
+                one.heldWatts() + other.heldWatts(),
+                IntStream.range(0, steps)
+                        .mapToObj(step -> at(one.forecastWatts(), step) + at(other.forecastWatts(), step))
+                        .toList(),
+                Math.max(one.wantedFenceMillis(), other.wantedFenceMillis()));
+    }
+
+    private static Aggregate.Side sum(Aggregate.Side one, Aggregate.Side other) {
+        return new Aggregate.Side(
+                one.usableWatts() + other.usableWatts(),
+                one.lastingWatts() + other.lastingWatts(),
+                one.availableWatts() + other.availableWatts());
+    }
+
+    private static long at(List<Long> forecast, int step) {
+        return forecast.isEmpty() ? 0 : forecast.get(Math.min(step, forecast.size() - 1));
+    }
+}

@@ -1,0 +1,212 @@
+package tidewell.dispatch.shares;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tidewell.dispatch.wire.ShardNews;
+import tidewell.dispatch.wire.ShardStatus;
+import tidewell.planner.Figures;
+import tidewell.planner.Outlook;
+import tidewell.planner.Plan;
+import tidewell.planner.Planner;
+import tidewell.planner.Standing;
+import tidewell.protocol.Pools;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.ClockEcho;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Share;
+import tidewell.protocol.log.Unit;
+
+/**
+ * What a log's leader steers by, with the meaning that {@link Planner} gives each call. Where shards have the units it
+ * plans their shares, and judges by the sum of their proofs. Units that the log has itself are one more shard, and if
+ * they are the only one, as in a small pool, their planner is simply given the whole target.
+ */
+public final class PoolPlanner {
+    /** Each revision renews the grants, and a shard's windows are only as long as what is left of its grant. */
+    private static final int RENEW_AFTER_MILLIS = 150;
+
+    private static final Outlook UNPROVED = new Outlook.Unconfirmed(0, "the shards have not proved the target");
+    private static final Plan NOTHING = new Plan(Setpoints.getDefaultInstance(), 0, 0, 0);
+
+    /** Where a share of the newest plan is to go. The echo was read before that plan was proposed. */
+    public record Grantee(int shard, int node, ClockEcho echo, long shareWatts) {}
+
+    private record Aim(long epoch, long watts, long dueMillis) {}
+
+    private final Planner own;
+    private final long processId;
+    private final ShardTable table;
+    private final Sharing sharing;
+    private PoolSettings settings = PoolSettings.getDefaultInstance();
+    private Aim aim = new Aim(0, 0, 0);
+    private Aim ownAim = aim;
+    private Plan ownPlan = NOTHING;
+    private List<Grantee> grantees = List.of();
+    private long plannedMillis;
+
+    public PoolPlanner(Planner own, long processId) {
+        this.own = own;
+        this.processId = processId;
+        table = new ShardTable(processId);
+        sharing = new Sharing(table);
+    }
+
+    public ShardTable shards() {
+        return table;
+    }
+
+    public List<Grantee> grantees() {
+        return grantees;
+    }
+
+    private boolean alone() {
+        return table.steering().isEmpty();
+    }
+
+    public void enrol(PoolSettings next, List<Unit> changed, long nowMillis) {
+        settings = next;
+        table.list(next, nowMillis);
+        own.enrol(next, changed);
+    }
+
+    public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
+        table.granted(setpoints.getSharesList(), nowMillis);
+        own.commanded(stamp, setpoints, nowMillis);
+    }
+
+    public void commandsMissed(long nowMillis) {
+        table.grantsMissed(nowMillis);
+        own.commandsMissed(nowMillis);
+    }
+
+    public void aim(long epoch, long targetWatts, long dueMillis) {
+        aim = new Aim(epoch, targetWatts, dueMillis);
+        if (alone()) {
+            own.aim(epoch, targetWatts, dueMillis);
+        }
+    }
+
+    public Plan plan(long nowMillis) {
+        if (alone()) {
+            return own.plan(nowMillis);
+        }
+        hearOwnLog(false, nowMillis);
+        sharing.drawUp(aim.epoch(), aim.watts(), nowMillis);
+        return combined(steerOwnUnits(true, nowMillis), nowMillis);
+    }
+
+    public Optional<Plan> revise(long nowMillis) {
+        if (alone()) {
+            return own.revise(nowMillis);
+        }
+        hearOwnLog(false, nowMillis);
+        boolean changed = sharing.review(aim.epoch(), aim.watts(), bandWatts(), nowMillis);
+        Optional<Setpoints> commands = steerOwnUnits(false, nowMillis);
+        return changed || commands.isPresent() || nowMillis >= plannedMillis + RENEW_AFTER_MILLIS
+                ? Optional.of(combined(commands, nowMillis))
+                : Optional.empty();
+    }
+
+    private Optional<Setpoints> steerOwnUnits(boolean inFull, long nowMillis) {
+        Optional<Aim> share = table.ownLog().map(view -> new Aim(aim.epoch(), sharing.wattsOf(view), aim.dueMillis()));
+        if (share.isEmpty()) {
+            ownPlan = NOTHING;
+            return Optional.empty();
+        }
+        boolean newAim = !share.get().equals(ownAim);
+        if (newAim) {
+            ownAim = share.get();
+            own.aim(ownAim.epoch(), ownAim.watts(), ownAim.dueMillis());
+        }
+        Optional<Plan> plan = inFull || newAim ? Optional.of(own.plan(nowMillis)) : own.revise(nowMillis);
+        ownPlan = plan.orElse(ownPlan);
+        return plan.map(Plan::setpoints);
+    }
+
+    /** The shards have yet to split their shares, so what is allocated is what each of them is expected to place. */
+    private Plan combined(Optional<Setpoints> commands, long nowMillis) {
+        var setpoints = commands.orElse(Setpoints.getDefaultInstance()).toBuilder();
+        var addressed = new ArrayList<Grantee>();
+        long allocatedWatts = ownPlan.allocatedWatts();
+        long heldWatts = ownPlan.heldWatts();
+        for (ShardView view : table.steering()) {
+            long shareWatts = sharing.wattsOf(view);
+            if (table.isLost(view, nowMillis)) {
+                heldWatts += shareWatts;
+            } else if (view.number != Shards.NONE && view.takesPartIn(aim.epoch())) {
+                long placedWatts = view.placeable(shareWatts) - view.sums().getHeldW();
+                setpoints.addShares(Share.newBuilder()
+                        .setShard(view.number)
+                        .setWatts(shareWatts)
+                        .setAllocatedW(placedWatts));
+                addressed.add(new Grantee(view.number, view.leader(), view.echo(), shareWatts));
+                allocatedWatts += placedWatts;
+                heldWatts += view.sums().getHeldW();
+            }
+        }
+        grantees = addressed;
+        plannedMillis = nowMillis;
+        long restWatts = aim.watts() - allocatedWatts - heldWatts;
+        return new Plan(
+                setpoints.setFenceMs(table.grantMillis()).build(),
+                allocatedWatts,
+                heldWatts,
+                Math.abs(restWatts) < bandWatts() / 2 ? 0 : restWatts);
+    }
+
+    private double bandWatts() {
+        return Pools.bandWatts(settings, aim.watts());
+    }
+
+    public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
+        if (alone()) {
+            return own.outlook(epoch, nowMillis, lastCall);
+        }
+        hearOwnLog(true, nowMillis);
+        return explained(lastCall ? UNPROVED : new Outlook.Open(), nowMillis);
+    }
+
+    public Standing standing(long nowMillis) {
+        if (alone()) {
+            return own.standing(nowMillis);
+        }
+        hearOwnLog(true, nowMillis);
+        Standing standing = new Standing(Standing.NEVER, UNPROVED);
+        return new Standing(standing.insideMillis(), explained(standing.otherwise(), nowMillis));
+    }
+
+    /** A lost shard is the cause to name, since nothing is known of its units. */
+    private Outlook explained(Outlook outlook, long nowMillis) {
+        long lost = table.lostShards(nowMillis);
+        String cause = "%d of the pool's %d shards are out of reach"
+                .formatted(lost, table.steering().size());
+        return switch (outlook) {
+            case Outlook.Shortfall lack when lost > 0 -> new Outlook.Shortfall(lack.missingWatts(), cause);
+            case Outlook.Unconfirmed doubt when lost > 0 -> new Outlook.Unconfirmed(doubt.doubtfulWatts(), cause);
+            default -> outlook;
+        };
+    }
+
+    public Figures figures(long nowMillis) {
+        if (alone()) {
+            return own.figures(nowMillis);
+        }
+        var statuses = new ArrayList<ShardStatus>(table.statuses(nowMillis));
+        table.ownLog()
+                .ifPresent(_ -> statuses.add(Statuses.of(own.figures(nowMillis)).build()));
+        return Statuses.sum(statuses, aim.watts());
+    }
+
+    private void hearOwnLog(boolean proving, long nowMillis) {
+        table.ownLog().ifPresent(view -> {
+            var clock = ClockEcho.newBuilder().setProcessId(processId).setClockMs(nowMillis);
+            var news = ShardNews.newBuilder()
+                    .setClock(clock)
+                    .setEcho(clock)
+                    .setSums(Aggregates.of(own, proving, nowMillis));
+            view.heard(0, news.build(), processId, nowMillis);
+        });
+    }
+}

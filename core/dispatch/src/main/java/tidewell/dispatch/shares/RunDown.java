@@ -1,0 +1,75 @@
+package tidewell.dispatch.shares;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tidewell.protocol.log.Setpoints;
+
+/** How a shard's setpoints will run out if it sends no more. The coordinator covers for a lost shard by this. */
+public final class RunDown {
+    static final int STEP_MILLIS = 250;
+
+    /** More than the longest hold. */
+    private static final int STEPS = 64;
+
+    /** The setpoints that end within each step, in a ring. */
+    private final long[] endingWatts = new long[STEPS];
+
+    private int[] wattsBySlot = {};
+    private long[] endStepBySlot = {};
+    private long step = Long.MIN_VALUE / 2;
+
+    public void commanded(Setpoints setpoints, long nowMillis) {
+        advanceTo(nowMillis);
+        for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+            int slot = setpoints.getSlots(i);
+            if (slot >= wattsBySlot.length) {
+                wattsBySlot = Arrays.copyOf(wattsBySlot, 2 * slot + 1);
+                endStepBySlot = Arrays.copyOf(endStepBySlot, wattsBySlot.length);
+            }
+            if (endStepBySlot[slot] >= step) {
+                endingWatts[index(endStepBySlot[slot])] -= wattsBySlot[slot];
+            }
+            wattsBySlot[slot] = setpoints.getWatts(i);
+            endStepBySlot[slot] = Math.floorDiv(nowMillis + setpoints.getHoldMs(i), STEP_MILLIS);
+            endingWatts[index(endStepBySlot[slot])] += wattsBySlot[slot];
+        }
+    }
+
+    /** What is in force now and at each later step, until nothing is. */
+    public List<Long> watts(long nowMillis) {
+        advanceTo(nowMillis);
+        var watts = new ArrayList<Long>();
+        long sumWatts = 0;
+        for (int ahead = STEPS - 1; ahead >= 0; ahead--) {
+            sumWatts += endingWatts[index(step + ahead)];
+            if (sumWatts != 0 || !watts.isEmpty()) {
+                watts.add(sumWatts);
+            }
+        }
+        return watts.reversed();
+    }
+
+    /** Reads such a list some time after it was made. */
+    static double wattsAfter(List<Long> watts, long millis) {
+        double steps = Math.max(0, millis) / (double) STEP_MILLIS;
+        if (steps >= watts.size()) {
+            return 0;
+        }
+        int before = (int) steps;
+        long nextWatts = before + 1 < watts.size() ? watts.get(before + 1) : 0;
+        return watts.get(before) + (steps - before) * (nextWatts - watts.get(before));
+    }
+
+    private void advanceTo(long nowMillis) {
+        long present = Math.floorDiv(nowMillis, STEP_MILLIS);
+        for (long past = Math.max(step, present - STEPS); past < present; past++) {
+            endingWatts[index(past)] = 0;
+        }
+        step = Math.max(step, present);
+    }
+
+    private static int index(long step) {
+        return Math.floorMod(step, STEPS);
+    }
+}

@@ -1,0 +1,142 @@
+package tidewell.dispatch.shares;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tidewell.dispatch.wire.ShardNews;
+import tidewell.dispatch.wire.ShardStatus;
+import tidewell.planner.Aggregate;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
+import tidewell.protocol.log.Share;
+
+/** All of a pool's shards, as one of its replicas knows them, and their sums. Every replica keeps one informed. */
+public final class ShardTable {
+    /** A shard's leader must stop within this time of losing its pool's majority. */
+    public static final int LONGEST_GRANT_MILLIS = 3_000;
+
+    private final long processId;
+    private final Map<Integer, ShardView> views = new TreeMap<>();
+    private PoolSettings settings = PoolSettings.getDefaultInstance();
+    private List<ShardView> steering = List.of();
+
+    public ShardTable(long processId) {
+        this.processId = processId;
+    }
+
+    /** The list comes from the log, so no coordinator can overlook a shard that an earlier one has given a share. */
+    void list(PoolSettings next, long nowMillis) {
+        settings = next;
+        List<Shard> shards = next.getShardsList();
+        List<Integer> owning = shards.stream()
+                .filter(shard -> shard.getStage() == Shard.Stage.OWNING)
+                .map(Shard::getNumber)
+                .toList();
+        shards.forEach(shard -> views.computeIfAbsent(shard.getNumber(), number -> new ShardView(number, nowMillis)));
+        steering = owning.isEmpty()
+                ? List.of()
+                : Stream.concat(Stream.of(Shards.NONE), owning.stream())
+                        .filter(number -> hasUnitsLeft(number, shards))
+                        .map(number -> views.computeIfAbsent(number, _ -> new ShardView(number, nowMillis)))
+                        .toList();
+    }
+
+    private static boolean hasUnitsLeft(int number, List<Shard> shards) {
+        var children =
+                shards.stream().filter(shard -> shard.getParent() == number).toList();
+        return children.isEmpty() || children.stream().anyMatch(child -> child.getStage() != Shard.Stage.OWNING);
+    }
+
+    /** The logs that own units, the pool's own among them while it hands them over. Empty for a pool with one log. */
+    List<ShardView> steering() {
+        return steering;
+    }
+
+    Optional<ShardView> ownLog() {
+        return steering.stream()
+                .limit(1)
+                .filter(view -> view.number == Shards.NONE)
+                .findAny();
+    }
+
+    public void heard(int node, ShardNews news, long nowMillis) {
+        ShardView view = views.get(news.getShard());
+        if (view != null) {
+            view.heard(node, news, processId, nowMillis);
+        }
+    }
+
+    /** The window that the slowest shard's links need. */
+    int grantMillis() {
+        int wantedMillis = steering.stream()
+                .mapToInt(view -> view.sums().getWantedFenceMs())
+                .max()
+                .orElse(0);
+        return Math.min(LONGEST_GRANT_MILLIS, Math.max(settings.getFenceMs(), wantedMillis));
+    }
+
+    /** A silent shard may go on steering until its grant has run out, so only then may others take its share. */
+    boolean isLost(ShardView view, long nowMillis) {
+        return view.silentMillis(nowMillis) > grantMillis();
+    }
+
+    void granted(List<Share> shares, long nowMillis) {
+        shares.forEach(
+                share -> Optional.ofNullable(views.get(share.getShard())).ifPresent(view -> view.granted(nowMillis)));
+    }
+
+    /** Revisions were committed whose shares are not known here. */
+    void grantsMissed(long nowMillis) {
+        views.values().forEach(view -> view.granted(nowMillis));
+    }
+
+    /** The sum of a shard's revision 0 of the epoch. Empty until it is known to be committed. */
+    public OptionalLong allocatedAtStart(int shard, long epoch) {
+        ShardView view = views.get(shard);
+        return view == null ? OptionalLong.empty() : view.allocatedAtStart(epoch);
+    }
+
+    Aggregate aggregate(long nowMillis) {
+        return steering.stream()
+                .map(view -> isLost(view, nowMillis) ? view.runningDown(nowMillis) : view.aggregate(nowMillis))
+                .reduce(Aggregates::sum)
+                .orElseThrow();
+    }
+
+    long lostShards(long nowMillis) {
+        return steering.stream().filter(view -> isLost(view, nowMillis)).count();
+    }
+
+    /** Those of the shards with logs of their own. */
+    List<ShardStatus> statuses(long nowMillis) {
+        var statuses = new ArrayList<ShardStatus>();
+        for (ShardView view : steering) {
+            view.status()
+                    .map(last -> isLost(view, nowMillis) ? Statuses.lost(last, view.runDownWatts(nowMillis)) : last)
+                    .ifPresent(statuses::add);
+        }
+        return statuses;
+    }
+
+    /** The version of the pool's definition that every one of its logs has, given that of its own. */
+    public long enrolmentVersion(long ownVersion) {
+        return listed().mapToLong(view ->
+                        view.status().map(ShardStatus::getEnrolmentVersion).orElse(0L))
+                .reduce(ownVersion, Math::min);
+    }
+
+    public int unstoredUnits() {
+        return listed().flatMap(view -> view.status().stream())
+                .mapToInt(ShardStatus::getUnstoredUnits)
+                .sum();
+    }
+
+    private Stream<ShardView> listed() {
+        return steering.stream().filter(view -> view.number != Shards.NONE);
+    }
+}

@@ -1,0 +1,158 @@
+package tidewell.dispatch.shares;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import tidewell.dispatch.PeerClock;
+import tidewell.dispatch.wire.ShardNews;
+import tidewell.dispatch.wire.ShardStatus;
+import tidewell.dispatch.wire.Sums;
+import tidewell.planner.Aggregate;
+import tidewell.protocol.log.ClockEcho;
+
+/** One shard, as one of its pool's replicas knows it from the news of its leaders. */
+final class ShardView {
+    private static final int MAX_STARTS = 16;
+
+    /** Shards are alike, so weights differ mostly by noise. Each change of them moves units for nothing. */
+    private static final double WEIGHT_MEMORY_MILLIS = 10_000;
+
+    /** A change of this share is no noise. */
+    private static final double WEIGHT_JUMP = 0.2;
+
+    private static final long NEVER = -PeerClock.UNBOUNDED_MILLIS;
+
+    final int number;
+
+    /** The sum of each of its revisions 0, by epoch. */
+    private final NavigableMap<Long, Long> starts = new TreeMap<>();
+
+    private PeerClock clock = new PeerClock();
+    private ShardNews newest = ShardNews.getDefaultInstance();
+    private int leader;
+    private long heardMillis = NEVER;
+    private Sums sums = Sums.getDefaultInstance();
+    private long summedMillis = NEVER;
+    private Optional<ShardStatus> status = Optional.empty();
+    private double upWeight;
+    private double downWeight;
+
+    ShardView(int number, long nowMillis) {
+        this.number = number;
+    }
+
+    /** @param processId this replica's */
+    void heard(int node, ShardNews news, long processId, long nowMillis) {
+        news.getStartsList().forEach(start -> starts.put(start.getEpoch(), start.getAllocatedW()));
+        while (starts.size() > MAX_STARTS) {
+            starts.pollFirstEntry();
+        }
+        long sentMillis = news.getClock().getClockMs();
+        boolean sameLeader = news.getClock().getProcessId() == newest.getClock().getProcessId();
+        if (news.getTerm() < newest.getTerm()
+                || (sameLeader && sentMillis < newest.getClock().getClockMs())) {
+            return;
+        }
+        if (!sameLeader) {
+            clock = new PeerClock();
+            sums = sums.toBuilder().clearProof().build();
+        }
+        clock.theirsCameFirst(sentMillis, nowMillis);
+        if (news.getEcho().getProcessId() == processId) {
+            clock.oursCameFirst(news.getEcho().getClockMs(), sentMillis - news.getEchoHeldMs());
+        }
+        newest = news;
+        leader = node;
+        // News that was held up shows only that the shard was well when it was sent.
+        heardMillis = clock.latestMillis(sentMillis);
+        if (news.hasSums()) {
+            take(news.getSums());
+        }
+        if (news.hasStatus()) {
+            status = Optional.of(news.getStatus());
+        }
+    }
+
+    private void take(Sums next) {
+        double share = Math.clamp((heardMillis - summedMillis) / WEIGHT_MEMORY_MILLIS, 0, 1);
+        upWeight = follow(upWeight, next.getUp().getLastingW(), share);
+        downWeight = follow(downWeight, next.getDown().getLastingW(), share);
+        sums = next;
+        summedMillis = heardMillis;
+    }
+
+    private static double follow(double weight, long watts, double share) {
+        return Math.abs(watts - weight) > WEIGHT_JUMP * weight ? watts : weight + share * (watts - weight);
+    }
+
+    int leader() {
+        return leader;
+    }
+
+    ClockEcho echo() {
+        return newest.getClock();
+    }
+
+    long silentMillis(long nowMillis) {
+        return nowMillis - heardMillis;
+    }
+
+    boolean takesPartIn(long epoch) {
+        return epoch > newest.getAfterEpoch();
+    }
+
+    OptionalLong allocatedAtStart(long epoch) {
+        Long watts = starts.get(epoch);
+        return watts == null ? OptionalLong.empty() : OptionalLong.of(watts);
+    }
+
+    Sums sums() {
+        return sums;
+    }
+
+    Optional<ShardStatus> status() {
+        return status;
+    }
+
+    private Sums.Side side(int sign) {
+        return sign < 0 ? sums.getDown() : sums.getUp();
+    }
+
+    ShareSplit.Offer offer(int sign) {
+        return new ShareSplit.Offer(
+                number, sign < 0 ? downWeight : upWeight, Math.max(0, side(sign).getAvailableW()));
+    }
+
+    /** What its units will still deliver then, if it has sent nothing since its last news. */
+    long runDownWatts(long atMillis) {
+        return Math.round(RunDown.wattsAfter(sums.getRunDownWList(), atMillis - summedMillis));
+    }
+
+    /** As much of a share as its units can give. */
+    long placeable(long shareWatts) {
+        return Math.clamp(shareWatts, -Math.max(0, side(-1).getAvailableW()), Math.max(0, side(1).getAvailableW()));
+    }
+
+    void granted(long nowMillis) {}
+
+    Aggregate aggregate(long nowMillis) {
+        return Aggregates.read(sums, nowMillis - summedMillis);
+    }
+
+    /** What is left of a shard that is lost. */
+    Aggregate runningDown(long nowMillis) {
+        long heldWatts = runDownWatts(nowMillis);
+        List<Long> forecast = LongStream.range(0, sums.getForecastWCount())
+                .mapToObj(step -> runDownWatts(nowMillis + step * Aggregate.FORECAST_STEP_MILLIS))
+                .toList();
+        return new Aggregate(
+                new Aggregate.Side(0, 0, Math.max(0, heldWatts)),
+                new Aggregate.Side(0, 0, Math.max(0, -heldWatts)),
+                heldWatts,
+                forecast,
+                0);
+    }
+}

@@ -1,0 +1,119 @@
+package tidewell.dispatch.shares;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import tidewell.dispatch.wire.ShardStatus;
+import tidewell.planner.Figures;
+
+/** A shard's figures on their way to its pool, and the pool's figures as their sum. */
+public final class Statuses {
+    private Statuses() {}
+
+    public static ShardStatus.Builder of(Figures figures) {
+        var status = ShardStatus.newBuilder()
+                .setDeliveredW(figures.deliveredWatts())
+                .setBaselineW(figures.baselineWatts())
+                .setHeldW(figures.heldWatts())
+                .setUp(of(figures.up()))
+                .setDown(of(figures.down()));
+        figures.makers()
+                .forEach(maker -> status.addMakersBuilder()
+                        .setName(maker.name())
+                        .setAnswering(maker.answering())
+                        .setSilent(maker.silent())
+                        .setSetAside(maker.setAside()));
+        figures.suspects()
+                .forEach(suspect -> status.addSuspectsBuilder()
+                        .setUnit(suspect.unit())
+                        .setTrouble(suspect.trouble().name()));
+        return status;
+    }
+
+    private static ShardStatus.Direction.Builder of(Figures.Direction way) {
+        return ShardStatus.Direction.newBuilder()
+                .setUsableW(way.usableWatts())
+                .setFirmW(way.firmWatts())
+                .setLastingW(way.lastingWatts())
+                .setInTimeW(way.inTimeWatts())
+                .setEnergyWh(way.energyWattHours())
+                .setSellableQuarterHourW(way.sellableQuarterHourWatts())
+                .setSellableFourHoursW(way.sellableFourHoursWatts());
+    }
+
+    /** What is left to say of a shard that is out of reach: its units count as silent. */
+    static ShardStatus lost(ShardStatus last, long heldWatts) {
+        var lost = ShardStatus.newBuilder().setHeldW(heldWatts);
+        last.getMakersList()
+                .forEach(maker -> lost.addMakersBuilder()
+                        .setName(maker.getName())
+                        .setSilent(maker.getAnswering() + maker.getSilent()));
+        return lost.build();
+    }
+
+    static Figures sum(List<ShardStatus> shards, long targetWatts) {
+        var byName = new TreeMap<String, Figures.Maker>();
+        shards.stream()
+                .flatMap(shard -> shard.getMakersList().stream())
+                .forEach(maker -> byName.merge(
+                        maker.getName(),
+                        new Figures.Maker(
+                                maker.getName(), maker.getAnswering(), maker.getSilent(), maker.getSetAside()),
+                        Statuses::plus));
+        List<Figures.Maker> makers = List.copyOf(byName.values());
+        int answering = makers.stream().mapToInt(Figures.Maker::answering).sum();
+        return new Figures(
+                answering + makers.stream().mapToInt(Figures.Maker::silent).sum(),
+                answering,
+                total(shards, ShardStatus::getDeliveredW),
+                total(shards, ShardStatus::getBaselineW),
+                total(shards, ShardStatus::getHeldW),
+                sum(shards, ShardStatus::getUp, Math.max(0, targetWatts)),
+                sum(shards, ShardStatus::getDown, Math.max(0, -targetWatts)),
+                makers,
+                shards.stream()
+                        .flatMap(shard -> shard.getSuspectsList().stream())
+                        .flatMap(Statuses::suspect)
+                        .limit(Figures.MAX_SUSPECTS)
+                        .toList());
+    }
+
+    private static Figures.Maker plus(Figures.Maker one, Figures.Maker other) {
+        return new Figures.Maker(
+                one.name(),
+                one.answering() + other.answering(),
+                one.silent() + other.silent(),
+                one.setAside() + other.setAside());
+    }
+
+    /** Each shard allows for the loss of its own worst maker, so the sum errs on the safe side. */
+    private static Figures.Direction sum(
+            List<ShardStatus> shards, Function<ShardStatus, ShardStatus.Direction> way, long usedWatts) {
+        List<ShardStatus.Direction> parts = shards.stream().map(way).toList();
+        long usableWatts = total(parts, ShardStatus.Direction::getUsableW);
+        long firmWatts = total(parts, ShardStatus.Direction::getFirmW);
+        return new Figures.Direction(
+                usableWatts,
+                firmWatts,
+                Math.max(0, usableWatts - usedWatts),
+                total(parts, ShardStatus.Direction::getLastingW),
+                total(parts, ShardStatus.Direction::getInTimeW),
+                total(parts, ShardStatus.Direction::getEnergyWh),
+                total(parts, ShardStatus.Direction::getSellableQuarterHourW),
+                total(parts, ShardStatus.Direction::getSellableFourHoursW));
+    }
+
+    /** Leaves out a trouble that only a later release knows. */
+    private static Stream<Figures.Suspect> suspect(ShardStatus.Suspect suspect) {
+        return Arrays.stream(Figures.Trouble.values())
+                .filter(trouble -> trouble.name().equals(suspect.getTrouble()))
+                .map(trouble -> new Figures.Suspect(suspect.getUnit(), trouble));
+    }
+
+    private static <T> long total(List<T> parts, ToLongFunction<T> figure) {
+        return parts.stream().mapToLong(figure).sum();
+    }
+}

@@ -1,0 +1,118 @@
+package tidewell.node.pool;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tidewell.catalog.Placement;
+import tidewell.node.peer.Calls;
+import tidewell.node.pool.UnitIndex.Listing;
+import tidewell.protocol.Background;
+import tidewell.protocol.Shards;
+
+/**
+ * Finds the slots of units whose shards are on other nodes. No node lists a whole pool, so the names of many Hellos are
+ * gathered, and put to one replica of every shard. What does not fit is left out, and its client asks again.
+ */
+final class SlotFinder {
+    private static final int MAX_NAMES_A_ROUND = 2_048;
+    private static final long GATHERING_MILLIS = 100;
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    /** @param complete every shard has answered, so a name that is not listed is not enrolled */
+    record Found(Map<String, Listing> listings, boolean complete) {}
+
+    private record Question(String pool, List<String> names) {}
+
+    /** @param shards those of which the node has the whole roster */
+    private record Reply(List<Listing> listings, List<Integer> shards) {}
+
+    private record Round(List<String> names, List<Consumer<Found>> askers) {}
+
+    private static final Calls.Kind<Question, Reply> FIND = new Calls.Kind<>("slots", Question.class, Reply.class);
+
+    private final Calls calls;
+    private final Function<String, List<Placement>> shardsOf;
+    private final Map<String, Round> gathering = new HashMap<>();
+
+    SlotFinder(HostedPools pools, Calls calls, Function<String, List<Placement>> shardsOf) {
+        this.calls = calls;
+        this.shardsOf = shardsOf;
+        calls.answer(FIND, question -> {
+            // Readiness is read first, so that it vouches for no more than the listings hold.
+            List<Integer> shards = pools.shardsWithWholeRosters(question.pool());
+            UnitIndex index = pools.index(question.pool());
+            var listings = question.names().stream().flatMap(name -> index.find(name).stream());
+            return CompletableFuture.completedFuture(new Reply(listings.toList(), shards));
+        });
+    }
+
+    /** The asker is called on another thread, or never. */
+    synchronized void find(String pool, List<String> names, Consumer<Found> asker) {
+        // One cloud's names must not crowd out the units that can ask only for themselves.
+        if (names.size() > MAX_NAMES_A_ROUND / 2) {
+            return;
+        }
+        Round round = gathering.computeIfAbsent(pool, _ -> {
+            CompletableFuture.delayedExecutor(GATHERING_MILLIS, TimeUnit.MILLISECONDS)
+                    .execute(Background.task("finding slots", () -> ask(pool)));
+            return new Round(new ArrayList<>(), new ArrayList<>());
+        });
+        if (round.names().size() + names.size() <= MAX_NAMES_A_ROUND) {
+            round.names().addAll(names);
+            round.askers().add(asker);
+        }
+    }
+
+    private synchronized Round close(String pool) {
+        return Objects.requireNonNull(gathering.remove(pool));
+    }
+
+    private void ask(String pool) {
+        Round round = close(pool);
+        List<Placement> shards = shardsOf.apply(pool);
+        var replies = nodesCovering(shards).stream()
+                .map(node -> calls.ask(node, FIND, new Question(pool, round.names()), PATIENCE)
+                        .exceptionally(_ -> new Reply(List.of(), List.of())))
+                .toList();
+        Background.watch(
+                "finding slots",
+                CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                        .thenRun(() -> {
+                            Found found = merge(
+                                    replies.stream()
+                                            .map(CompletableFuture::join)
+                                            .toList(),
+                                    shards);
+                            round.askers().forEach(asker -> asker.accept(found));
+                        }));
+    }
+
+    private Set<Integer> nodesCovering(List<Placement> shards) {
+        var nodes = new HashSet<Integer>();
+        for (Placement shard : shards) {
+            if (shard.replicas().stream().noneMatch(nodes::contains)) {
+                nodes.add(calls.nearestFirst(shard.replicas()).getFirst());
+            }
+        }
+        return nodes;
+    }
+
+    private static Found merge(List<Reply> replies, List<Placement> shards) {
+        var listings = new HashMap<String, Listing>();
+        var answered = new HashSet<Integer>();
+        for (Reply reply : replies) {
+            reply.listings().forEach(listing -> listings.merge(listing.name(), listing, Listing::orNewer));
+            answered.addAll(reply.shards());
+        }
+        return new Found(listings, shards.stream().allMatch(shard -> answered.contains(Shards.numberOf(shard.pool()))));
+    }
+}
