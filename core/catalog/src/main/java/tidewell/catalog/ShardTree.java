@@ -51,6 +51,8 @@ record ShardTree(PoolRow pool) {
                 .setSoldW(Math.max(1, pool.getSettings().getSoldW() / shard.getModulus()))
                 .clearShards()
                 .clearSchedule()
+                .clearLimitToAward()
+                .clearSchedule()
                 .setShard(shard)
                 .build();
     }
