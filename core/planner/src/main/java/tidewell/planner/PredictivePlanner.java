@@ -15,7 +15,6 @@ import tidewell.planner.estimate.SuddenLoss;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
 import tidewell.planner.proof.Prover;
-import tidewell.planner.proof.Verdict;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
@@ -57,6 +56,7 @@ final class PredictivePlanner implements Planner {
     private final CommandDelays delays = new CommandDelays();
     private final UnitTable table = new UnitTable(units, makers);
     private final Prover prover = new Prover(units);
+    private final Verdicts verdicts = new Verdicts(targets);
     private final SuddenLoss suddenLoss = new SuddenLoss();
     private final Trajectory trajectory = new Trajectory();
     private final Response.Prediction prediction = new Response.Prediction();
@@ -218,7 +218,7 @@ final class PredictivePlanner implements Planner {
     @Override
     public Aggregate aggregate(long nowMillis) {
         survey(seconds(nowMillis), OUTLOOK_SURVEY_SECONDS);
-        return survey.aggregate(delays.wantedFenceMillis());
+        return sums();
     }
 
     private void lead(double nowSeconds) {
@@ -228,15 +228,28 @@ final class PredictivePlanner implements Planner {
 
     @Override
     public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
-        Optional<Targets.Target> target = targets.find(epoch);
-        if (target.isEmpty()) {
-            return lastCall ? new Outlook.Unconfirmed(0, "this node has not followed the target") : new Outlook.Open();
-        }
         double nowSeconds = seconds(nowMillis);
         survey(nowSeconds, lastCall ? Math.min(survey.gapSeconds(), OUTLOOK_SURVEY_SECONDS) : OUTLOOK_SURVEY_SECONDS);
-        boolean provable = lastCall || nowSeconds > target.get().dueSeconds + PROVABLE_SECONDS;
+        boolean provable = lastCall
+                || targets.find(epoch)
+                        .filter(target -> nowSeconds > target.dueSeconds + PROVABLE_SECONDS)
+                        .isPresent();
         double oldestSeconds = lastCall ? 0 : Math.max(OUTLOOK_PROOF_SECONDS, survey.gapSeconds());
-        return Verdict.of(target.get(), survey, provable ? proof(nowSeconds, oldestSeconds) : Proof.NONE, lastCall);
+        Proof proof = provable ? proof(nowSeconds, oldestSeconds) : Proof.NONE;
+        return verdicts.outlook(epoch, surveyMillis(), lastCall, proof, sums(), absent());
+    }
+
+    private long surveyMillis() {
+        return Math.round(survey.nowSeconds() * 1e3);
+    }
+
+    private Aggregate sums() {
+        return survey.aggregate(delays.wantedFenceMillis());
+    }
+
+    private Verdicts.Absent absent() {
+        return new Verdicts.Absent(
+                survey.absentees.all.count(), survey.absentees.usableWatts(1), survey.absentees.usableWatts(-1));
     }
 
     @Override
@@ -262,16 +275,13 @@ final class PredictivePlanner implements Planner {
 
     @Override
     public Standing standing(long nowMillis) {
-        if (targets.isEmpty()) {
-            return new Standing(Standing.NEVER, new Outlook.Unconfirmed(0, "this node has not followed the target"));
-        }
         double nowSeconds = seconds(nowMillis);
         survey(nowSeconds, OUTLOOK_SURVEY_SECONDS);
         Proof proof = proof(nowSeconds, Math.max(OUTLOOK_PROOF_SECONDS, survey.gapSeconds()));
-        double insideSeconds = Verdict.insideSeconds(targets, proof, nowSeconds);
-        return new Standing(
-                Double.isFinite(insideSeconds) ? originMillis + (long) (insideSeconds * 1e3) : Standing.NEVER,
-                Verdict.ofLapse(targets, survey));
+        Standing standing = verdicts.standing(surveyMillis(), proof, sums(), absent());
+        return standing.insideMillis() == Standing.NEVER
+                ? standing
+                : new Standing(originMillis + standing.insideMillis(), standing.otherwise());
     }
 
     @Override

@@ -78,7 +78,7 @@ public final class Proof {
         return leastWatts.length;
     }
 
-    private long endMillis() {
+    long endMillis() {
         return startMillis + (ticks() - 1L) * TICK_MILLIS;
     }
 

@@ -5,7 +5,7 @@
  * <ul>
  *   <li>{@code estimate} follows one unit at a time.
  *   <li>{@code control} sums the units, steers the sum, and splits each move.
- *   <li>{@code proof} keeps what the meters prove, and judges targets by it.
+ *   <li>{@code proof} keeps what the meters prove, as sums that shards can add.
  * </ul>
  */
 package tidewell.planner;

@@ -22,8 +22,8 @@ public final class Delivery {
     /** An inverter that rings, or whose cycle has just passed, is off its course by up to this share of its last move. */
     private static final double SWING_SHARE = 0.35;
 
-    /** Ringing dies away in about so many of the unit's time constants. */
-    private static final double RINGING_TAUS = 4;
+    /** Ringing dies away in about so many times the unit's lag. */
+    private static final double RINGING_LAGS = 3;
 
     private final TrackedUnit unit;
 
@@ -142,7 +142,8 @@ public final class Delivery {
     }
 
     private void fadeSwing(double seconds) {
-        swingWatts *= (float) Decay.after(seconds / (0.5 + RINGING_TAUS * unit.response.tauSeconds()));
+        swingWatts *= (float)
+                Decay.after(seconds / (RINGING_LAGS * (unit.response.deadSeconds() + unit.response.tauSeconds())));
     }
 
     /** Leaves the trajectory followed to its end. */

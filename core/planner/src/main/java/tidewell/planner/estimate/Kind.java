@@ -12,16 +12,18 @@ public final class Kind {
 
     private static final int COMMERCIAL_WATTS = 25_000;
     private static final int LAG_CLASS_MILLIS = 600;
+    private static final int MOST_SPARE_RETESTS = 32;
     private static final double SMOOTHING = 0.02;
 
     /** Its place among the maker's kinds. */
     public final int number;
 
     final ResponsePrior response = new ResponsePrior();
-    final Threshold minWatts = new Threshold(Stalls.MOST_MIN_WATTS);
-    final Threshold restSeconds = new Threshold(Stalls.LONGEST_PAUSE_SECONDS);
-    final Threshold wakeSeconds = new Threshold(Stalls.LONGEST_PAUSE_SECONDS);
+    final Threshold minWatts = new Threshold(Stalls.MOST_MIN_WATTS, Stalls::likelyMinWatts);
+    final Threshold restSeconds = new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds);
+    final Threshold wakeSeconds = new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds);
 
+    private int spareRetests;
     private double spanSeconds;
     private double roundingVariance;
 
@@ -44,6 +46,18 @@ public final class Kind {
     /** The time over which its meters usually average. */
     double spanSeconds() {
         return spanSeconds;
+    }
+
+    /** A unit has passed its ceiling in a retest. Whatever held it back may have let go of others too. */
+    void retestPassed() {
+        spareRetests = Math.min(spareRetests + 2, MOST_SPARE_RETESTS);
+    }
+
+    /** Says whether a unit may be retested before its turn. */
+    boolean takeSpareRetest() {
+        boolean spare = spareRetests > 0;
+        spareRetests -= spare ? 1 : 0;
+        return spare;
     }
 
     /** How much its dead time differs from one command to the next. */

@@ -11,7 +11,12 @@ public final class Meter {
     private static final double SHORT_DEVIATIONS = 4.5;
     private static final double WILD_SHARE = 0.1;
     private static final double FIRST_RETEST_SECONDS = 8;
-    private static final double LONGEST_RETEST_SECONDS = 64;
+    private static final double LONGEST_RETEST_SECONDS = 32;
+
+    /** Units that failed together are retested over this many times the wait, so that few fail again at once. */
+    private static final double RETEST_SPREAD = 5;
+
+    private static final double DISTRUSTED_SECONDS = 64;
 
     /** A retest asks for more than the ceiling little by little, so that a unit which still fails costs little. */
     private static final double RETEST_SHARE_PER_SECOND = 0.06;
@@ -34,20 +39,24 @@ public final class Meter {
     private final float nameplateWatts;
 
     /** Spreads the retests of units that failed together. */
-    private final float retestStagger;
+    private final float phase;
+
+    private final Kind kind;
 
     private Health health = Health.SOUND;
     private int wildInARow;
     private double wrongUntilSeconds = Double.NEGATIVE_INFINITY;
     private float upCeilingWatts = NO_CEILING;
     private float downCeilingWatts = NO_CEILING;
+    private double failedSeconds;
     private float retestWatts;
     private float retestAfterSeconds;
     private double retestSeconds = Double.NEGATIVE_INFINITY;
 
-    Meter(double nameplateWatts, double phase) {
+    Meter(double nameplateWatts, double phase, Kind kind) {
+        this.kind = kind;
         this.nameplateWatts = (float) nameplateWatts;
-        retestStagger = (float) (1 + phase);
+        this.phase = (float) phase;
     }
 
     void froze() {
@@ -68,7 +77,7 @@ public final class Meter {
     void readWild(double atSeconds) {
         if (++wildInARow > 1) {
             health = Health.WRONG;
-            wrongUntilSeconds = atSeconds + LONGEST_RETEST_SECONDS * retestStagger;
+            wrongUntilSeconds = atSeconds + DISTRUSTED_SECONDS * (1 + phase);
         }
     }
 
@@ -82,6 +91,9 @@ public final class Meter {
         if (!hasCeiling()) {
             return false;
         }
+        if (atSeconds < retestSeconds && atSeconds > failedSeconds + FIRST_RETEST_SECONDS && kind.takeSpareRetest()) {
+            retestSeconds = atSeconds;
+        }
         double retestShare = Math.clamp((atSeconds - retestSeconds) * RETEST_SHARE_PER_SECOND, 0, MOST_RETEST_SHARE);
         retestWatts = (float) (retestShare * nameplateWatts);
         int sign = watts > 0 ? 1 : -1;
@@ -90,6 +102,9 @@ public final class Meter {
                 Math.min(BREAKTHROUGH_SHARE * nameplateWatts + noiseWatts, (nameplateWatts - shownWatts) / 2);
         if (shownWatts == NO_CEILING || sign * watts < shownWatts + clearWatts) {
             return false;
+        }
+        if (atSeconds > retestSeconds) {
+            kind.retestPassed();
         }
         setCeiling(sign, NO_CEILING);
         return true;
@@ -112,12 +127,13 @@ public final class Meter {
 
     void fellShort(int sign, int watts, double atSeconds) {
         if (atSeconds > retestSeconds) {
-            boolean again = atSeconds < retestSeconds + LONGEST_RETEST_SECONDS;
+            boolean again = atSeconds < retestSeconds + DISTRUSTED_SECONDS;
             retestAfterSeconds =
                     (float) (again ? Math.min(2 * retestAfterSeconds, LONGEST_RETEST_SECONDS) : FIRST_RETEST_SECONDS);
         }
-        retestSeconds = atSeconds + retestAfterSeconds * retestStagger;
+        retestSeconds = atSeconds + retestAfterSeconds * (1 + RETEST_SPREAD * phase);
         retestWatts = 0;
+        failedSeconds = atSeconds;
         setCeiling(sign, sign * watts > SLACK * nameplateWatts ? sign * watts : 0);
     }
 

@@ -52,6 +52,16 @@ final class Stalls {
         wakeSeconds = kind.wakeSeconds.new Bounds();
     }
 
+    /** A guess at a minimum that is known only to be above this. */
+    static double likelyMinWatts(double leastWatts) {
+        return 1.4 * leastWatts + 2 * IDLE_WATTS;
+    }
+
+    /** The same for a pause. The news of it may be 8 s old, and a plan looks 4 s ahead. */
+    static double likelyPauseSeconds(double leastSeconds) {
+        return leastSeconds + Math.min(12, 1 + 4 * leastSeconds);
+    }
+
     /** From a time on the unit is asked for this total power, and it will then have about that. */
     void asked(double toWatts, boolean steered, double fromWatts, double atSeconds, Response response) {
         int sign = Math.abs(toWatts) < Math.max(IDLE_WATTS, steered ? minWatts() : 0) ? 0 : toWatts > 0 ? 1 : -1;

@@ -1,5 +1,7 @@
 package tidewell.planner.estimate;
 
+import java.util.function.DoubleUnaryOperator;
+
 /**
  * Learns a quantity that shows only as "more than this" or "less than that", such as a minimum power or the time to
  * wake. Each unit of a kind has one vote either way, and the kind's value is the one that contradicts the fewest.
@@ -7,21 +9,19 @@ package tidewell.planner.estimate;
 final class Threshold {
     private static final int BINS = 96;
 
-    /** With no bound from above, the value is taken to be this many times the bound from below, and a few bins. */
-    private static final double REACH = 1.4;
-
-    private static final int REACH_BINS = 3;
-
     /** Fewer units than this may have troubles of their own. */
     private static final int QUORUM = 3;
 
     private final double binSize;
+    private final DoubleUnaryOperator reach;
     private final int[] above = new int[BINS];
     private final int[] below = new int[BINS];
     private double value;
     private boolean outdated;
 
-    Threshold(double most) {
+    /** With only a bound from below, the value is taken to be {@code reach} of that. */
+    Threshold(double most, DoubleUnaryOperator reach) {
+        this.reach = reach;
         binSize = most / (BINS - 1);
     }
 
@@ -82,7 +82,7 @@ final class Threshold {
     }
 
     private double between(double least, double most) {
-        return least == 0 ? 0 : Math.min((least + most) / 2, REACH * least + REACH_BINS * binSize);
+        return least == 0 ? 0 : Math.min((least + most) / 2, reach.applyAsDouble(least));
     }
 
     private double value() {

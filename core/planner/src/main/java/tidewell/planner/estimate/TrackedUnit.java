@@ -57,7 +57,7 @@ public final class TrackedUnit {
         commands = new SentCommands(nameplateWatts, Integer.toUnsignedLong(unit.getCommandGapMs()) * 1e-3);
         response = new Response(nameplateWatts, kind);
         charge = new Charge(unit.getDischargeW(), unit.getChargeW(), unit.getCapacityWh());
-        meter = new Meter(nameplateWatts, Stagger.phase(slot));
+        meter = new Meter(nameplateWatts, Stagger.phase(slot), kind);
         delivery = new Delivery(this);
         register = new Register(
                 Math.min(Integer.toUnsignedLong(unit.getMeterLagMs()) * 1e-3, LONGEST_LAG_SECONDS),
