@@ -37,6 +37,8 @@ The synchronous store was not built for comparison: a slow disk has to cost time
 
 ## The timeout
 
+This is the reasoning of 0.3.0. It was [later overturned](election-timing.md).
+
 The first trial's 300 ms failover is of no use. A successor must wait out the fence, 1.5 s from the last allocation that
 it received, so an election that ends sooner gains nothing, and each needless one costs a whole fence wait. The timeout is
 800 ms: as long as fits inside that wait with room for one split vote. Time in which a replica was itself paused does

@@ -20,7 +20,8 @@ We took the last. Spin confirms it for three replicas and three terms (3.6 milli
 without any one step.
 
 **The cost** is real: with one of three nodes down, restarting another stops its pools until the first returns or a
-person vouches for the disk. Losing an accepted target in silence is worse than a stop that names its cause.
+person vouches for the disk. Losing an accepted target in silence is worse than a stop that names its cause. A dead member is
+[now removed](dead-members.md), which leaves that cost only where two go down together.
 
 **One gain** was not planned. Since an old disk is safe, a damaged one needs no logic of its own: recovery cuts the log at
 the first bad checksum, which makes it an old disk. Whether a bad last record was torn or flipped then matters only for
