@@ -48,6 +48,7 @@ The drill now delivers 98.5% at 6,000 units (1ed6040, one run on a shared machin
 | --- | --- | --- |
 | 1 of 200 seeds | A damaged replica does not vote until it has caught up. With two voters nobody could be elected to let it. | It votes when exactly half are damaged, since the other half has every entry. Letting it vote whenever a minority is damaged also passed 5,000 seeds, but changed more than was needed. |
 | a test of restores | A starting replica asked only those who had not answered, so it never learned that the one it waited for had left. | It asks all who run. |
+| asking what the runbook would say | With one removed and then a voter lost for good, nothing could ever be elected, and `vouch` did not help: two good replicas, and a restore. | On that word a stand-in answers for the lost voter until the other is promoted. Doing it unasked looked safe, with the returned replica as the arbiter. It is not: the two could then commit without the third, whose roster a restart on an old disk would believe. |
 | reading the rolling restart | A node said that it was ready while still a learner, and the next one would have been stopped. | It has not caught up until it votes. |
 
 ## A node that stays dead

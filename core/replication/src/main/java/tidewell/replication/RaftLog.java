@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -66,6 +67,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final Lineage lineage;
     private final RollCall rollCall;
     private final Reads reads;
+    private final Deadlock deadlock;
     private final Set<Integer> unreadablePeers = new HashSet<>();
     private Optional<String> damage;
     private List<Integer> wanted = List.of();
@@ -87,6 +89,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         tickDueMillis = time.realMillis();
         roundTrip = new RoundTrip(clock);
         presence = new Presence(time);
+        deadlock = new Deadlock(group.self, presence, time);
         store = new Store(disk, header, found, clock, steps);
         applier = new Applier(machine);
         lineage = new Lineage(group, store, found.lineage());
@@ -156,11 +159,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     /**
      * A person's word that this disk holds all that the replica ever acknowledged. The replica stops waiting for those
-     * who do not answer. If the word is wrong, committed entries may be lost.
+     * who do not answer, also in a {@link Deadlock}. If the word is wrong, committed entries may be lost.
      */
     public void vouch() {
-        LOG.warn("{}: the disk is vouched for, so the replica does not wait for {}", group.name, rollCall.waitingFor());
+        LOG.warn("{}: the disk is vouched for, so the replica does not wait for {}", group.name, waitingFor());
         rollCall.vouch();
+        deadlock.vouch();
     }
 
     /**
@@ -181,13 +185,21 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         Phase phase = rollCall.engine() == null ? Phase.ASKING : caughtUp() ? Phase.CURRENT : Phase.CATCHING_UP;
         return new ReplicaStatus(
                 phase,
-                rollCall.mustAsk() && leader() == NOBODY ? rollCall.waitingFor() : List.of(),
+                waitingFor(),
                 store.problem().or(lineage::conflict).or(() -> damage),
                 term(),
                 leader(),
                 voters(),
                 rollCall.standing().getLastIndex(),
                 applier.applied().index());
+    }
+
+    private List<Integer> waitingFor() {
+        Engine engine = rollCall.engine();
+        if (engine != null && !rollCall.mustAsk()) {
+            return deadlock.waitingFor(engine, wanted);
+        }
+        return leader() == NOBODY ? rollCall.waitingFor() : List.of();
     }
 
     public List<Integer> voters() {
@@ -214,7 +226,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     @Override
     public boolean leads() {
         Engine engine = rollCall.engine();
-        return engine != null && !steps.stopped() && engine.leads();
+        return engine != null && !steps.stopped() && !deadlock.standsIn() && engine.leads();
     }
 
     /** A replica that should vote has not caught up until it does, since the group cannot spare another before then. */
@@ -227,7 +239,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     @Override
     public boolean propose(ByteString entry) {
         Engine engine = rollCall.engine();
-        if (engine == null || steps.stopped() || !engine.propose(entry)) {
+        if (engine == null || steps.stopped() || deadlock.standsIn() || !engine.propose(entry)) {
             return false;
         }
         store.flush();
@@ -274,7 +286,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         rollCall.heard(node);
         switch (envelope.getKindCase()) {
             case ASK_WITH_NONCE -> rollCall.answer(node, envelope.getAskWithNonce());
-            case STANDING -> rollCall.answered(node, envelope.getStanding());
+            case STANDING -> {
+                rollCall.answered(node, envelope.getStanding());
+                if (engine != null) {
+                    deadlock.answered(node, envelope.getStanding(), engine, wanted);
+                }
+            }
             case READ_WITH_NONCE -> reads.confirm(node, envelope.getReadWithNonce());
             case READ_CONFIRMED -> reads.confirmed(envelope.getReadConfirmed(), envelope.getLogIndex());
             default -> {
@@ -297,10 +314,13 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (engine != null) {
             engine.tick(lateMillis);
             reads.askAgain();
-            if (engine.leads()) {
+            deadlock.tick(engine);
+            if (engine.leads() || (engine.leader() == NOBODY && voters().size() % 2 == 0)) {
                 // The question shows a newcomer where the group is, and the answer shows that it runs.
-                List<Integer> members = members();
-                wanted.stream().filter(node -> !members.contains(node)).forEach(rollCall::ask);
+                List<Integer> settled = engine.leads() ? members() : List.of(group.self);
+                wanted.stream().filter(node -> !settled.contains(node)).forEach(rollCall::ask);
+            }
+            if (engine.leads()) {
                 engine.reconcile(wanted);
             }
         }
@@ -337,6 +357,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void send(int node, Envelope envelope) {
+        deadlock.sent(
+                node,
+                envelope,
+                answer -> steps.execute(
+                        () -> Objects.requireNonNull(rollCall.engine()).receive(node, answer)));
         wire.send(node, Envelopes.encode(envelope, head -> {
             lineage.stamp(head);
             roundTrip.stamp(node, head);

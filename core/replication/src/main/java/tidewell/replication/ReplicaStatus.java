@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * Where a replica stands, for a person.
  *
- * @param waitingFor the members whose answer the restart rule still needs
+ * @param waitingFor the members whose answer the restart rule still needs. Past that, the silent voters without which a member that is back cannot be taken in
  * @param diskProblem a write that keeps failing, or damage that is not yet repaired
  */
 public record ReplicaStatus(

@@ -131,7 +131,9 @@ public final class OnCallRoutes {
     }
 
     private static boolean asking(Optional<ReplicaStatus> log) {
-        return log.filter(status -> status.phase() == ReplicaStatus.Phase.ASKING)
+        return log.filter(status -> status.phase() == ReplicaStatus.Phase.ASKING
+                        || (status.phase() == ReplicaStatus.Phase.CURRENT
+                                && !status.waitingFor().isEmpty()))
                 .isPresent();
     }
 }

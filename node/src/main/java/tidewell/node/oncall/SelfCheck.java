@@ -203,6 +203,13 @@ public final class SelfCheck {
                     "Bring them back. If that cannot be, and this node's disk was neither replaced nor restored, run"
                             + " `tidewell vouch " + premises.node() + "`.",
                     pools));
+        } else if (log.phase() == ReplicaStatus.Phase.CURRENT
+                && !log.waitingFor().isEmpty()) {
+            found.add(Finding.warning(
+                    self + " cannot take a returned replica back into " + of + " without node "
+                            + Text.list(log.waitingFor()),
+                    "Bring that node back. If it is gone for good, run `tidewell vouch " + premises.node() + "`.",
+                    pools));
         }
     }
 

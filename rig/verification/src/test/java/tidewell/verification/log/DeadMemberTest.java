@@ -118,6 +118,49 @@ class DeadMemberTest {
         stage.commit(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 0, false", "3, 1, false", "3, 0, true", "5, 0, false", "5, 1, true"})
+    void ifAVoterIsLostForGoodBeforeTheRemovedOneIsBackAPersonsWordIsEnough(int replicas, int lost, boolean restarted) {
+        var stage = new Stage(replicas);
+        int survivor = 1 - lost;
+        stage.cluster.crash(2);
+        stage.writeFor(1_000);
+        stage.commit(2 * Stage.SNAPSHOT_ENTRIES);
+        stage.cluster.kill(lost);
+        stage.cluster.kill(4);
+        stage.wipe(2);
+        if (restarted) {
+            stage.restart(survivor, () -> {});
+        }
+        stage.time.run(5_000);
+        assertThat(stage.cluster.leader()).isEmpty();
+        assertThat(stage.log(survivor).status().waitingFor()).contains(lost);
+
+        stage.log(survivor).vouch();
+
+        stage.commit(3);
+        assertThat(stage.log(survivor).voters()).contains(2);
+        stage.cluster.wanted().forEach(stage.cluster::start);
+        stage.assertWell();
+    }
+
+    @Test
+    void aWordGivenInGoodTimesOrToALoneReplicaChangesNothing() {
+        var stage = new Stage(3);
+        stage.log(1).vouch();
+        stage.cluster.crash(2);
+        stage.writeFor(11_000);
+        stage.cluster.kill(0);
+        stage.time.run(100);
+        int committed = stage.committed();
+        stage.log(1).vouch();
+        stage.writeFor(11_000);
+        stage.cluster.start(2);
+        stage.writeFor(5_000);
+
+        assertThat(stage.committed()).isEqualTo(committed);
+    }
+
     @Test
     void aLearnerThatDiesLeavesAgain() {
         var stage = new Stage(3);
