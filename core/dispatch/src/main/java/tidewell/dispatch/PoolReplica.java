@@ -61,6 +61,7 @@ public final class PoolReplica implements StateMachine {
     private final Judge judge;
     private final Forwarder forwarder;
     private final Tutor tutor;
+    private final Ticks ticks;
     private Enrolment wanted = Enrolment.getDefaultInstance();
     private Layout layout = new Layout(0, List.of());
     private Consumer<List<Unit>> enrolled = _ -> {};
@@ -81,6 +82,7 @@ public final class PoolReplica implements StateMachine {
         planner = new PoolPlanner(unitPlanner, world.processId());
         groups = new Groups(shard, groupWire);
         this.ledger = ledger;
+        ticks = new Ticks(world, this::tick);
         feed = new ReportFeed(state, unitPlanner, this::takeRecords);
         clients = new Clients(state, ledger);
         fence = new FenceWait(world.nowMillis());
@@ -104,7 +106,7 @@ public final class PoolReplica implements StateMachine {
                 new Leadership(
                         parts, fence, judge.watch(), () -> new ShardReporter(parts, unitPlanner, this::shardStatus)),
                 new Commander(parts, clients));
-        tickIn(0);
+        ticks.next(0);
     }
 
     /** For a host that holds reports back, so that it can hand them over just before they are needed. */
@@ -139,6 +141,7 @@ public final class PoolReplica implements StateMachine {
 
     /** Says what the pool should be. The coordinator logs the difference, unless the log already has this version. */
     public void define(long version, PoolSettings settings, List<Unit> unitsBySlot) {
+        ticks.active();
         wanted = Enrolment.newBuilder()
                 .setVersion(version)
                 .setSettings(settings)
@@ -148,6 +151,7 @@ public final class PoolReplica implements StateMachine {
 
     /** Hands the pool over just after the next target, so that the fence wait ends before the one after it. */
     public void handOver(int node) {
+        ticks.active();
         if (running != null) {
             running.leadership().handOver(node);
         }
@@ -156,6 +160,7 @@ public final class PoolReplica implements StateMachine {
     // ---- From the operator ----
 
     public void offer(Offer offer, Consumer<Answer> reply) {
+        ticks.active();
         var attempt = new Attempt(offer, world.nowMillis(), 0, reply);
         int leader = running == null ? ReplicatedLog.NOBODY : running.log().leader();
         if (running != null && leader != world.node() && running.peers().inReach(leader)) {
@@ -233,6 +238,7 @@ public final class PoolReplica implements StateMachine {
     // ---- From units ----
 
     public void hello(UnitLink link, Hello hello) {
+        ticks.active();
         clients.hello(link, hello, rosterComplete());
     }
 
@@ -245,6 +251,7 @@ public final class PoolReplica implements StateMachine {
 
     /** @param readMillis read from the clock after the payload left the socket */
     public void reports(UnitLink link, ByteString payload, long readMillis) {
+        ticks.active();
         if (running != null && (state.roster().defined() || !groups.isShard())) {
             running.reception().reports(link, payload, readMillis, rosterComplete());
         }
@@ -269,6 +276,10 @@ public final class PoolReplica implements StateMachine {
         if (running == null) {
             return;
         }
+        if (!message.hasSummary()
+                || message.getSummary().getRelayedCount() + message.getSummary().getOffersCount() > 0) {
+            ticks.active();
+        }
         switch (message.getKindCase()) {
             case SUMMARY -> summarized(running, node, message.getSummary());
             case FORWARD -> forwarder.received(node, message.getForward()).ifPresent(this::coordinate);
@@ -290,6 +301,7 @@ public final class PoolReplica implements StateMachine {
     // ---- From the pool's other logs ----
 
     public void receiveFromGroup(int node, ByteString bytes) {
+        ticks.active();
         GroupMessage message = Messages.parse(GroupMessage.parser(), bytes).orElse(GroupMessage.getDefaultInstance());
         if (running == null) {
             return;
@@ -316,6 +328,7 @@ public final class PoolReplica implements StateMachine {
 
     @Override
     public void appended(long appendedTerm, ByteString bytes) {
+        ticks.active();
         long nowMillis = world.nowMillis();
         Entry entry = uncommitted.add(bytes, nowMillis);
         if (entry.hasAllocation() && entry.getToken() == appendedTerm) {
@@ -407,11 +420,6 @@ public final class PoolReplica implements StateMachine {
 
     // ---- Time ----
 
-    private void tickIn(long gapMillis) {
-        long plannedMillis = world.nowMillis() + gapMillis;
-        world.loop().schedule(() -> tick(plannedMillis), gapMillis);
-    }
-
     private void tick(long plannedMillis) {
         if (!(running
                 instanceof
@@ -421,7 +429,10 @@ public final class PoolReplica implements StateMachine {
         clients.announceIfRestored();
         leadership.follow();
         boolean leading = leadership.isHeld();
-        tickIn(Cadence.gapMillis(world.nowMillis(), target.dueMillis(), leading));
+        if (target.isFollowed(world.nowMillis())) {
+            ticks.active();
+        }
+        ticks.next(Cadence.gapMillis(world.nowMillis(), target.dueMillis(), leading));
         takeHeldReports.run();
         long nowMillis = world.nowMillis();
         int leader = log.leader();

@@ -1,0 +1,52 @@
+package tidewell.dispatch;
+
+import java.util.function.LongConsumer;
+
+/**
+ * A replica's timer. A pool with no target and no unit that reports has nothing to plan, relay or judge, so it only
+ * ticks often enough to stay in reach of its other replicas. Whatever happens next ends that at once.
+ */
+final class Ticks {
+    /** Longer than any hold, and than the deadline of the last target. */
+    private static final long REST_AFTER_MILLIS = 15_000;
+
+    /** Half of the silence after which a replica is out of reach. */
+    private static final long RESTING_TICK_MILLIS = 400;
+
+    private final Surroundings world;
+    private final LongConsumer tick;
+    private long activeMillis;
+    private boolean resting;
+    private long timersSet;
+
+    /** {@code tick} is given the time for which it was planned, and sets the next. */
+    Ticks(Surroundings world, LongConsumer tick) {
+        this.world = world;
+        this.tick = tick;
+        activeMillis = world.nowMillis();
+    }
+
+    void active() {
+        activeMillis = world.nowMillis();
+        if (resting) {
+            next(0);
+        }
+    }
+
+    /** In place of any that was set before. */
+    void next(long activeGapMillis) {
+        long nowMillis = world.nowMillis();
+        resting = nowMillis - activeMillis >= REST_AFTER_MILLIS;
+        long gapMillis =
+                resting ? RESTING_TICK_MILLIS - Math.floorMod(nowMillis, RESTING_TICK_MILLIS) : activeGapMillis;
+        long timer = ++timersSet;
+        world.loop()
+                .schedule(
+                        () -> {
+                            if (timer == timersSet) {
+                                tick.accept(nowMillis + gapMillis);
+                            }
+                        },
+                        gapMillis);
+    }
+}
