@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidewell.iec104.Plant;
 import tidewell.iec104.Station;
-import tidewell.node.runtime.Doorman;
+import tidewell.node.runtime.AcceptLimiter;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
 import tidewell.protocol.Clock;
@@ -28,10 +28,10 @@ public final class StationPort {
 
     /** Takes the port, and accepts nothing until {@link #serve}. */
     public Channel bind(InetSocketAddress address) throws IOException {
-        var doorman = new Doorman(sockets, Station.MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock);
+        var limiter = new AcceptLimiter(sockets, Station.MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock);
         listener = sockets.bind(
                 address,
-                doorman,
+                limiter,
                 channel -> Objects.requireNonNull(station).attach(channel, () -> sockets.identify(channel)));
         return listener;
     }

@@ -12,7 +12,7 @@ import tidewell.mqtt.Host;
 import tidewell.mqtt.Inlet;
 import tidewell.mqtt.Outlet;
 import tidewell.mqtt.Server;
-import tidewell.node.runtime.Doorman;
+import tidewell.node.runtime.AcceptLimiter;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
@@ -46,8 +46,8 @@ public final class MqttServer implements Host {
     /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
     public int bind(InetSocketAddress address, int maxLinks) throws IOException {
         int perSecond = sockets.secure() ? ADMITTED_PER_SECOND_WITH_TLS : ADMITTED_PER_SECOND;
-        var doorman = new Doorman(sockets, Math.min(maxLinks, linksThatFit()), perSecond, clock);
-        listener = sockets.bind(address, doorman, server::attach);
+        var limiter = new AcceptLimiter(sockets, Math.min(maxLinks, linksThatFit()), perSecond, clock);
+        listener = sockets.bind(address, limiter, server::attach);
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 

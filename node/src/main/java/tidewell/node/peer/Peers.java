@@ -15,7 +15,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.node.runtime.Doorman;
+import tidewell.node.runtime.AcceptLimiter;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
@@ -73,7 +73,7 @@ public final class Peers {
     public int bind(InetSocketAddress address) throws IOException {
         listener = sockets.bind(
                 address,
-                new Doorman(sockets, MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock),
+                new AcceptLimiter(sockets, MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock),
                 channel ->
                         channel.pipeline().addLast(new ReadTimeoutHandler(SILENT_INBOUND_SECONDS), new Inbound(this)));
         return ((InetSocketAddress) listener.localAddress()).getPort();

@@ -26,7 +26,7 @@ public final class SerialLoop implements Loop {
     /** After this long a loop lets the others go first. */
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final Crew CREW = new Crew("loop");
+    private static final SharedThreads THREADS = new SharedThreads("loop");
     private static final Logger LOG = LoggerFactory.getLogger(SerialLoop.class);
 
     private final String name;
@@ -50,7 +50,7 @@ public final class SerialLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         if (add(task)) {
-            CREW.schedule(this::takeTurn, 0);
+            THREADS.schedule(this::takeTurn, 0);
         }
     }
 
@@ -60,7 +60,7 @@ public final class SerialLoop implements Loop {
             execute(task);
             return;
         }
-        CREW.schedule(
+        THREADS.schedule(
                 () -> {
                     if (add(task)) {
                         takeTurn();
@@ -98,7 +98,7 @@ public final class SerialLoop implements Loop {
         }
         hasTurn.set(false);
         if (!tasks.isEmpty() && hasTurn.compareAndSet(false, true)) {
-            CREW.schedule(this::takeTurn, 0);
+            THREADS.schedule(this::takeTurn, 0);
         }
     }
 

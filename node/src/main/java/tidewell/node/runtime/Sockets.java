@@ -80,7 +80,7 @@ public final class Sockets implements AutoCloseable {
     }
 
     /** Takes the port. Nothing is accepted until the returned channel is set to read. */
-    public Channel bind(InetSocketAddress address, ChannelHandler doorman, Consumer<Channel> setUp) throws IOException {
+    public Channel bind(InetSocketAddress address, ChannelHandler limiter, Consumer<Channel> setUp) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(listening, threads)
                 .channel(Transport.listener())
@@ -90,7 +90,7 @@ public final class Sockets implements AutoCloseable {
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
-                .handler(doorman)
+                .handler(limiter)
                 .childHandler(initializer(Credentials::serverEngine, setUp))
                 .bind(address)
                 .awaitUninterruptibly();

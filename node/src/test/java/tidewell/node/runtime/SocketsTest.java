@@ -25,9 +25,9 @@ class SocketsTest {
         var reads = new AtomicInteger();
         try (var sockets = new Sockets("test", 1, null, Duration.ofHours(1));
                 var client = new Socket()) {
-            var doorman = new Doorman(sockets, 100, 10_000, new ProcessClock());
+            var limiter = new AcceptLimiter(sockets, 100, 10_000, new ProcessClock());
             Channel listener =
-                    sockets.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), doorman, channel -> {
+                    sockets.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), limiter, channel -> {
                         channel.pipeline().addLast(new SimpleChannelInboundHandler<ByteBuf>() {
                             @Override
                             protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
@@ -55,7 +55,7 @@ class SocketsTest {
         try (var sockets = new Sockets("test", 1, null, Duration.ofHours(1))) {
             Channel listener = sockets.bind(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                    new Doorman(sockets, 100, 10_000, new ProcessClock()),
+                    new AcceptLimiter(sockets, 100, 10_000, new ProcessClock()),
                     _ -> accepted.release());
             listener.config().setAutoRead(true);
             for (int i = 0; i < 10; i++) {

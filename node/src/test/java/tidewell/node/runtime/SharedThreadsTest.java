@@ -10,13 +10,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-class CrewTest {
+class SharedThreadsTest {
     private final AtomicInteger threadsAskedFor = new AtomicInteger();
 
     @Test
     void lateJobsStartNoMoreThreadsWhileOneWaitsForTheProcessor() throws InterruptedException {
         var processor = new CompletableFuture<Void>();
-        var crew = new Crew("test", work -> {
+        var shared = new SharedThreads("test", work -> {
             threadsAskedFor.incrementAndGet();
             return Thread.ofPlatform().daemon().unstarted(() -> {
                 processor.join();
@@ -25,7 +25,7 @@ class CrewTest {
         });
         var ran = new CountDownLatch(20);
         for (int i = 0; i < 20; i++) {
-            crew.schedule(ran::countDown, 0);
+            shared.schedule(ran::countDown, 0);
             Thread.sleep(5);
         }
 
@@ -36,14 +36,14 @@ class CrewTest {
 
     @Test
     void aThreadThatTheSystemRefusesLosesNoJob() throws InterruptedException {
-        var crew = new Crew("test", work -> {
+        var shared = new SharedThreads("test", work -> {
             if (threadsAskedFor.incrementAndGet() <= 2) {
                 throw new OutOfMemoryError("unable to create native thread");
             }
             return Thread.ofPlatform().daemon().unstarted(work);
         });
         var ran = new CountDownLatch(1);
-        crew.schedule(ran::countDown, 0);
+        shared.schedule(ran::countDown, 0);
 
         assertThat(ran.await(30, TimeUnit.SECONDS)).isTrue();
     }

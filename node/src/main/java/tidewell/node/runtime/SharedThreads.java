@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>None joins while one is already on its way to the jobs. So there is about one thread for each job that runs at
  * once, however late a starved machine makes them all.
  */
-final class Crew {
+final class SharedThreads {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** A late job is noticed when another comes or starts. If none does, it is noticed at this pace. */
@@ -37,9 +37,9 @@ final class Crew {
     private final ThreadFactory threads;
 
     /** It does the rounds, and starts new threads. That is slow on a starved machine, so no lock is held meanwhile. */
-    private final Thread foreman;
+    private final Thread supervisor;
 
-    private final QuietLog log = new QuietLog(Crew.class, new ProcessClock());
+    private final QuietLog log = new QuietLog(SharedThreads.class, new ProcessClock());
     private final long originNanos = System.nanoTime();
     private final Queue<Job> jobs = new PriorityQueue<>();
 
@@ -59,14 +59,14 @@ final class Crew {
 
     private long lookoutNanos;
 
-    Crew(String name) {
+    SharedThreads(String name) {
         this(name, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
     }
 
-    Crew(String name, ThreadFactory threads) {
+    SharedThreads(String name, ThreadFactory threads) {
         this.threads = threads;
-        foreman = Thread.ofPlatform().name(name + "-rounds").daemon().unstarted(this::doRounds);
-        foreman.start();
+        supervisor = Thread.ofPlatform().name(name + "-rounds").daemon().unstarted(this::doRounds);
+        supervisor.start();
     }
 
     /** Jobs may run side by side, and must not throw. */
@@ -123,7 +123,7 @@ final class Crew {
         Thread thread = resting.pollFirst();
         if (thread == null) {
             newThreadWanted = true;
-            LockSupport.unpark(foreman);
+            LockSupport.unpark(supervisor);
         } else {
             relieveFromLookout(thread);
             LockSupport.unpark(thread);

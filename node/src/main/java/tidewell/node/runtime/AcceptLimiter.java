@@ -11,7 +11,7 @@ import tidewell.protocol.Clock;
  * Stands at a listening socket. It paces a storm of connections by leaving them in the kernel's backlog, where they
  * cost nothing, and closes those beyond the limit at once.
  */
-public final class Doorman extends ChannelInboundHandlerAdapter {
+public final class AcceptLimiter extends ChannelInboundHandlerAdapter {
     private static final int SLICES_PER_SECOND = 25;
 
     private final Sockets sockets;
@@ -20,11 +20,11 @@ public final class Doorman extends ChannelInboundHandlerAdapter {
     private final QuietLog log;
     private int admitted;
 
-    public Doorman(Sockets sockets, int maxConnections, int perSecond, Clock clock) {
+    public AcceptLimiter(Sockets sockets, int maxConnections, int perSecond, Clock clock) {
         this.sockets = sockets;
         this.maxConnections = maxConnections;
         this.perSlice = Math.max(1, perSecond / SLICES_PER_SECOND);
-        this.log = new QuietLog(Doorman.class, clock);
+        this.log = new QuietLog(AcceptLimiter.class, clock);
     }
 
     @Override
