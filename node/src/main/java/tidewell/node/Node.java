@@ -161,10 +161,7 @@ public final class Node implements AutoCloseable {
         own(new DashboardSite(parts.pools(), premises.notices(), catalog, calls, clock, config::httpAddress)
                 .mount(router));
         SettlementRoutes.mount(
-                router,
-                request -> premises.archive()
-                        .find(request.path("pool"))
-                        .orElseThrow(() -> whereabouts.elsewhere(request)));
+                router, own(new ClusterLogs(config, premises.archive(), catalog, calls, parts.credentials())));
     }
 
     private StallWatch watchForStalls() {

@@ -30,8 +30,23 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 class OpenApiTest {
     private static final String JSON = "application/json";
     private static final String TARGETS = "/v1/pools/{pool}/targets";
-    private static final Map<String, String> EXAMPLES =
-            Map.of("pool", "up", "unit", "u1", "node", "0", "epoch", "1", "number", "1", "day", "2027-01-01");
+    private static final Map<String, String> EXAMPLES = Map.of(
+            "log",
+            "up",
+            "page",
+            "0",
+            "pool",
+            "up",
+            "unit",
+            "u1",
+            "node",
+            "0",
+            "epoch",
+            "1",
+            "number",
+            "1",
+            "day",
+            "2027-01-01");
 
     private final TestCluster cluster;
     private final JsonNode description;

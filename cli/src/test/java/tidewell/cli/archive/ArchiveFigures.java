@@ -21,7 +21,7 @@ import tidewell.protocol.Stamp;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
-import tidewell.settlement.proof.ChainAudit;
+import tidewell.settlement.proof.PoolAudit;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Chain;
@@ -59,7 +59,11 @@ public final class ArchiveFigures {
                 chains,
                 chain -> System.out.printf("%s %s%n", chain.head().pool(), stated(chain)));
         scan("owners' statement", chains, chain -> write(chain, Document.OWNERS, DAY, OutputStream.nullOutputStream()));
-        scan("verify", chains, chain -> ChainAudit.check(chain.folder(), List.of(), false));
+        scan(
+                "verify",
+                chains,
+                chain -> PoolAudit.check(
+                        new SegmentFolder(archive.resolve(chain.head().pool())), List.of(), false));
         timeQueries(chains.getFirst());
     }
 
@@ -72,7 +76,9 @@ public final class ArchiveFigures {
             long poolRows = 0;
             for (long number = 1; number <= chain.head().number(); number++) {
                 poolRows += chain.link(number).rows();
-                bytes += Files.size(chain.folder().file(number));
+                var file = new ByteArrayOutputStream();
+                chain.open(number).copyTo(file);
+                bytes += file.size();
             }
             double poolSeconds = seconds(work, chain);
             worstRowsPerSecond = Math.min(worstRowsPerSecond, (double) poolRows / poolSeconds);

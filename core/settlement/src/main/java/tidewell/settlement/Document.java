@@ -54,8 +54,8 @@ public enum Document {
                 CsvExport.commands(scanner.scan(question.selection()), CsvExport.Rows.UNHEARD, edition, out);
             case IMPOSSIBLE ->
                 CsvExport.commands(scanner.scan(question.selection()), CsvExport.Rows.IMPOSSIBLE, edition, out);
-            case REVISIONS -> CsvExport.revisions(scanner.scan(question.selection()), out);
-            case NOTICES -> CsvExport.notices(scanner.scan(question.selection()), out);
+            case REVISIONS -> CsvExport.revisions(scanner.scan(question.selection()), edition, out);
+            case NOTICES -> CsvExport.notices(scanner.scan(question.selection()), edition, out);
             case UNMATCHED -> CsvExport.unmatched(scanner.scan(question.selection()), out);
             case STATEMENT -> PoolStatement.write(scanner, question.day(), out);
             case OWNERS -> OwnerStatement.write(scanner, question.day(), question.text("owner"), out);

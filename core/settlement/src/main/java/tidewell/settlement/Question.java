@@ -20,7 +20,7 @@ import tidewell.web.NodeClient;
 /** The parameters of a query, as they stand in a URL. The command line and an export's manifest use the same. */
 public record Question(Map<String, String> parameters) {
     public static final Set<String> NAMES =
-            Set.of("from", "to", "day", "zone", "epoch", "unit", "owner", "as_of", "after", "limit");
+            Set.of("from", "to", "day", "zone", "epoch", "unit", "owner", "as_of", "after", "limit", "shard", "links");
 
     public static final Question EVERYTHING = new Question(Map.of());
     private static final int MAX_YEAR = 9_999;

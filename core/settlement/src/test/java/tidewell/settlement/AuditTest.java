@@ -1,6 +1,5 @@
 package tidewell.settlement;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -277,12 +276,7 @@ class AuditTest {
     }
 
     private Desk.Run script(Path proof) throws IOException, InterruptedException {
-        var node = new ProcessBuilder(
-                        "node", "../../examples/verify/verify-proof.mjs", proof.toString(), checkpoint.toString())
-                .redirectErrorStream(true)
-                .start();
-        String text = new String(node.getInputStream().readAllBytes(), UTF_8);
-        return new Desk.Run(node.waitFor(), text);
+        return Desk.verifyProof(proof, checkpoint);
     }
 
     private void edit(Path table, List<String> good, Consumer<List<String>> change, String finding) throws IOException {

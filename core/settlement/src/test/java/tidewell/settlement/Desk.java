@@ -1,14 +1,20 @@
 package tidewell.settlement;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -16,18 +22,25 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import tidewell.input.Subcommand;
+import tidewell.settlement.http.Logs;
 import tidewell.settlement.http.SettlementRoutes;
+import tidewell.settlement.ledger.PoolLedger;
 import tidewell.web.Access;
+import tidewell.web.HttpException;
+import tidewell.web.NodeClient;
+import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
 import tidewell.web.WebServer;
 import tidewell.web.identity.Credentials;
 
 /** An analyst's desk: the real commands, talking over HTTP to one of the replicas. */
-final class Desk implements AutoCloseable {
+final class Desk implements Logs, AutoCloseable {
     record Run(int status, String text) {}
 
-    private final Replicas replicas;
+    private final List<Replicas> groups;
+    private final List<Desk> otherNodes;
+    private final HttpClient client = NodeClient.httpClient(null);
     private final WebServer server;
 
     Desk(Replicas replicas) throws IOException {
@@ -35,13 +48,53 @@ final class Desk implements AutoCloseable {
     }
 
     Desk(Replicas replicas, @Nullable Credentials node) throws IOException {
-        this.replicas = replicas;
+        this(List.of(replicas), List.of(), node);
+    }
+
+    /** The node has a replica of each of {@code groups}, and finds other logs on {@code otherNodes}. */
+    Desk(List<Replicas> groups, List<Desk> otherNodes, @Nullable Credentials node) throws IOException {
+        this.groups = groups;
+        this.otherNodes = otherNodes;
         var router = new Router();
-        SettlementRoutes.mount(router, _ -> replicas.ledger(2));
+        SettlementRoutes.mount(router, this);
         router.get(
                 "/v1/pools", Access.READ, _ -> Response.json(Map.of("pools", List.of(Map.of("pool", Replicas.POOL)))));
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), node)
                 .serve(router);
+    }
+
+    @Override
+    public Optional<PoolLedger> here(String log) {
+        return groups.stream().filter(group -> group.log.equals(log)).findAny().map(group -> group.ledger(2));
+    }
+
+    @Override
+    public boolean belongsHere(String log) {
+        return here(log).isPresent();
+    }
+
+    @Override
+    public List<URI> others(String log) {
+        return otherNodes.stream().map(Desk::address).toList();
+    }
+
+    @Override
+    public HttpException elsewhere(Request request) {
+        return HttpException.notFound("there is no such pool");
+    }
+
+    @Override
+    public HttpClient client() {
+        return client;
+    }
+
+    URI address() {
+        return URI.create("http://127.0.0.1:" + server.port());
+    }
+
+    private void pass(long millis) {
+        groups.forEach(group -> group.pass(millis));
+        otherNodes.forEach(node -> node.pass(millis));
     }
 
     static Run offline(Object... arguments) {
@@ -64,9 +117,21 @@ final class Desk implements AutoCloseable {
     Run run(Object... arguments) {
         Object[] all = Arrays.copyOf(arguments, arguments.length + 1);
         all[arguments.length] = "--node=127.0.0.1:" + server.port();
-        var run = CompletableFuture.supplyAsync(() -> offline(all), Thread::startVirtualThread);
+        return await(CompletableFuture.supplyAsync(() -> offline(all), Thread::startVirtualThread));
+    }
+
+    static Run verifyProof(Path proof, Path checkpoint) throws IOException, InterruptedException {
+        var node = new ProcessBuilder(
+                        "node", "../../examples/verify/verify-proof.mjs", proof.toString(), checkpoint.toString())
+                .redirectErrorStream(true)
+                .start();
+        String text = new String(node.getInputStream().readAllBytes(), UTF_8);
+        return new Run(node.waitFor(), text);
+    }
+
+    <T> T await(CompletableFuture<T> run) {
         while (!run.isDone()) {
-            replicas.pass(50);
+            pass(50);
             LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
         }
         return run.join();
@@ -75,5 +140,6 @@ final class Desk implements AutoCloseable {
     @Override
     public void close() {
         server.close();
+        client.shutdownNow();
     }
 }

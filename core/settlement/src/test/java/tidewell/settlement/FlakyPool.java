@@ -6,11 +6,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import tidewell.protocol.Pools;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 
@@ -38,20 +40,28 @@ final class FlakyPool {
     private final Replicas replicas;
     private final Random random;
     private final List<Battery> batteries = new ArrayList<>();
+    private final PoolSettings settings;
     private long epoch;
 
     FlakyPool(Replicas replicas, int units, long seed) {
+        this(replicas, Pools.defaults(Replicas.POOL, 100_000), units, seed);
+    }
+
+    FlakyPool(Replicas replicas, PoolSettings settings, int units, long seed) {
+        this.settings = settings;
         this.replicas = replicas;
         this.random = new Random(seed);
         enrol(units);
     }
 
     void enrol(int more) {
-        var enrolment = Enrolment.newBuilder().setSettings(Pools.defaults(Replicas.POOL, 100_000));
+        var enrolment = Enrolment.newBuilder().setSettings(settings);
         for (int i = 0; i < more; i++) {
             int slot = batteries.size();
-            enrolment.addUnits(
-                    Unit.newBuilder().setSlot(slot).setName("u" + slot).setOwner("owner" + slot % 3));
+            enrolment.addUnits(Unit.newBuilder()
+                    .setSlot(slot)
+                    .setName("u" + poolSlot(slot))
+                    .setOwner("owner" + slot % 3));
             batteries.add(new Battery());
         }
         replicas.commit(Entry.newBuilder().setEnrolment(enrolment).build());
@@ -91,7 +101,7 @@ final class FlakyPool {
                                 Stamp.epoch(command.stamp),
                                 Stamp.revision(command.stamp),
                                 TOKEN,
-                                slot,
+                                poolSlot(slot),
                                 command.setpointWatts,
                                 fate,
                                 4_000 + slot,
@@ -120,9 +130,16 @@ final class FlakyPool {
                 .setTargetW(targetWatts)
                 .setDueUs(dueMicros)
                 .setProposedUs(replicas.time.wallMicros())
-                .setSetpoints(setpoints);
-        replicas.commit(
-                Entry.newBuilder().setToken(TOKEN).setAllocation(allocation).build());
+                .setSetpoints(setpoints)
+                .setPoolToken(settings.hasShard() ? TOKEN : 0);
+        replicas.commit(Entry.newBuilder()
+                .setToken(settings.hasShard() ? TOKEN + 1 : TOKEN)
+                .setAllocation(allocation)
+                .build());
+    }
+
+    private int poolSlot(int slot) {
+        return Shards.poolSlot(Shards.slotsOf(settings), slot);
     }
 
     private Command command(Battery battery, long stamp) {

@@ -35,6 +35,7 @@ final class Replicas {
     private final List<PoolLedger> ledgers = new ArrayList<>();
     private final List<SegmentFolder> folders = new ArrayList<>();
     private final Random random = new Random(1);
+    final String log;
     private final Path root;
     private final CutRule rule;
     private final Duration retention;
@@ -53,6 +54,11 @@ final class Replicas {
     }
 
     Replicas(Path root, CutRule rule, Duration retention) {
+        this(root, POOL, rule, retention);
+    }
+
+    Replicas(Path root, String log, CutRule rule, Duration retention) {
+        this.log = log;
         this.root = root;
         this.rule = rule;
         this.retention = retention;
@@ -115,7 +121,7 @@ final class Replicas {
     }
 
     private SegmentFolder newDisk() {
-        return new SegmentFolder(root.resolve("disk" + disks++).resolve(POOL));
+        return new SegmentFolder(root.resolve("disk" + disks++).resolve(log));
     }
 
     private void propose() {
@@ -127,7 +133,7 @@ final class Replicas {
 
     private PoolLedger start(int node) {
         var ledger = new PoolLedger(new PoolLedger.Surroundings(
-                POOL,
+                log,
                 node,
                 folder(node),
                 retention,

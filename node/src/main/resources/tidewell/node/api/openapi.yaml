@@ -652,6 +652,62 @@ paths:
           content: {application/json: {schema: {type: object}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/logs/{log}/head:
+    get:
+      operationId: logHead
+      tags: [record]
+      x-access: read
+      summary: How far one log's chain has come
+      parameters:
+        - $ref: "#/components/parameters/log"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: For other nodes, which answer for a pool with shards. It may change with any release.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/logs/{log}/tail:
+    get:
+      operationId: logTail
+      tags: [record]
+      x-access: read
+      summary: One log's unsealed entries
+      parameters:
+        - $ref: "#/components/parameters/log"
+        - $ref: "#/components/parameters/epochQuery"
+      responses:
+        "200":
+          description: For other nodes, which answer for a pool with shards. It may change with any release.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/logs/{log}/links/{page}:
+    get:
+      operationId: logLinks
+      tags: [record]
+      x-access: read
+      summary: A page of one log's links
+      parameters:
+        - $ref: "#/components/parameters/log"
+        - {name: page, in: path, required: true, schema: {type: integer}}
+      responses:
+        "200":
+          description: For other nodes, which answer for a pool with shards. It may change with any release.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/logs/{log}/segments/{number}:
+    get:
+      operationId: logSegment
+      tags: [record]
+      x-access: read
+      summary: One segment of one log
+      parameters:
+        - $ref: "#/components/parameters/log"
+        - {name: number, in: path, required: true, schema: {type: integer}}
+      responses:
+        "200":
+          description: For other nodes, which answer for a pool with shards. It may change with any release.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/segments.zip:
     get:
       operationId: segments
@@ -669,6 +725,8 @@ paths:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
         - $ref: "#/components/parameters/after"
+        - {name: shard, in: query, description: "The segments of this shard, and not the pool's own.", schema: {type: integer}}
+        - {name: links, in: query, description: Lists all links in one file in the place of stubs., schema: {enum: [packed]}}
       responses:
         "200":
           description: The segments.
@@ -816,6 +874,12 @@ components:
       in: query
       description: The most commands to list.
       schema: {type: integer}
+    log:
+      name: log
+      in: path
+      required: true
+      description: A pool's name, or POOL~N for its shard N.
+      schema: {type: string}
     asOf:
       name: as_of
       in: query

@@ -6,14 +6,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import tidewell.input.InputException;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.Shard;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.proof.PoolAudit;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.Contents;
+import tidewell.settlement.wire.ShardHead;
 
-/** One pool's folder in a backup, checked. {@code head} is the link of its last segment. */
-record Backup(SegmentFolder folder, Link head) {
+/** One pool's folder in a backup, checked with those of its shards. {@code head} is the link of its last segment. */
+record Backup(SegmentFolder folder, Link head, List<ShardHead> shardHeads, List<Shard> shards) {
     static final String SETTINGS = "pool.csv";
     static final String UNITS = "units.csv";
 
@@ -23,7 +28,10 @@ record Backup(SegmentFolder folder, Link head) {
         if (Files.isDirectory(root)) {
             try (var paths = Files.list(root)) {
                 for (Path pool : paths.filter(Files::isDirectory).sorted().toList()) {
-                    pools.add(read(pool));
+                    String name = pool.getFileName().toString();
+                    if (Shards.poolOf(name).equals(name)) {
+                        pools.add(read(pool));
+                    }
                 }
             }
         }
@@ -42,14 +50,20 @@ record Backup(SegmentFolder folder, Link head) {
         }
         var folder = new SegmentFolder(pool);
         if (folder.numbers().getCount() == 0 && !Files.exists(pool.resolve(Checkpoint.FILE))) {
-            return new Backup(folder, Link.origin(pool.getFileName().toString()));
+            return new Backup(folder, Link.origin(pool.getFileName().toString()), List.of(), List.of());
         }
         try {
-            ChainAudit.Result result = ChainAudit.check(folder, List.of(), false);
-            if (result.withheld() > 0) {
-                throw new AuditFailure(result.withheld() + " segments lack their owners");
+            List<ChainAudit.Result> results = PoolAudit.check(folder, List.of(), false);
+            if (results.stream().anyMatch(result -> result.withheld() > 0)) {
+                throw new AuditFailure("some segments lack their owners");
             }
-            return new Backup(folder, result.head());
+            Link head = results.getFirst().head();
+            Contents newest = folder.open(head.number()).contents();
+            if (newest.getShardsCount() > 0 && !Files.exists(pool.resolve(Checkpoint.FILE))) {
+                throw new AuditFailure(Checkpoint.FILE + " is missing");
+            }
+            return new Backup(
+                    folder, head, newest.getShardsList(), newest.getSettings().getShardsList());
         } catch (AuditFailure failure) {
             throw new InputException(
                     pool + ": " + failure.getMessage() + ". Nothing was restored: use another copy of that file",

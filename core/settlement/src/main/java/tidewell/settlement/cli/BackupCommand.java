@@ -15,10 +15,12 @@ import tidewell.input.InputException;
 import tidewell.input.TableWriter;
 import tidewell.settlement.Question;
 import tidewell.settlement.proof.AuditFailure;
-import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.proof.PoolAudit;
+import tidewell.settlement.query.Parallel;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.ShardHead;
 import tidewell.web.NodeClient;
 import tools.jackson.databind.JsonNode;
 
@@ -29,7 +31,7 @@ import tools.jackson.databind.JsonNode;
                 "Copy every pool's record, settings and units to a folder, or bring an earlier backup up to date.")
 public final class BackupCommand extends ClusterCommand {
     /** What the list of pools says of a pool besides its settings. */
-    private static final Set<String> NOT_SETTINGS = Set.of("nodes", "units", "direct_units", "moving_units");
+    private static final Set<String> NOT_SETTINGS = Set.of("nodes", "units", "direct_units", "moving_units", "shards");
 
     @Parameters(paramLabel = "DIR", description = "The backup's folder.")
     private Path folder;
@@ -43,8 +45,11 @@ public final class BackupCommand extends ClusterCommand {
         try (var _ = FolderLock.take(Durable.createFolder(folder))
                 .orElseThrow(
                         () -> new InputException("another backup is writing to " + folder + ": wait for it to end"))) {
-            for (JsonNode pool : pools) {
-                backUp(new RemotePool(client, pool.path("pool").asString()), pool);
+            // A seal is mostly waiting.
+            List<Checkpoint> checkpoints = Parallel.map(
+                    pools, pool -> new RemotePool(client, pool.path("pool").asString()).seal());
+            for (int i = 0; i < pools.size(); i++) {
+                backUp(new RemotePool(client, pools.get(i).path("pool").asString()), pools.get(i), checkpoints.get(i));
             }
         } catch (DamageException | AuditFailure problem) {
             throw new InputException(
@@ -53,13 +58,9 @@ public final class BackupCommand extends ClusterCommand {
         }
     }
 
-    private void backUp(RemotePool pool, JsonNode settings) throws IOException {
+    private void backUp(RemotePool pool, JsonNode settings, Checkpoint checkpoint) throws IOException {
         var segments = new SegmentFolder(Durable.createFolder(folder.resolve(pool.name())));
-        long held = segments.highest();
-        if (segments.numbers().getCount() < held) {
-            throw new AuditFailure(segments.path() + " has lost some of its " + held + " segments");
-        }
-        Checkpoint checkpoint = pool.seal();
+        long held = RemotePool.held(segments);
         if (checkpoint.segments() < held) {
             throw new AuditFailure(
                     segments.path() + " has " + held + " segments, and the pool only " + checkpoint.segments());
@@ -69,23 +70,25 @@ public final class BackupCommand extends ClusterCommand {
         boolean update = Files.exists(segments.path().resolve(Backup.UNITS));
         if (update) {
             if (held > 0) {
-                ChainAudit.checkHead(segments, pool.checkpoint(Question.EVERYTHING.with("as_of", held)));
+                PoolAudit.checkHead(segments, pool.checkpoint(Question.EVERYTHING.with("as_of", held)));
             }
             writeTables(pool, settings, segments.path());
         }
         if (checkpoint.segments() > 0) {
-            Progress progress = progress("pool " + pool.name());
-            pool.download(
-                    Question.EVERYTHING.with("after", held),
-                    checkpoint,
-                    segments,
-                    number -> progress.accept((double) (number - held) / (checkpoint.segments() - held)));
+            pool.backUp(checkpoint, segments, progress("pool " + pool.name()));
         }
         if (!update) {
             writeTables(pool, settings, segments.path());
         }
         say("pool " + pool.name() + ": " + checkpoint.segments() + " segments, " + (checkpoint.segments() - held)
-                + " new");
+                + " new"
+                + (checkpoint.shards().isEmpty()
+                        ? ""
+                        : ", and "
+                                + checkpoint.shards().stream()
+                                        .mapToLong(ShardHead::getSegments)
+                                        .sum() + " of its "
+                                + checkpoint.shards().size() + " shards"));
     }
 
     private static void writeTables(RemotePool pool, JsonNode settings, Path folder) throws IOException {

@@ -47,12 +47,7 @@ public final class ExportCommand extends ClusterCommand {
         if (checkpoint.segments() == 0) {
             throw new InputException("pool " + pool + " has had no target, so there is nothing to export");
         }
-        Progress fetching = progress("fetching segments");
-        remote.download(
-                question,
-                checkpoint,
-                Manifest.evidence(folder),
-                number -> fetching.accept((double) number / checkpoint.segments()));
+        remote.export(question, checkpoint, Manifest.evidence(folder), progress("fetching segments"));
         var documents = List.of(
                 format == Format.CSV ? Document.COMMANDS : Document.PARQUET,
                 Document.REVISIONS,

@@ -5,15 +5,13 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 import tidewell.settlement.export.Edition;
 import tidewell.settlement.proof.AuditFailure;
-import tidewell.settlement.query.Scan;
+import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.query.Scanner;
-import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.web.Json;
 import tools.jackson.core.JacksonException;
@@ -43,8 +41,8 @@ record Manifest(int format, Map<String, String> question, List<Document> documen
     }
 
     void write(Path export, Document document, DoubleConsumer progress, OutputStream out) throws IOException {
-        Chain chain = Chain.in(evidence(export));
-        Scanner scanner = selection -> new Scan(chain, Optional.empty(), selection).reportingTo(progress);
+        PoolRecord record = StoredRecord.open(evidence(export), Question.EVERYTHING);
+        Scanner scanner = selection -> record.scan(selection).reportingTo(progress);
         document.write(scanner, new Question(question), Edition.numbered(format), out);
     }
 }

@@ -5,21 +5,28 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
+import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import tidewell.input.Durable;
 import tidewell.input.InputException;
 import tidewell.input.Names;
+import tidewell.protocol.Shards;
 import tidewell.settlement.Question;
 import tidewell.settlement.export.SegmentBundle;
-import tidewell.settlement.proof.ChainAudit;
+import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.proof.PoolAudit;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.ShardHead;
 import tidewell.web.NodeClient;
 
 /** One pool's record on a running cluster. */
 record RemotePool(NodeClient client, String name) {
 
     RemotePool {
-        checked(name);
+        checked(Shards.poolOf(name));
     }
 
     /** The name also becomes that of a folder. */
@@ -51,14 +58,61 @@ record RemotePool(NodeClient client, String name) {
         return checkpoint(Question.EVERYTHING.with("seal", true));
     }
 
-    /** Brings the folder up to the checkpoint, which is written last. */
-    void download(Question question, Checkpoint checkpoint, SegmentFolder folder, LongConsumer received)
+    /** Fetches the evidence for a question into a new folder. */
+    void export(Question question, Checkpoint checkpoint, SegmentFolder folder, DoubleConsumer progress)
             throws IOException {
-        try (InputStream in = open("segments.zip", question.with("as_of", checkpoint.segments()))) {
+        download(checkpoint, folder, _ -> question.with("links", "packed"), progress);
+    }
+
+    /** Fetches every segment that the folder lacks. */
+    void backUp(Checkpoint checkpoint, SegmentFolder folder, DoubleConsumer progress) throws IOException {
+        download(checkpoint, folder, held -> Question.EVERYTHING.with("after", held), progress);
+    }
+
+    /** The pool's own chain vouches for its shards', so it comes after them, and the checkpoint last. */
+    private void download(
+            Checkpoint checkpoint, SegmentFolder folder, LongFunction<Question> asking, DoubleConsumer progress)
+            throws IOException {
+        List<ShardHead> shards = checkpoint.shards().stream()
+                .filter(shard -> shard.getSegments() > 0)
+                .toList();
+        double logs = shards.size() + 1.0;
+        for (ShardHead shard : shards) {
+            SegmentFolder beside = folder.ofShard(shard.getName());
+            LongFunction<Question> ofShard = held ->
+                    asking.apply(Math.min(held, shard.getSegments())).with("shard", Shards.numberOf(shard.getName()));
+            fetch(
+                    checkpoint,
+                    beside,
+                    ofShard,
+                    number -> progress.accept((shards.indexOf(shard) + (double) number / shard.getSegments()) / logs));
+            PoolAudit.checkHead(beside, shard);
+        }
+        fetch(
+                checkpoint,
+                folder,
+                asking,
+                number -> progress.accept((shards.size() + (double) number / checkpoint.segments()) / logs));
+        PoolAudit.checkHead(folder, checkpoint);
+        folder.write(Checkpoint.FILE, checkpoint.text().getBytes(US_ASCII));
+    }
+
+    private void fetch(
+            Checkpoint checkpoint, SegmentFolder folder, LongFunction<Question> asking, LongConsumer received)
+            throws IOException {
+        Durable.createFolder(folder.path());
+        long held = held(folder);
+        try (InputStream in = open("segments.zip", asking.apply(held).with("as_of", checkpoint.segments()))) {
             SegmentBundle.read(in, folder, received);
         }
-        ChainAudit.checkHead(folder, checkpoint);
-        folder.write(Checkpoint.FILE, checkpoint.text().getBytes(US_ASCII));
+    }
+
+    static long held(SegmentFolder folder) throws IOException {
+        var numbers = folder.numbers();
+        if (numbers.getCount() < numbers.getMax()) {
+            throw new AuditFailure(folder.path() + " has lost some of its " + numbers.getMax() + " segments");
+        }
+        return numbers.getCount();
     }
 
     private InputStream open(String below, Question question) {

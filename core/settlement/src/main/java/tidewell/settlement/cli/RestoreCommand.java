@@ -1,5 +1,7 @@
 package tidewell.settlement.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +18,12 @@ import picocli.CommandLine.Parameters;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
 import tidewell.input.TextFiles;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.Shard;
 import tidewell.settlement.Leap;
 import tidewell.settlement.Question;
+import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.ShardHead;
 import tidewell.web.NodeClient;
 import tidewell.web.Response;
 import tools.jackson.databind.JsonNode;
@@ -92,18 +98,41 @@ public final class RestoreCommand extends ClusterCommand {
         long segments = backup.head().number();
         new Upload("/v1/pools?leap=" + Leap.until(Instant.now()), backup.table(Backup.SETTINGS)).send(client);
         if (segments == 0 || pool.checkpoint(Question.EVERYTHING).segments() < segments) {
-            Progress progress = progress("pool " + pool.name());
-            for (long number = 1; number <= segments; number++) {
-                byte[] file = Files.readAllBytes(backup.folder().file(number));
-                client.call("PUT", pool.path("segments/" + number), "application/octet-stream", file, JsonNode.class);
-                progress.accept((double) number / segments);
-            }
-            client.post(pool.path("segments/" + segments + "/restore"), Map.of(), JsonNode.class);
+            restoreShards(pool, backup);
+            upload(pool, backup.folder(), segments);
         }
         long units = backup.units();
         if (units > 0) {
             new Upload("/v1/units?move=true", backup.table(Backup.UNITS)).send(client);
         }
         say("pool " + pool.name() + ": " + segments + " segments, " + units + " units");
+    }
+
+    /** A pool without units is split at once, and splitting it in the same steps gives its shards the same numbers. */
+    private void restoreShards(RemotePool pool, Backup backup) throws IOException {
+        int count = 1;
+        for (Shard shard : backup.shards()) {
+            if (shard.getModulus() > count) {
+                count = shard.getModulus();
+                new Upload("/v1/pools", ("pool,shards\n" + pool.name() + "," + count + "\n").getBytes(UTF_8))
+                        .send(pool.client());
+            }
+            String name = Shards.group(pool.name(), shard.getNumber());
+            long segments = backup.shardHeads().stream()
+                    .filter(head -> head.getName().equals(name))
+                    .mapToLong(ShardHead::getSegments)
+                    .sum();
+            upload(new RemotePool(pool.client(), name), backup.folder().ofShard(name), segments);
+        }
+    }
+
+    private void upload(RemotePool log, SegmentFolder folder, long segments) throws IOException {
+        Progress progress = progress(log.name());
+        for (long number = 1; number <= segments; number++) {
+            byte[] file = Files.readAllBytes(folder.file(number));
+            log.client().call("PUT", log.path("segments/" + number), "application/octet-stream", file, JsonNode.class);
+            progress.accept((double) number / segments);
+        }
+        log.client().post(log.path("segments/" + segments + "/restore"), Map.of(), JsonNode.class);
     }
 }

@@ -4,14 +4,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidewell.input.InputException;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
-import tidewell.settlement.query.Scan;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.SegmentFolder;
@@ -47,8 +45,7 @@ final class SourceOptions {
             return;
         }
         try {
-            Chain chain = question.cut(chain(archive));
-            document.write(selection -> new Scan(chain, Optional.empty(), selection), question, out);
+            document.write(StoredRecord.open(folder(archive), question), question, out);
         } catch (DamageException | HttpException problem) {
             throw new InputException(archive.resolve(pool) + ": " + problem.getMessage(), problem);
         }
@@ -57,18 +54,18 @@ final class SourceOptions {
     /** The number of the newest segment, after a node has sealed all that it has. */
     long seal() throws IOException {
         if (archive != null) {
-            return chain(archive).head().number();
+            return Chain.in(folder(archive)).head().number();
         }
         try (NodeClient client = node.client()) {
             return new RemotePool(client, pool).seal().segments();
         }
     }
 
-    private Chain chain(Path folder) throws IOException {
+    private SegmentFolder folder(Path folder) {
         if (!Files.isDirectory(folder.resolve(pool()))) {
             throw new InputException(folder + " has no folder " + pool
                     + ": name a backup, or the archive folder of a node that replicates this pool");
         }
-        return Chain.in(new SegmentFolder(folder.resolve(pool)));
+        return new SegmentFolder(folder.resolve(pool));
     }
 }

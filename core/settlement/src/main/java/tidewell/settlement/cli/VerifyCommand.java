@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -14,12 +15,15 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tidewell.input.InputException;
 import tidewell.input.Subcommand;
+import tidewell.protocol.Shards;
 import tidewell.settlement.Document;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.FileAudit;
+import tidewell.settlement.proof.PoolAudit;
 import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** {@code tidewell verify}. */
@@ -45,14 +49,24 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
             trusted.add(Checkpoint.read(file));
         }
         boolean export = Files.exists(folder.resolve(Manifest.FILE));
+        // A shard is checked with its pool, whose folder comes first.
+        var checked = new HashSet<String>();
         var unused = new ArrayList<>(trusted);
         for (SegmentFolder pool : export ? List.of(Manifest.evidence(folder)) : pools(folder)) {
             try {
-                ChainAudit.Result result = ChainAudit.check(pool, trusted, export);
+                if (checked.contains(pool.path().getFileName().toString())) {
+                    continue;
+                }
+                List<ChainAudit.Result> results = PoolAudit.check(pool, trusted, export);
+                ChainAudit.Result result = results.getFirst();
                 if (export) {
                     checkTables(out);
                 }
-                report(result, trusted, out);
+                for (ChainAudit.Result each : results) {
+                    report(each, out);
+                    checked.add(each.head().pool());
+                }
+                reportVouching(result.head(), trusted, out);
                 unused.removeIf(
                         checkpoint -> checkpoint.pool().equals(result.head().pool()));
             } catch (AuditFailure | DamageException | InputException failure) {
@@ -98,10 +112,11 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    private static void report(ChainAudit.Result result, List<Checkpoint> trusted, PrintWriter out) {
+    private static void report(ChainAudit.Result result, PrintWriter out) {
         var head = result.head();
-        out.println("ok pool " + head.pool() + ": segments " + result.first() + " to " + head.number() + ", "
-                + result.rows() + " rows, head " + head.hash());
+        out.println((Shards.poolOf(head.pool()).equals(head.pool()) ? "ok pool " : "ok shard ") + head.pool()
+                + ": segments " + result.first() + " to " + head.number() + ", " + result.rows() + " rows, head "
+                + head.hash());
         if (result.stubs() > 0) {
             out.println("   " + result.stubs()
                     + " segments are stubs: their links are checked, and their rows are not here");
@@ -109,10 +124,13 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
         if (result.withheld() > 0) {
             out.println("   " + result.withheld() + " segments leave out the owners: all else in them is checked");
         }
-        if (result.signed() > 0) {
-            out.println("   the rows of " + result.signed()
+        if (!result.guarantors().isEmpty()) {
+            out.println("   the rows of " + result.guarantors().size()
                     + " of those, sealed by 0.3.0 or earlier, rest on the pool's signature at the time of the export");
         }
+    }
+
+    private static void reportVouching(Link head, List<Checkpoint> trusted, PrintWriter out) {
         long vouched = trusted.stream()
                 .filter(checkpoint -> checkpoint.pool().equals(head.pool()))
                 .mapToLong(Checkpoint::segments)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import tidewell.input.TableWriter;
 import tidewell.input.Words;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.FormerOwner;
@@ -50,7 +51,7 @@ public final class CsvExport {
             Revision revision = slice.revisions().all().get(block.revision()[row]);
             Allocation allocation = revision.getAllocation();
             table.text(scan.pool()).whole(allocation.getEpoch()).whole(allocation.getRevision());
-            table.whole(revision.getToken()).text(slice.name(unit)).whole(block.setpointWatts()[row]);
+            table.whole(slice.token(row)).text(slice.name(unit)).whole(block.setpointWatts()[row]);
             if (outcome == Outcome.APPLIED) {
                 table.whole(block.deliveredWatts()[row]).whole(block.inForceMillis()[row]);
             } else {
@@ -67,11 +68,13 @@ public final class CsvExport {
         table.flush();
     }
 
-    public static void revisions(Scan scan, OutputStream out) throws IOException {
+    public static void revisions(Scan scan, Edition edition, OutputStream out) throws IOException {
         var table = TableWriter.to(
                 out,
-                "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,token,due_us,outdated");
-        scan.revisions(revision -> {
+                "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,token,due_us,outdated"
+                        + (edition == Edition.THIRD ? ",shard" : ""));
+        scan.revisions(logged -> {
+            Revision revision = logged.revision();
             Allocation allocation = revision.getAllocation();
             table.text(scan.pool())
                     .whole(allocation.getEpoch())
@@ -80,19 +83,27 @@ public final class CsvExport {
             table.number(kilo(allocation.getTargetW())).number(kilo(allocation.getAllocatedW()));
             table.number(kilo(allocation.getHeldW())).number(kilo(allocation.getShortW()));
             table.whole(allocation.getNode()).whole(allocation.getProposedUs()).whole(revision.getToken());
-            table.whole(allocation.getDueUs())
-                    .text(Boolean.toString(allocation.getOutdated()))
-                    .endRow();
+            table.whole(allocation.getDueUs()).text(Boolean.toString(allocation.getOutdated()));
+            if (edition == Edition.THIRD) {
+                wholeIf(logged.shard() != Shards.NONE, logged.shard(), table);
+            }
+            table.endRow();
         });
         table.flush();
     }
 
-    public static void notices(Scan scan, OutputStream out) throws IOException {
-        var table = TableWriter.to(out, "pool,epoch,kind,kw,cause,node,raised_us");
+    public static void notices(Scan scan, Edition edition, OutputStream out) throws IOException {
+        var table = TableWriter.to(
+                out, "pool,epoch,kind,kw,cause,node,raised_us" + (edition == Edition.THIRD ? ",seq,repeat" : ""));
         scan.notices(notice -> {
             table.text(scan.pool()).whole(notice.getEpoch()).text(Words.of(notice.getKind()));
             table.number(kilo(notice.getWatts())).text(notice.getCause());
-            table.whole(notice.getNode()).whole(notice.getRaisedUs()).endRow();
+            table.whole(notice.getNode()).whole(notice.getRaisedUs());
+            if (edition == Edition.THIRD) {
+                wholeIf(notice.hasSeq(), notice.getSeq(), table);
+                table.whole(notice.getRepeat());
+            }
+            table.endRow();
         });
         table.flush();
     }
@@ -130,6 +141,14 @@ public final class CsvExport {
                     .endRow();
         }
         table.flush();
+    }
+
+    private static void wholeIf(boolean known, long value, TableWriter table) {
+        if (known) {
+            table.whole(value);
+        } else {
+            table.empty();
+        }
     }
 
     static double kilo(long watts) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidewell.input.Words;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
@@ -37,7 +38,7 @@ public final class EpochJson {
     /** Empty if no target has this epoch. The scan selects one epoch. Commands past the limit are only counted. */
     public static Optional<byte[]> of(Scan scan, long maxCommands) throws IOException {
         var revisions = new ArrayList<Revision>();
-        scan.revisions(revisions::add);
+        scan.poolRevisions(revisions::add);
         if (revisions.isEmpty()) {
             return Optional.empty();
         }
@@ -105,6 +106,9 @@ public final class EpochJson {
                 .writeNumberProperty("setpoint_w", block.setpointWatts()[row])
                 .writeNumberProperty("hold_ms", block.holdMillis()[row])
                 .writeStringProperty("outcome", outcome.word());
+        if (slice.shard() != Shards.NONE) {
+            json.writeNumberProperty("shard", slice.shard());
+        }
         if (outcome == Outcome.APPLIED) {
             json.writeNumberProperty("delivered_w", block.deliveredWatts()[row])
                     .writeNumberProperty("in_force_ms", block.inForceMillis()[row]);

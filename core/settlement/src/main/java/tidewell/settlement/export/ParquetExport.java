@@ -75,7 +75,7 @@ public final class ParquetExport {
         pool.addText(poolName);
         epoch.addLong(command.getAllocation().getEpoch());
         revision.addInt(command.getAllocation().getRevision());
-        token.addLong(command.getToken());
+        token.addLong(slice.token(row));
         unit.addText(slice.name(unitIndex).getBytes(UTF_8));
         setpoint.addInt(block.setpointWatts()[row]);
         if (fate == Outcome.APPLIED) {

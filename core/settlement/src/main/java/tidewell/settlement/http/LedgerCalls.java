@@ -1,5 +1,6 @@
 package tidewell.settlement.http;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -7,6 +8,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.wire.ShardHead;
 import tidewell.web.HttpException;
 
 /** Asks a pool's ledger from a request's thread, and waits for a bounded time. What does not come is a 503. */
@@ -33,6 +36,17 @@ final class LedgerCalls {
     static void sealAll(PoolLedger ledger) throws InterruptedException {
         LedgerView asked = view(ledger);
         insist(ledger, () -> ledger.hurry(asked), view -> view.hasSealed(asked));
+    }
+
+    static ShardHead head(PoolLedger ledger, boolean seal) throws IOException, InterruptedException {
+        if (seal) {
+            sealAll(ledger);
+        }
+        try {
+            return view(ledger).summary();
+        } catch (DamageException damage) {
+            throw HttpException.unavailable(damage.getMessage() + ": try again");
+        }
     }
 
     /** Repeats a request to the coordinator until the log shows its effect. */

@@ -1,6 +1,8 @@
 package tidewell.settlement.http;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -9,31 +11,72 @@ import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.segment.DamageException;
 import tidewell.web.HttpException;
 
-/** Runs a few queries at a time, so that long scans leave cores and memory to dispatch. */
+/**
+ * Lets a few queries work at a time, so that long scans leave cores and memory to dispatch. A query gives up its turn
+ * whenever it writes, so one whose client reads slowly keeps no other waiting, and a long one takes turns.
+ */
 final class Readers {
-    private static final int MAX_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+    private static final int MAX_AT_WORK = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+    /** Each holds some blocks in memory, at work or not. */
+    private static final int MAX_OPEN = 24;
+
+    private static final int BYTES_PER_TURN = 256 << 10;
     private static final Duration TURN_WAIT = Duration.ofSeconds(60);
 
     interface Query {
         void read(LedgerView view) throws IOException;
     }
 
-    private final Semaphore turns = new Semaphore(MAX_AT_ONCE, true);
+    interface Answer {
+        void write(LedgerView view, OutputStream out) throws IOException;
+    }
+
+    private final Semaphore places = new Semaphore(MAX_OPEN, true);
+    private final Semaphore turns = new Semaphore(MAX_AT_WORK, true);
 
     /** The view is taken when the query's turn comes, so those that wait hold no memory. */
-    void run(PoolLedger ledger, Query query) throws IOException, InterruptedException {
-        if (!turns.tryAcquire(TURN_WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
-            throw HttpException.unavailable(
-                    "this node is busy with " + MAX_AT_ONCE + " other queries: try again, or ask another node");
-        }
+    void run(PoolLedger ledger, OutputStream client, Answer answer) throws IOException, InterruptedException {
+        enter(places);
         try {
-            read(LedgerCalls.view(ledger), query);
+            enter(turns);
+            try {
+                var out = new BufferedOutputStream(betweenTurns(client), BYTES_PER_TURN);
+                read(LedgerCalls.view(ledger), view -> answer.write(view, out));
+                out.flush();
+            } finally {
+                turns.release();
+            }
         } finally {
-            turns.release();
+            places.release();
         }
     }
 
-    private static void read(LedgerView view, Query query) throws IOException {
+    private static void enter(Semaphore limit) throws InterruptedException {
+        if (!limit.tryAcquire(TURN_WAIT.toMillis(), TimeUnit.MILLISECONDS)) {
+            throw HttpException.unavailable("this node is busy with other queries: try again, or ask another node");
+        }
+    }
+
+    private OutputStream betweenTurns(OutputStream client) {
+        return new OutputStream() {
+            @Override
+            public void write(int value) throws IOException {
+                write(new byte[] {(byte) value}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                turns.release();
+                try {
+                    client.write(bytes, offset, length);
+                } finally {
+                    turns.acquireUninterruptibly();
+                }
+            }
+        };
+    }
+
+    static void read(LedgerView view, Query query) throws IOException {
         try {
             query.read(view);
         } catch (DamageException damage) {

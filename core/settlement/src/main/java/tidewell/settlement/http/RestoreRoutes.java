@@ -2,14 +2,16 @@ package tidewell.settlement.http;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import tidewell.input.DraftFile;
 import tidewell.input.InputException;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.settlement.Leap;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
+import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
@@ -17,6 +19,7 @@ import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.wire.Restoration;
+import tidewell.settlement.wire.Revision;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Request;
@@ -27,10 +30,25 @@ import tidewell.web.Router;
 final class RestoreRoutes {
     private static final int MAX_SEGMENT_BYTES = 256 << 20;
 
-    private final Function<Request, PoolLedger> ledgers;
+    private final Logs logs;
 
-    RestoreRoutes(Function<Request, PoolLedger> ledgers) {
-        this.ledgers = ledgers;
+    RestoreRoutes(Logs logs) {
+        this.logs = logs;
+    }
+
+    /** The path may name a shard in the place of a pool. */
+    private PoolLedger ledger(Request request) {
+        String log = request.path("pool");
+        return logs.here(log).orElseThrow(() -> {
+            if (Shards.poolOf(log).equals(log)) {
+                return logs.elsewhere(request);
+            }
+            return logs.others(log).stream()
+                    .findFirst()
+                    .filter(_ -> !logs.belongsHere(log))
+                    .map(node -> HttpException.redirect(request.at(node)))
+                    .orElseGet(() -> HttpException.unavailable("shard " + log + " has not started yet: try again"));
+        });
     }
 
     void mount(Router router) {
@@ -40,8 +58,13 @@ final class RestoreRoutes {
 
     private Response upload(Request request) throws IOException, InterruptedException {
         long number = request.pathLong("number");
-        SegmentFolder folder = blank(ledgers.apply(request)).folder();
-        store(folder, request.path("pool"), number, request.body("application/octet-stream", MAX_SEGMENT_BYTES));
+        LedgerView view = LedgerCalls.view(ledger(request));
+        byte[] bytes = request.body("application/octet-stream", MAX_SEGMENT_BYTES);
+        if (view.isBlank()) {
+            store(view.folder(), request.path("pool"), number, bytes);
+        } else if (!isRestored(view, number)) {
+            throw hasRecord(view);
+        }
         return Response.json(Map.of("stored", number));
     }
 
@@ -65,7 +88,7 @@ final class RestoreRoutes {
 
     /** Segment 0 stands for an empty record, since a pool may have begun its work after the backup. Safe to repeat. */
     private Response restore(Request request) throws IOException, InterruptedException {
-        PoolLedger ledger = ledgers.apply(request);
+        PoolLedger ledger = ledger(request);
         long number = request.pathLong("number");
         LedgerView before = LedgerCalls.view(ledger);
         if (before.isBlank()) {
@@ -90,23 +113,24 @@ final class RestoreRoutes {
         Link head = chain.asOf(number).head();
         long lastToken = 0;
         for (long earlier = number; earlier > 0 && lastToken == 0; earlier--) {
-            var revisions = chain.open(earlier).revisions().all();
+            SegmentFile file = chain.open(earlier);
+            List<Revision> revisions =
+                    file.isStub() ? List.of() : file.revisions().all();
             lastToken = revisions.isEmpty() ? 0 : revisions.getLast().getToken();
         }
         long leap = Leap.between(Times.instant(head.lastMicros()), now);
         return Restoration.newBuilder()
                 .setLink(head.text())
+                .addAllShards(PoolRecord.shardHeads(chain.asOf(number)))
                 .setTokenBase(lastToken + leap)
                 .setEpochBase(Stamp.epoch(head.throughStamp()) + leap)
                 .build();
     }
 
-    private static LedgerView blank(PoolLedger ledger) throws InterruptedException {
-        LedgerView view = LedgerCalls.view(ledger);
-        if (!view.isBlank()) {
-            throw hasRecord(view);
-        }
-        return view;
+    /** A restore that is run again comes past the shards that it has finished. */
+    private static boolean isRestored(LedgerView view, long number) {
+        String link = view.restoration().getLink();
+        return !link.isEmpty() && number <= Link.parse(link).number();
     }
 
     private static HttpException hasRecord(LedgerView view) {

@@ -7,28 +7,26 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import tidewell.input.InputException;
+import tidewell.protocol.Shards;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.export.SegmentBundle;
-import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
-import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.UnitProof;
 import tidewell.settlement.proof.WithoutOwners;
-import tidewell.settlement.query.Scan;
+import tidewell.settlement.query.ChainScan;
+import tidewell.settlement.query.LogRecord;
+import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.SegmentFile;
-import tidewell.settlement.wire.SigningKey;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
-import tidewell.web.Json;
-import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
 
@@ -40,117 +38,137 @@ public final class SettlementRoutes {
     private static final List<String> KEYS =
             Stream.concat(Question.NAMES.stream(), Stream.of("seal")).sorted().toList();
 
+    /** @param withOwners false for a grid operator, who checks every row and may not know who is paid for it */
+    private record Asked(LiveRecord record, Question question, boolean withOwners) {
+        void needOwners(String what) {
+            if (!withOwners) {
+                throw new HttpException(
+                        403,
+                        what
+                                + " names owners, and needs a viewer or admin identity. An operator's evidence is `tidewell export`");
+            }
+        }
+    }
+
     private interface Answer {
-        void write(LedgerView view, Question question, boolean withOwners, OutputStream out) throws IOException;
+        void write(Asked asked, OutputStream out) throws IOException;
     }
 
     private final Router router;
-    private final Function<Request, PoolLedger> ledgers;
+    private final Logs logs;
     private final Readers readers = new Readers();
 
-    private SettlementRoutes(Router router, Function<Request, PoolLedger> ledgers) {
+    private SettlementRoutes(Router router, Logs logs) {
         this.router = router;
-        this.ledgers = ledgers;
+        this.logs = logs;
     }
 
-    /** {@code ledgers} throws the redirect or the refusal for a pool that this node does not replicate. */
-    public static void mount(Router router, Function<Request, PoolLedger> ledgers) {
-        var routes = new SettlementRoutes(router, ledgers);
+    public static void mount(Router router, Logs logs) {
+        var routes = new SettlementRoutes(router, logs);
         for (Document document : Document.values()) {
-            routes.get(
-                    document.path(),
-                    document.contentType(),
-                    (view, question, withOwners, out) -> write(document, view, question, withOwners, out));
+            routes.get(document.path(), document.contentType(), (asked, out) -> write(document, asked, out));
         }
         routes.get(
                 Checkpoint.FILE,
                 "text/plain",
-                (view, question, _, out) ->
-                        out.write(checkpoint(view, question.cut(view)).text().getBytes(US_ASCII)));
+                (asked, out) -> out.write(
+                        asked.record().checkpoint(asked.question()).text().getBytes(US_ASCII)));
         routes.get("proof.json", Response.JSON, SettlementRoutes::proof);
         routes.get("segments.zip", "application/zip", SettlementRoutes::segments);
-        routes.get("roster.csv", Response.CSV, (view, _, withOwners, out) -> {
-            needOwners(withOwners, "the roster");
-            CsvExport.units(view.head().pool(), view.tail().units(), out);
+        routes.get("roster.csv", Response.CSV, (asked, out) -> {
+            asked.needOwners("the roster");
+            CsvExport.units(asked.record().pool(), asked.record().units(), out);
         });
-        new RestoreRoutes(ledgers).mount(router);
+        new LogRoutes(router, logs).mount();
+        new RestoreRoutes(logs).mount(router);
     }
 
     private void get(String path, String contentType, Answer answer) {
         router.get(POOL + path, Access.READ, request -> {
             request.allowQueryKeys(KEYS);
-            PoolLedger ledger = ledgers.apply(request);
+            String pool = request.path("pool");
+            // A shard is no pool to its readers.
+            PoolLedger ledger =
+                    logs.here(Shards.poolOf(pool).equals(pool) ? pool : "").orElseThrow(() -> logs.elsewhere(request));
             var parameters = new TreeMap<String, String>();
             Question.NAMES.forEach(name -> request.query(name).ifPresent(value -> parameters.put(name, value)));
             if (path.equals(Document.EPOCH.path())) {
                 parameters.put("epoch", request.path("epoch"));
             }
-            if (request.flag("seal")) {
-                LedgerCalls.sealAll(ledger);
+            if (request.flag("seal") || (path.equals(Checkpoint.FILE) && !parameters.containsKey("as_of"))) {
+                LiveRecord.bringUpToDate(logs, ledger, request.flag("seal"));
             }
+            var question = new Question(parameters);
+            boolean withOwners = request.identity().readsAllPools();
             return Response.stream(
                     contentType,
-                    out -> readers.run(
-                            ledger,
-                            view -> answer.write(
-                                    view,
-                                    new Question(parameters),
-                                    request.identity().readsAllPools(),
-                                    out)));
+                    client -> readers.run(ledger, client, (view, out) -> {
+                        var record = new LiveRecord(logs, view);
+                        try {
+                            answer.write(new Asked(record, question, withOwners), out);
+                        } catch (DamageException damage) {
+                            record.report(damage);
+                            throw damage;
+                        }
+                    }));
         });
     }
 
-    private static void write(
-            Document document, LedgerView view, Question question, boolean withOwners, OutputStream out)
-            throws IOException {
+    private static void write(Document document, Asked asked, OutputStream out) throws IOException {
         if (document == Document.OWNERS) {
-            needOwners(withOwners, "the owners' statement");
+            asked.needOwners("the owners' statement");
         }
-        Chain chain = question.cut(view);
-        Optional<Tail> tail = question.text("as_of").isPresent() ? Optional.empty() : Optional.of(view.tail());
+        Question question = asked.question();
+        PoolRecord record = question.text("as_of").isPresent()
+                ? asked.record().sealed(question)
+                : asked.record()
+                        .current(document == Document.EPOCH ? OptionalLong.of(question.epoch()) : OptionalLong.empty());
         document.write(
-                selection -> new Scan(chain, tail, withOwners ? selection : selection.withoutOwners()), question, out);
+                selection -> record.scan(asked.withOwners() ? selection : selection.withoutOwners()), question, out);
     }
 
-    private static void needOwners(boolean withOwners, String what) {
-        if (!withOwners) {
-            throw new HttpException(
-                    403,
-                    what
-                            + " names owners, and needs a viewer or admin identity. An operator's evidence is `tidewell export`");
+    private static void proof(Asked asked, OutputStream out) throws IOException {
+        asked.needOwners("a unit's proof");
+        Question question = asked.question();
+        UnitProof.write(
+                asked.record().sealed(question),
+                question.selection(),
+                asked.record().checkpoint(question),
+                out);
+    }
+
+    /** Of one log: every segment after a number, for a backup; or else the evidence for a selection. */
+    private static void segments(Asked asked, OutputStream out) throws IOException {
+        Question question = asked.question();
+        PoolRecord record = asked.record().sealed(question);
+        String name = question.number("shard", 0, Integer.MAX_VALUE)
+                .map(shard -> Shards.group(asked.record().pool(), shard.intValue()))
+                .orElse(asked.record().pool());
+        if (!record.logs().contains(name)) {
+            throw HttpException.notFound(
+                    "the pool's chain has no segment of " + name + ": its checkpoint lists the shards");
         }
-    }
-
-    private static SigningKey key(LedgerView view) {
-        return view.key().orElseThrow(() -> HttpException.unavailable("the pool has no key yet: try again"));
-    }
-
-    private static Checkpoint checkpoint(LedgerView view, Chain chain) throws IOException {
-        return Checkpoint.sign(chain, key(view));
-    }
-
-    private static void proof(LedgerView view, Question question, boolean withOwners, OutputStream out)
-            throws IOException {
-        needOwners(withOwners, "a unit's proof");
-        String unit = question.text("unit").orElseThrow(() -> new InputException("a proof is of one unit: name it"));
-        Chain chain = question.cut(view);
-        var scan = new Scan(chain, Optional.empty(), question.selection());
-        out.write(Json.MAPPER.writeValueAsBytes(UnitProof.of(unit, chain, scan, checkpoint(view, chain))));
-    }
-
-    /** Every segment after a number, for a backup; or else the evidence for a selection. */
-    private static void segments(LedgerView view, Question question, boolean withOwners, OutputStream out)
-            throws IOException {
-        SegmentBundle.Copier copier =
-                withOwners ? SegmentFile::copyTo : (file, zip) -> WithoutOwners.copy(file, key(view), zip);
-        Chain chain = question.cut(view);
+        Chain chain = record.log(name).chain();
+        SegmentBundle.Copier copier = asked.withOwners()
+                ? SegmentFile::copyTo
+                : (file, zip) -> WithoutOwners.copy(file, asked.record().key(), zip);
         Optional<Long> after = question.number("after", 0, chain.head().number());
         if (after.isPresent()) {
-            needOwners(withOwners, "a backup");
+            asked.needOwners("a backup");
             SegmentBundle.write(chain, after.get() + 1, _ -> true, copier, out);
+            return;
+        }
+        var scan = new ChainScan(LogRecord.sealed(chain), question.selection());
+        NavigableSet<Long> needed = scan.segments();
+        if (name.equals(asked.record().pool())
+                && asked.record().hasShardHeads()
+                && chain.head().number() > 0) {
+            // It says how far the shards' chains belong to the record.
+            needed.add(chain.head().number());
+        }
+        if (question.text("links").isPresent()) {
+            SegmentBundle.writePacked(chain, scan.lowestConsulted(), needed, copier, out);
         } else {
-            var scan = new Scan(chain, Optional.empty(), question.selection());
-            NavigableSet<Long> needed = scan.segments();
             SegmentBundle.write(chain, scan.lowestConsulted(), needed::contains, copier, out);
         }
     }

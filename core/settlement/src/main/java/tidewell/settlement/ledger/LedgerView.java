@@ -94,7 +94,7 @@ public final class LedgerView implements Chain {
 
     /** A majority seals a segment, so the newest may still be in the making on this replica, or on its way here. */
     @Override
-    public SegmentFile open(long number) throws IOException {
+    public SegmentFile file(long number) throws IOException {
         Path file = folder.file(number);
         if (number == tail.head.number() && !Files.exists(file)) {
             inspect.accept(number);
@@ -102,10 +102,9 @@ public final class LedgerView implements Chain {
                 LockSupport.parkNanos(HEAD_POLL.toNanos());
             }
         }
-        return Chain.super.open(number);
+        return folder.open(number);
     }
 
-    @Override
     public SegmentFolder folder() {
         return folder;
     }

@@ -3,7 +3,9 @@ package tidewell.settlement.ledger;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import tidewell.settlement.segment.Hash;
@@ -11,10 +13,10 @@ import tidewell.settlement.segment.Link;
 
 /**
  * The links that this replica has traced back from the newest seal, in a file so that memory does not grow with age.
- * It is a cache, made anew at each start. One thread writes, and each reader has an instance of its own.
+ * It is a cache, and all its links are of one chain. One thread writes, and each reader has an instance of its own.
  */
 final class LinkIndex {
-    private static final int LINK_BYTES = 7 * Long.BYTES + 3 * Hash.BYTES;
+    private static final int LINK_BYTES = Link.BYTES;
     private static final int RECORD_BYTES = LINK_BYTES + Integer.BYTES;
     private static final int LINKS_PER_READ = 256;
 
@@ -29,17 +31,7 @@ final class LinkIndex {
     }
 
     void put(Link link) throws IOException {
-        var record = ByteBuffer.allocate(RECORD_BYTES)
-                .putLong(link.number())
-                .put(link.previous().bytes())
-                .putLong(link.afterStamp())
-                .putLong(link.throughStamp())
-                .putLong(link.reachStamp())
-                .putLong(link.firstMicros())
-                .putLong(link.lastMicros())
-                .putLong(link.rows())
-                .put(link.contents().bytes())
-                .put(link.units().bytes());
+        var record = ByteBuffer.allocate(RECORD_BYTES).put(link.packed());
         record.putInt(crc(record.slice(0, LINK_BYTES)));
         pageNumber = -1;
         try (var out = new RandomAccessFile(file.toFile(), "rw")) {
@@ -57,19 +49,28 @@ final class LinkIndex {
                 || crc(page.slice(offset, LINK_BYTES)) != page.getInt(offset + LINK_BYTES)) {
             return Optional.empty();
         }
-        ByteBuffer in = page.slice(offset, LINK_BYTES);
-        return Optional.of(new Link(
-                pool,
-                in.getLong(),
-                Hash.read(in),
-                in.getLong(),
-                in.getLong(),
-                in.getLong(),
-                in.getLong(),
-                in.getLong(),
-                in.getLong(),
-                Hash.read(in),
-                Hash.read(in)));
+        return Optional.of(Link.read(pool, page.slice(offset, LINK_BYTES)));
+    }
+
+    /** Copies the links up to this one from another index, if that has them all and ends them with this hash. */
+    boolean adopt(LinkIndex other, long number, Hash hash) throws IOException {
+        if (!other.get(number).map(Link::hash).equals(Optional.of(hash))) {
+            return false;
+        }
+        for (long earlier = 1; earlier < number; earlier++) {
+            if (other.get(earlier).isEmpty()) {
+                return false;
+            }
+        }
+        pageNumber = -1;
+        try (var from = FileChannel.open(other.file);
+                var to = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            long end = (number + 1) * RECORD_BYTES;
+            for (long at = 0; at < end; ) {
+                at += from.transferTo(at, end - at, to);
+            }
+        }
+        return true;
     }
 
     private void load(long number) throws IOException {

@@ -28,6 +28,8 @@ import tidewell.settlement.wire.Cut;
 import tidewell.settlement.wire.Holding;
 import tidewell.settlement.wire.LedgerMessage;
 import tidewell.settlement.wire.Restoration;
+import tidewell.settlement.wire.ShardHead;
+import tidewell.settlement.wire.ShardHeads;
 
 /**
  * One replica's ledger. The coordinator logs a cut, every replica builds and syncs that segment, and once a majority
@@ -67,6 +69,7 @@ public final class PoolLedger implements Ledger {
     private @Nullable ReplicatedLog log;
 
     private @Nullable Restoration wantedRestoration;
+    private List<ShardHead> wantedShards = List.of();
     private long urgentBelow;
     private long nextAnnouncementMillis = Long.MIN_VALUE;
     private volatile boolean whole;
@@ -196,7 +199,9 @@ public final class PoolLedger implements Ledger {
                     nextAnnouncementMillis = Long.MIN_VALUE;
                 }
             }
-            case SHARD_HEADS -> {}
+            case SHARD_HEADS ->
+                wantedShards =
+                        ShardNotes.latest(wantedShards, message.getShardHeads().getShardsList());
             case KIND_NOT_SET -> LOG.debug("node {} sent a message of a newer version", node);
         }
     }
@@ -217,6 +222,13 @@ public final class PoolLedger implements Ledger {
     /** From any thread: asks the coordinator to seal all that the view holds. The request may be lost. */
     public void hurry(LedgerView view) {
         tellAll(LedgerMessage.newBuilder().setSealBelow(view.position()).build());
+    }
+
+    /** From any thread: asks the coordinator to take these into the chain. The request may be lost. */
+    public void note(List<ShardHead> heads) {
+        tellAll(LedgerMessage.newBuilder()
+                .setShardHeads(ShardHeads.newBuilder().addAllShards(heads))
+                .build());
     }
 
     /** From any thread: asks the coordinator to carry on the chain of a backup. The request may be lost. */
@@ -279,17 +291,21 @@ public final class PoolLedger implements Ledger {
     }
 
     private Optional<ByteString> cut() {
+        Tail tail = book.tail();
+        List<ShardHead> shards = ShardNotes.latest(tail.shardHeads(), wantedShards);
         OptionalLong throughStamp =
-                around.rule().throughStamp(book.tail(), around.clock().nowMillis(), book.sealedBelow() < urgentBelow);
-        if (throughStamp.isEmpty()) {
+                around.rule().throughStamp(tail, around.clock().nowMillis(), book.sealedBelow() < urgentBelow);
+        if (throughStamp.isEmpty() && shards.equals(tail.shardHeads())) {
             return Optional.empty();
         }
 
         var cut = Cut.newBuilder()
                 .setNumber(book.head().number() + 1)
-                .setThroughStamp(throughStamp.getAsLong())
+                .setThroughStamp(throughStamp.orElse(book.head().throughStamp()))
+                .addAllShards(shards)
                 .setSalt(random());
-        if (holdings.majorityBuilds(Segment.FORMAT, members())) {
+        // No pool is given shards while a node of 0.3.0 is left.
+        if (!shards.isEmpty() || tail.settings().hasShard() || holdings.majorityBuilds(Segment.FORMAT, members())) {
             cut.setFormat(Segment.FORMAT).setSecret(random());
         }
         return Optional.of(Bookkeeping.newBuilder().setCut(cut).build().toByteString());

@@ -3,11 +3,14 @@ package tidewell.settlement.ledger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.input.DraftFile;
@@ -37,6 +40,9 @@ final class Shelf {
     /** The hashes of segments that are missing, damaged or not yet looked at. Each hides those behind it. */
     private final NavigableMap<Long, Hash> wanted = new TreeMap<>();
 
+    /** What was traced before the last start. It may be of another history, or incomplete. */
+    private @Nullable LinkIndex former;
+
     private Link head;
     private long scrubbed;
     private volatile long nextScrubMillis;
@@ -60,7 +66,10 @@ final class Shelf {
             return;
         }
         if (head.number() == 0) {
-            Files.deleteIfExists(indexFile(folder));
+            if (Files.exists(indexFile(folder))) {
+                Files.move(indexFile(folder), formerFile(), StandardCopyOption.REPLACE_EXISTING);
+                former = new LinkIndex(formerFile(), head.pool());
+            }
         } else if (index.get(head.number()).isEmpty()) {
             // The new head leads to it again, and a disk that stays broken must not fill the map.
             wanted.remove(head.number());
@@ -104,10 +113,35 @@ final class Shelf {
             return false;
         }
         index.put(file.link());
-        if (number > 1 && index.get(number - 1).isEmpty()) {
+        if (number > 1
+                && index.get(number - 1).isEmpty()
+                && !resume(number - 1, file.link().previous())) {
             wanted.put(number - 1, file.link().previous());
         }
         return true;
+    }
+
+    /** Spares a restart the opening of every old file. Those that are missing are wanted, and scrubbing reads the rest. */
+    private boolean resume(long number, Hash hash) throws IOException {
+        if (former == null || former.get(number).isEmpty()) {
+            return false;
+        }
+        boolean adopted = index.adopt(former, number, hash);
+        former = null;
+        Files.deleteIfExists(formerFile());
+        if (adopted) {
+            BitSet present = folder.present();
+            for (int missing = present.nextClearBit(1);
+                    missing <= number;
+                    missing = present.nextClearBit(missing + 1)) {
+                wanted.put((long) missing, index.get(missing).orElseThrow().hash());
+            }
+        }
+        return adopted;
+    }
+
+    private Path formerFile() {
+        return folder.path().resolve("links.former");
     }
 
     /** Takes a file that a peer sent, if it is the segment in every row. */

@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Draft;
@@ -21,6 +23,8 @@ import tidewell.settlement.wire.Cut;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Revision;
 import tidewell.settlement.wire.Seal;
+import tidewell.settlement.wire.ShardHead;
+import tidewell.settlement.wire.TailCopy;
 
 /** All that follows the newest sealed segment, frozen at one point of the log. Any thread may read it. */
 public final class Tail {
@@ -52,6 +56,55 @@ public final class Tail {
 
     public Link head() {
         return head;
+    }
+
+    public PoolSettings settings() {
+        return roster.settings();
+    }
+
+    /** How far the head takes in the chains of the pool's shards. */
+    public List<ShardHead> shardHeads() {
+        return headSeal.getShardsList();
+    }
+
+    /** Without the entries that say nothing of this epoch. With epoch 0 only the roster is left. */
+    public Tail aboutEpoch(long epoch) {
+        return new Tail(
+                head,
+                headSeal,
+                headPosition,
+                tokenBase,
+                roster,
+                entries.stream()
+                        .filter(entry -> {
+                            long newest = Stamp.epoch(entry.place().getHorizonStamp());
+                            return epoch > 0 && (entry.isAllocation() ? newest == epoch : newest >= epoch);
+                        })
+                        .toList());
+    }
+
+    /** For a node that gathers the record of a pool with shards. */
+    public TailCopy copy() {
+        var copy = TailCopy.newBuilder()
+                .setHead(headSeal)
+                .setHeadPosition(headPosition)
+                .setTokenBase(tokenBase)
+                .setRoster(roster.encoded());
+        entries.forEach(entry -> copy.addPlaces(entry.place()).addEntries(entry.bytes()));
+        return copy.build();
+    }
+
+    public static Tail of(String log, TailCopy copy) throws IOException {
+        String link = copy.getHead().getLink();
+        return new Tail(
+                link.isEmpty() ? Link.origin(log) : Link.parse(link),
+                copy.getHead(),
+                copy.getHeadPosition(),
+                copy.getTokenBase(),
+                Roster.decode(copy.getRoster()),
+                IntStream.range(0, copy.getPlacesCount())
+                        .mapToObj(i -> new Unsealed(copy.getPlaces(i), copy.getEntries(i), 0, null))
+                        .toList());
     }
 
     /** By slot. */

@@ -1,28 +1,37 @@
 package tidewell.settlement.proof;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import tidewell.input.InputException;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
-import tidewell.settlement.query.Scan;
+import tidewell.settlement.query.ChainScan;
+import tidewell.settlement.query.LogRecord;
+import tidewell.settlement.query.PoolRecord;
+import tidewell.settlement.query.ReadAhead;
+import tidewell.settlement.query.Selection;
 import tidewell.settlement.query.UnitFinder;
 import tidewell.settlement.segment.Block;
-import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.MerkleTree;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentHasher;
 import tidewell.settlement.segment.UnitRecords;
+import tidewell.settlement.wire.Names;
+import tidewell.settlement.wire.ShardHead;
+import tidewell.web.Json;
+import tools.jackson.core.JsonGenerator;
 
 /**
- * One unit's rows, with the hashes that tie them to a checkpoint, in the shape of its JSON. Of other units it holds
- * only salted hashes.
+ * One unit's rows, with the hashes that tie them to a checkpoint, as JSON. Of other units it holds only salted hashes.
  */
-public record UnitProof(String format, String checkpoint, String unit, List<Leaf> leaves) {
-    private static final int MAX_SEGMENTS = 4_096;
-
+public final class UnitProof {
     /**
      * All that one segment says of the unit.
      *
@@ -38,35 +47,100 @@ public record UnitProof(String format, String checkpoint, String unit, List<Leaf
             List<long[]> commands,
             List<long[]> late) {}
 
-    /** The scan is of this chain, and the checkpoint is of its head. */
-    public static UnitProof of(String unit, Chain chain, Scan scan, Checkpoint checkpoint) throws IOException {
-        var numbers = scan.segments();
-        if (numbers.size() > MAX_SEGMENTS) {
-            throw new InputException("this proof would span " + numbers.size() + " segments, and the limit is "
-                    + MAX_SEGMENTS + ": ask for a shorter period");
-        }
-        MerkleTree segments = chain.tree();
-        var finder = new UnitFinder(unit);
-        var leaves = new ArrayList<Leaf>();
-        for (long number : numbers) {
-            SegmentFile file = scan.open(number);
-            for (int slot : finder.slotsIn(file)) {
-                var hasher = new SegmentHasher(file);
-                leaves.add(new Leaf(
-                        file.link().text(),
-                        segments.path(Math.toIntExact(number - 1)),
-                        new MerkleTree(hasher.digests().leaves()).path(slot),
-                        hasher.saltOf(slot).toString(),
-                        file.names(slot / Block.MAX_UNITS).getOwners(slot % Block.MAX_UNITS),
-                        commands(file.revisions(), file.block(slot / Block.MAX_UNITS), slot % Block.MAX_UNITS),
-                        late(file.evidence().getRecords(), slot)));
+    private final String unit;
+    private final JsonGenerator json;
+    private final Checkpoint checkpoint;
+    private boolean begun;
+
+    private UnitProof(String unit, Checkpoint checkpoint, JsonGenerator json) {
+        this.unit = unit;
+        this.checkpoint = checkpoint;
+        this.json = json;
+    }
+
+    /** The record is what the checkpoint vouches for. Memory does not grow with the rows. */
+    public static void write(PoolRecord record, Selection selection, Checkpoint checkpoint, OutputStream out)
+            throws IOException {
+        String unit = selection.unit().orElseThrow(() -> new InputException("a proof is of one unit: name it"));
+        var proof = new UnitProof(unit, checkpoint, Json.MAPPER.createGenerator(out));
+        MerkleTree top = Checkpoint.topTree(record.own().chain().tree().root(), checkpoint.shards());
+        List<String> shards =
+                checkpoint.shards().stream().map(ShardHead::getName).toList();
+        for (String log : record.logs()) {
+            if (record.concerns(log, selection)) {
+                proof.add(record.log(log), selection, top.path(shards.indexOf(log) + 1));
             }
         }
-        if (leaves.isEmpty()) {
+        if (!proof.begun) {
             throw new InputException("no sealed segment of this period has the unit '" + unit
                     + "': check its name and pool, or add seal=true");
         }
-        return new UnitProof("tidewell-proof 1", checkpoint.text(), unit, leaves);
+        proof.json.writeEndArray().writeEndObject().flush();
+    }
+
+    private void add(LogRecord log, Selection selection, List<String> topPath) throws IOException {
+        var scan = new ChainScan(log, selection);
+        MerkleTree segments = log.chain().tree();
+        var finder = new UnitFinder(unit);
+        var ahead = new ReadAhead<String>();
+        for (long number : scan.segments()) {
+            SegmentFile file = scan.open(number);
+            List<String> path = Stream.concat(segments.path(Math.toIntExact(number - 1)).stream(), topPath.stream())
+                    .toList();
+            for (int slot : finder.slotsIn(file)) {
+                ahead.add(() -> Json.MAPPER.writeValueAsString(leaf(file, slot, path)), this::write);
+            }
+        }
+        ahead.finish();
+    }
+
+    private void write(String leaf) {
+        if (!begun) {
+            begun = true;
+            json.writeStartObject()
+                    .writeStringProperty("format", "tidewell-proof 1")
+                    .writeStringProperty("checkpoint", checkpoint.text())
+                    .writeStringProperty("unit", unit)
+                    .writeArrayPropertyStart("leaves");
+        }
+        json.writeRawValue(leaf);
+    }
+
+    private static Leaf leaf(SegmentFile file, int slot, List<String> segmentPath) throws IOException {
+        var hasher = new SegmentHasher(file);
+        int index = slot / Block.MAX_UNITS;
+        int unit = slot % Block.MAX_UNITS;
+        Names names = file.names(index);
+        Block block = file.block(index);
+        var inBlock = new MerkleTree(hasher.leaves(index, names, block));
+        Optional<MerkleTree> blocks = treeOfBlocks(file, index, inBlock.root());
+        List<String> unitPath = blocks.isPresent()
+                ? Stream.concat(inBlock.path(unit).stream(), blocks.get().path(index).stream())
+                        .toList()
+                : new MerkleTree(hasher.digests().leaves()).path(slot);
+        return new Leaf(
+                file.link().text(),
+                segmentPath,
+                unitPath,
+                hasher.saltOf(slot).toString(),
+                names.getOwners(unit),
+                commands(file.revisions(), block, unit),
+                late(file.evidence().getRecords(), slot));
+    }
+
+    /** A block's leaves are a whole subtree. Format 1 does not store the other blocks' roots, and no hash guards them. */
+    private static Optional<MerkleTree> treeOfBlocks(SegmentFile file, int index, Hash root) throws IOException {
+        var roots = new ArrayList<Hash>();
+        for (int block = 0; block < file.blocks(); block++) {
+            ByteString stored =
+                    block == index ? root.toByteString() : file.names(block).getRoot();
+            if (stored.size() != Hash.BYTES) {
+                return Optional.empty();
+            }
+            roots.add(Hash.from(stored));
+        }
+        return Optional.of(new MerkleTree(roots))
+                .filter(tree -> tree.root().equals(file.link().units()));
     }
 
     private static List<long[]> commands(Revisions revisions, Block block, int unit) {

@@ -1,16 +1,15 @@
 package tidewell.settlement.query;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Decodes a few blocks ahead of their reader on other threads, and hands them over in order. */
-final class ReadAhead {
+public final class ReadAhead<T> {
     /** All scans share these, so that half the cores are always left to dispatch. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
@@ -18,32 +17,25 @@ final class ReadAhead {
     private static final ExecutorService DECODERS = Executors.newFixedThreadPool(
             THREADS, Thread.ofPlatform().name("archive-decoder-", 0).daemon().factory());
 
-    private record Awaited(Future<Slice> slice, Scan.Visitor<Slice> visitor) {}
+    private record Awaited<T>(Future<T> result, Scan.Visitor<T> visitor) {}
 
-    private final Deque<Awaited> awaited = new ArrayDeque<>();
+    private final Deque<Awaited<T>> awaited = new ArrayDeque<>();
 
-    void add(Part part, int block, Scan.Visitor<Slice> visitor) throws IOException {
+    public void add(Callable<T> decoding, Scan.Visitor<T> visitor) throws IOException {
         if (awaited.size() == MAX_BLOCKS) {
             handOver();
         }
-        awaited.add(new Awaited(DECODERS.submit(() -> part.slice(block)), visitor));
+        awaited.add(new Awaited<>(DECODERS.submit(decoding), visitor));
     }
 
-    void finish() throws IOException {
+    public void finish() throws IOException {
         while (!awaited.isEmpty()) {
             handOver();
         }
     }
 
     private void handOver() throws IOException {
-        Awaited next = awaited.remove();
-        try {
-            next.visitor().visit(next.slice().get());
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the query was given up");
-        } catch (ExecutionException failure) {
-            throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure.getCause());
-        }
+        Awaited<T> next = awaited.remove();
+        next.visitor().visit(Parallel.result(next.result()));
     }
 }

@@ -1,33 +1,16 @@
 package tidewell.settlement.query;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
-import tidewell.input.InputException;
-import tidewell.protocol.Stamp;
-import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
 import tidewell.settlement.ledger.Tail;
-import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Chain;
-import tidewell.settlement.segment.Draft;
-import tidewell.settlement.segment.Link;
-import tidewell.settlement.segment.Revisions;
-import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Revision;
 
-/** A selection of a pool's record, read segment by segment. Its memory does not grow with the number of rows. */
+/** A selection of a pool's record, read log by log: the pool's own first, and then each shard's. */
 public final class Scan {
     /** Takes one thing after another. */
     public interface Visitor<T> {
@@ -39,70 +22,29 @@ public final class Scan {
         Visitor<Slice> begin(Part part) throws IOException;
     }
 
-    /** A segment whose evidence may concern the commands from this stamp on. */
-    private record Reach(long stamp, long number) {}
+    /** {@code shard} is {@link Shards#NONE} for the pool's own. */
+    public record LoggedRevision(int shard, Revision revision) {}
 
-    /** An epoch is read in three passes, which must not each parse a backlog's evidence. */
-    private static final int MAX_OPEN_SEGMENTS = 8;
-
-    private final SequencedMap<Long, SegmentFile> opened = new LinkedHashMap<>();
-    private final Chain chain;
+    private final PoolRecord record;
     private final Selection selection;
-    private final List<Reach> reaches = new ArrayList<>();
-    private final Optional<Tail> tail;
-    /** The last stamp of the sealed segments that are selected. */
-    private final long sealedStamp;
-
-    private long first = Long.MAX_VALUE;
-    private long last;
-    private long lowestConsulted = 1;
     private DoubleConsumer progress = share -> {};
 
-    /** Without a tail, only what is sealed is read. */
-    public Scan(Chain chain, Optional<Tail> tail, Selection selection) throws IOException {
-        this.chain = chain;
+    Scan(PoolRecord record, Selection selection) {
+        this.record = record;
         this.selection = selection;
-        this.tail = tail;
-        long throughStamp = Stamp.NONE;
-        for (long number = chain.head().number(); number > 0; number--) {
-            Link link = chain.link(number);
-            lowestConsulted = number;
-            if (link.throughStamp() < selection.fromStamp() || link.lastMicros() < selection.fromMicros()) {
-                break;
-            }
-            if (link.afterStamp() <= selection.throughStamp() && link.firstMicros() < selection.toMicros()) {
-                first = number;
-                last = Math.max(last, number);
-                throughStamp = Math.max(throughStamp, link.throughStamp());
-            }
-            if (link.reachStamp() <= link.afterStamp()) {
-                reaches.add(new Reach(link.reachStamp(), number));
-            }
-        }
-        sealedStamp = throughStamp;
-        reaches.removeIf(reach -> reach.stamp() > sealedStamp);
-        reaches.sort(Comparator.comparingLong(Reach::stamp));
     }
 
-    /** The stamps of which the tail may have something to say. */
-    private Tail.Range range(Tail entries) {
-        var stamps = entries.revisions().stream()
-                .filter(this::selects)
-                .mapToLong(revision -> Revisions.stamp(revision.getAllocation()))
-                .summaryStatistics();
-        // Notices are filed under revision 0.
-        long fromStamp = last > 0 ? selection.fromStamp() : Stamp.of(Stamp.epoch(stamps.getMin()), 0);
-        return new Tail.Range(fromStamp, Math.min(selection.throughStamp(), Math.max(sealedStamp, stamps.getMax())));
-    }
-
-    private boolean selects(Revision revision) {
-        return selection.contains(
-                Revisions.stamp(revision.getAllocation()),
-                revision.getAllocation().getProposedUs());
+    /** Of a pool without shards. */
+    public Scan(Chain chain, Optional<Tail> tail, Selection selection) {
+        this(new PoolRecord(new LogRecord(chain, tail), List.of(), _ -> new LogRecord(chain, tail)), selection);
     }
 
     public String pool() {
-        return chain.head().pool();
+        return record.own().name();
+    }
+
+    public Selection selection() {
+        return selection;
     }
 
     /** Is told the share of the segments that has been read, after each. */
@@ -111,165 +53,49 @@ public final class Scan {
         return this;
     }
 
-    public Selection selection() {
-        return selection;
-    }
-
-    /** The links from this one on show which segments the selection needs. */
-    public long lowestConsulted() {
-        return lowestConsulted;
-    }
-
-    /** The sealed segments whose rows or evidence the scan reads. */
-    public NavigableSet<Long> segments() {
-        var numbers = new TreeSet<Long>();
-        for (long number = first; number <= last; number++) {
-            numbers.add(number);
-        }
-        reaches.forEach(reach -> numbers.add(reach.number()));
-        return numbers;
-    }
-
-    private void parts(Visitor<Part> visitor) throws IOException {
-        Draft unsealed = tail.map(entries -> entries.draft(range(entries))).orElse(null);
-        var waiting = new ArrayDeque<>(reaches);
-        NavigableMap<Long, Deliveries> late = new TreeMap<>();
-        if (unsealed != null) {
-            late.put(Long.MAX_VALUE, unsealed.evidence().getRecords());
-        }
-        for (long number = first; number <= last; number++) {
-            SegmentFile file = open(number);
-            while (!waiting.isEmpty()
-                    && waiting.getFirst().stamp() <= file.link().throughStamp()) {
-                long later = waiting.removeFirst().number();
-                if (later > number) {
-                    late.put(later, open(later).evidence().getRecords());
-                }
-            }
-            if (!late.containsKey(number)) {
-                late.put(number, file.evidence().getRecords());
-            }
-            visitor.visit(new Part(file, List.copyOf(late.values()), selection));
-            late.remove(number);
-            done(number);
-        }
-        if (unsealed != null) {
-            visitor.visit(new Part(unsealed, List.of(unsealed.evidence().getRecords()), selection));
-        }
-    }
-
-    private void done(long number) {
-        progress.accept((double) (number - first + 1) / (last - first + 1));
-    }
-
-    /** Every block, in order. */
+    /** Every block. The blocks of one log are all visited before the next log's first part is begun. */
     public void slices(PartReader reader) throws IOException {
-        var ahead = new ReadAhead();
-        parts(part -> {
-            Visitor<Slice> visitor = reader.begin(part);
-            for (int block = 0; block < part.segment().blocks(); block++) {
-                ahead.add(part, block, visitor);
-            }
-        });
-        ahead.finish();
+        for (String log : record.logs()) {
+            scanOf(log).slices(reader);
+        }
     }
 
-    /** By segment, within it by slot, and then by stamp. */
+    /** By log, by segment, within it by slot, and then by stamp. */
     public void rows(Slice.RowVisitor visitor) throws IOException {
-        if (selection.unit().isPresent()) {
-            rowsOf(new UnitFinder(selection.unit().get()), visitor);
-            return;
-        }
-        slices(part -> {
-            boolean[] selected = part.selected();
-            return slice -> {
-                for (int unit = 0; unit < slice.block().units(); unit++) {
-                    slice.visit(unit, selected, visitor);
-                }
-            };
-        });
-    }
-
-    private void rowsOf(UnitFinder finder, Slice.RowVisitor visitor) throws IOException {
-        var ahead = new ReadAhead();
-        parts(part -> {
-            boolean[] selected = part.selected();
-            for (int slot : finder.slotsIn(part.segment())) {
-                ahead.add(
-                        part, slot / Block.MAX_UNITS, slice -> slice.visit(slot % Block.MAX_UNITS, selected, visitor));
-            }
-        });
-        ahead.finish();
-    }
-
-    /** Reads no command and no record, so its cost does not depend on the number of units. */
-    public void revisions(Visitor<Revision> visitor) throws IOException {
-        for (long number = first; number <= last; number++) {
-            revisions(open(number).contents().getRevisionsList(), visitor);
-            done(number);
-        }
-        revisions(tail.map(Tail::revisions).orElse(List.of()), visitor);
-    }
-
-    private void revisions(List<Revision> all, Visitor<Revision> visitor) throws IOException {
-        for (Revision revision : all) {
-            if (selects(revision)) {
-                visitor.visit(revision);
+        for (String log : record.logs()) {
+            if (record.concerns(log, selection)) {
+                scanOf(log).rows(visitor);
             }
         }
+    }
+
+    public void revisions(Visitor<LoggedRevision> visitor) throws IOException {
+        for (String log : record.logs()) {
+            scanOf(log).revisions(revision -> visitor.visit(new LoggedRevision(Shards.numberOf(log), revision)));
+        }
+    }
+
+    /** The pool's own, which hold its targets. */
+    public void poolRevisions(Visitor<Revision> visitor) throws IOException {
+        scanOf(pool()).revisions(visitor);
     }
 
     /** The records whose commands were lost with all that came after a backup. */
     public void unmatched(Visitor<Unmatched.Row> visitor) throws IOException {
-        var unmatched = new Unmatched(selection);
-        for (long number = first; number <= last; number++) {
-            SegmentFile file = open(number);
-            unmatched.noteGap(file.link().afterStamp(), file.revisions());
-        }
-        tail.ifPresent(entries -> unmatched.noteGap(entries.head().throughStamp(), Revisions.of(entries.revisions())));
-        if (!unmatched.anyGap()) {
-            return;
-        }
-        for (long number : segments()) {
-            unmatched.visit(open(number), visitor);
-        }
-        if (tail.isPresent()) {
-            unmatched.visit(tail.get().draft(new Tail.Range(selection.fromStamp(), selection.throughStamp())), visitor);
+        for (String log : record.logs()) {
+            scanOf(log).unmatched(visitor);
         }
     }
 
-    /** Selected by epoch and by when they were raised. Each node that raised one has its own. */
+    /** Shards raise none. */
     public void notices(Visitor<Notice> visitor) throws IOException {
-        for (long number : segments()) {
-            notices(open(number).evidence().getNoticesList(), visitor);
-        }
-        notices(tail.map(entries -> entries.notices(range(entries))).orElse(List.of()), visitor);
+        scanOf(pool()).notices(visitor);
     }
 
-    private void notices(List<Notice> all, Visitor<Notice> visitor) throws IOException {
-        // A node offers its notice until it sees it in the log, so the log may have it twice.
-        for (Notice notice : new LinkedHashSet<>(all)) {
-            if (selection.contains(Stamp.of(notice.getEpoch(), 0), notice.getRaisedUs())) {
-                visitor.visit(notice);
-            }
-        }
-    }
-
-    /** One of {@link #segments}. */
-    public SegmentFile open(long number) throws IOException {
-        SegmentFile file = opened.get(number);
-        if (file == null) {
-            file = chain.open(number);
-            opened.put(number, file);
-        }
-        if (opened.size() > MAX_OPEN_SEGMENTS) {
-            opened.pollFirstEntry();
-        }
-        if (file.isStub()) {
-            throw new InputException("the rows of segment " + number + " of pool " + pool() + ", from before "
-                    + Times.text(file.link().lastMicros())
-                    + ", are past retention or were not exported: ask for a later period, or read a backup");
-        }
-        return file;
+    private ChainScan scanOf(String log) throws IOException {
+        List<String> logs = record.logs();
+        int done = logs.indexOf(log);
+        return new ChainScan(record.log(log), selection)
+                .reportingTo(share -> progress.accept((done + share) / logs.size()));
     }
 }

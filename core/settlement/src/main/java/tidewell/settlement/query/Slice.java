@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tidewell.protocol.Owners;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.FormerOwner;
 import tidewell.settlement.segment.Block;
@@ -15,6 +16,7 @@ import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.UnitRecords;
 import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Names;
+import tidewell.settlement.wire.Revision;
 
 /** One block of one segment, with every late record put beside its command. */
 public final class Slice {
@@ -64,6 +66,19 @@ public final class Slice {
 
     public Block block() {
         return block;
+    }
+
+    /** {@link Shards#NONE} in a pool's own log. */
+    public int shard() {
+        return contents.getSettings().hasShard()
+                ? contents.getSettings().getShard().getNumber()
+                : Shards.NONE;
+    }
+
+    /** The token that the command carried: its pool's coordinator's. */
+    public long token(int row) {
+        Revision revision = revisions.all().get(block.revision()[row]);
+        return contents.getSettings().hasShard() ? revision.getAllocation().getPoolToken() : revision.getToken();
     }
 
     public int slot(int unit) {

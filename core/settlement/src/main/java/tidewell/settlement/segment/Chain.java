@@ -2,45 +2,40 @@ package tidewell.settlement.segment;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import tidewell.settlement.wire.ShardHead;
 
-/** A pool's sealed segments, numbered from 1 to the head. */
+/** The sealed segments of one log, numbered from 1 to the head. */
 public interface Chain {
     Link head();
 
     Link link(long number) throws IOException;
 
-    SegmentFolder folder();
+    /** Whatever stands under this number. */
+    SegmentFile file(long number) throws IOException;
 
     /** The chain that the files of a folder claim, up to the highest. */
     static Chain in(SegmentFolder folder) throws IOException {
-        record Claimed(SegmentFolder folder, Link head) implements Chain {
-            @Override
-            public Link link(long number) throws IOException {
-                return folder.open(number).link();
-            }
-        }
-        return new Claimed(
-                folder, folder.open(Math.max(1, folder.numbers().getMax())).link());
+        return new StoredSegments(folder).chain();
     }
 
     /** The chain as it was when this segment was its head. */
     default Chain asOf(long number) throws IOException {
-        record Prefix(Chain whole, SegmentFolder folder, Link head) implements Chain {
+        record Prefix(Chain whole, Link head) implements Chain {
             @Override
             public Link link(long number) throws IOException {
                 return whole.link(number);
             }
 
             @Override
-            public SegmentFile open(long number) throws IOException {
-                return whole.open(number);
+            public SegmentFile file(long number) throws IOException {
+                return whole.file(number);
             }
         }
-        return new Prefix(this, folder(), number == 0 ? Link.origin(head().pool()) : link(number));
+        return new Prefix(this, number == 0 ? Link.origin(head().pool()) : link(number));
     }
 
     default SegmentFile open(long number) throws IOException {
-        SegmentFile file = folder().open(number);
+        SegmentFile file = file(number);
         if (file.link().number() != number || !file.link().equals(link(number))) {
             throw new DamageException(number, "is not the one that was sealed");
         }
@@ -54,5 +49,15 @@ public interface Chain {
             leaves.add(MerkleTree.leaf(link(number).hash()));
         }
         return new MerkleTree(leaves);
+    }
+
+    /** What a pool's chain notes of a shard's. */
+    default ShardHead summary() throws IOException {
+        return ShardHead.newBuilder()
+                .setName(head().pool())
+                .setSegments(head().number())
+                .setHead(head().hash().toByteString())
+                .setTree(tree().root().toByteString())
+                .build();
     }
 }

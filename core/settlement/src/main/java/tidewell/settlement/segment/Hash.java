@@ -23,6 +23,10 @@ public record Hash(long first, long second, long third, long fourth) {
         return new Hash(from.getLong(), from.getLong(), from.getLong(), from.getLong());
     }
 
+    public static Hash from(ByteString bytes) {
+        return read(bytes.asReadOnlyByteBuffer());
+    }
+
     public static Hash parse(String text) {
         if (text.length() != 2 * BYTES) {
             throw new IllegalArgumentException("a hash has " + 2 * BYTES + " hexadecimal digits");

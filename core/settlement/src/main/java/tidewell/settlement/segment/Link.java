@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.util.List;
 import tidewell.protocol.Stamp;
 
@@ -28,6 +29,8 @@ public record Link(
         long rows,
         Hash contents,
         Hash units) {
+    public static final int BYTES = 7 * Long.BYTES + 3 * Hash.BYTES;
+
     private static final String TEXT = """
             tidewell-segment 1
             pool %s
@@ -71,6 +74,37 @@ public record Link(
             throw new IllegalArgumentException("this is not the link of a segment in format 1");
         }
         return link;
+    }
+
+    public static Link read(String pool, ByteBuffer in) {
+        return new Link(
+                pool,
+                in.getLong(),
+                Hash.read(in),
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                Hash.read(in),
+                Hash.read(in));
+    }
+
+    /** All but the pool's name, in {@link #BYTES}. */
+    public byte[] packed() {
+        return ByteBuffer.allocate(BYTES)
+                .putLong(number)
+                .put(previous.bytes())
+                .putLong(afterStamp)
+                .putLong(throughStamp)
+                .putLong(reachStamp)
+                .putLong(firstMicros)
+                .putLong(lastMicros)
+                .putLong(rows)
+                .put(contents.bytes())
+                .put(units.bytes())
+                .array();
     }
 
     public String text() {

@@ -4,15 +4,17 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.regex.Pattern;
 import tidewell.input.DraftFile;
 import tidewell.input.Durable;
+import tidewell.protocol.Shards;
 
 /** One pool's segment files. A file appears whole and synced, or not at all. */
 public record SegmentFolder(Path path) {
-    private static final Pattern NAME = Pattern.compile("[0-9]{10}\\.segment");
+    private static final Pattern NAME = Pattern.compile("0[0-9]{9}\\.segment");
 
     public static String fileName(long number) {
         return String.format(Locale.ROOT, "%010d.segment", number);
@@ -28,12 +30,28 @@ public record SegmentFolder(Path path) {
 
     /** The lowest and highest number here. */
     public LongSummaryStatistics numbers() throws IOException {
-        try (var files = Files.list(path)) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(NAME.asMatchPredicate())
-                    .mapToLong(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
-                    .summaryStatistics();
+        return present().stream().asLongStream().summaryStatistics();
+    }
+
+    /** The numbers that have a file. */
+    public BitSet present() throws IOException {
+        var numbers = new BitSet();
+        try (var files = Files.newDirectoryStream(path)) {
+            for (Path file : files) {
+                String name = file.getFileName().toString();
+                if (NAME.matcher(name).matches()) {
+                    numbers.set(Integer.parseInt(name, 0, name.indexOf('.'), 10));
+                }
+            }
         }
+        return numbers;
+    }
+
+    /** A shard's folder lies beside its pool's, and has the same ending as the shard's name. */
+    public SegmentFolder ofShard(String shard) {
+        Path whole = path.toAbsolutePath().normalize();
+        return new SegmentFolder(
+                whole.resolveSibling(Shards.group(whole.getFileName().toString(), Shards.numberOf(shard))));
     }
 
     /** Zero if there is none. */

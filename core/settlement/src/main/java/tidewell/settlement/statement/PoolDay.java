@@ -129,10 +129,11 @@ final class PoolDay {
             if (selected[i] && segment.revisions().timeInDoubt(i)) {
                 timeInDoubt[quarterOf(startTick[i])]++;
             }
-            if (revision.getRevision() == 0) {
+            if (revision.getRevision() == 0 && !segment.contents().getSettings().hasShard()) {
                 request(revision, segment.contents().getSettings());
             }
         }
+        power.beginLog(segment.contents().getSettings().getName());
         power.grow(segment.blocks() * Block.MAX_UNITS);
         return slice -> {
             slice.dropImpossible();

@@ -18,9 +18,19 @@ final class PowerCurve {
         private int[] endTick = {};
 
         private int[] lastWatts = {};
+        private String log = "";
 
         Builder(int seconds) {
             stepWatts = new long[seconds * TICKS_PER_SECOND + 1];
+        }
+
+        /** Each log has slots of its own. */
+        void beginLog(String name) {
+            if (!name.equals(log)) {
+                log = name;
+                endTick = new int[0];
+                lastWatts = new int[0];
+            }
         }
 
         void grow(int slots) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.log.Entry;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.export.Edition;
-import tidewell.settlement.proof.ChainAudit;
+import tidewell.settlement.proof.PoolAudit;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.Chain;
@@ -40,14 +40,15 @@ class GoldenTest {
         "0.3.0, 38ad0b4e9b6ddf2d16a4bec7c3043f690251af83121130ad0b7d395397f04b2b"
     })
     void aReleasesSegmentGivesTheRowsThatItGave(String release, String digest) throws IOException {
-        assertThat(ChainAudit.check(folder(release), List.of(), false).rows()).isGreaterThan(4_000);
+        assertThat(PoolAudit.check(folder(release), List.of(), false).getFirst().rows())
+                .isGreaterThan(4_000);
         assertThat(Hash.of(commands(release))).hasToString(digest);
     }
 
     @Test
     void rowsFromBeforeTheFirstReleaseAreRefusedAndNotCalledAltered() {
         for (ThrowingCallable reading : List.<ThrowingCallable>of(
-                () -> commands("unreleased"), () -> ChainAudit.check(folder("unreleased"), List.of(), false))) {
+                () -> commands("unreleased"), () -> PoolAudit.check(folder("unreleased"), List.of(), false))) {
             assertThatThrownBy(reading)
                     .hasMessageContaining("from before release 0.1.0")
                     .hasMessageNotContaining("altered");

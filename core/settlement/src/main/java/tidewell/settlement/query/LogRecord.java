@@ -1,0 +1,31 @@
+package tidewell.settlement.query;
+
+import java.io.IOException;
+import java.util.Optional;
+import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.SegmentFile;
+
+/** What one log has recorded: a pool's own, or a shard's. Without a tail, only what is sealed is read. */
+public record LogRecord(Chain chain, Optional<Tail> tail) {
+    public static LogRecord sealed(Chain chain) {
+        return new LogRecord(chain, Optional.empty());
+    }
+
+    public String name() {
+        return chain.head().pool();
+    }
+
+    /** A slot keeps its name for good, so the newest list of units says. False only if the log never had the unit. */
+    public boolean mayHave(String unit) throws IOException {
+        if (tail.isPresent()) {
+            return tail.get().units().stream()
+                    .anyMatch(enrolled -> enrolled.getName().equals(unit));
+        }
+        if (chain.head().number() == 0) {
+            return false;
+        }
+        SegmentFile newest = chain.open(chain.head().number());
+        return newest.isStub() || !new UnitFinder(unit).slotsIn(newest).isEmpty();
+    }
+}

@@ -1,0 +1,94 @@
+package tidewell.settlement.query;
+
+import java.io.IOException;
+import java.lang.ref.SoftReference;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.Hash;
+import tidewell.settlement.wire.ShardHead;
+
+/** A pool's whole record: its own log's, and then each of its shards'. One thread reads it. */
+public final class PoolRecord implements Scanner {
+    /** Finds what a shard has recorded, wherever that is kept. */
+    public interface ShardOpener {
+        LogRecord open(String shard) throws IOException;
+    }
+
+    /** Finds a shard's chain, up to a head that the pool's has noted. */
+    public interface ChainOpener {
+        Chain open(ShardHead head) throws IOException;
+    }
+
+    private final LogRecord own;
+    private final List<String> shards;
+    private final ShardOpener opener;
+    /** The unsealed entries of all shards together may not fit the memory, and can be fetched again. */
+    private final Map<String, SoftReference<LogRecord>> opened = new HashMap<>();
+
+    public PoolRecord(LogRecord own, List<String> shards, ShardOpener opener) {
+        this.own = own;
+        this.shards = shards;
+        this.opener = opener;
+    }
+
+    /** All that the chain's head vouches for. */
+    public static PoolRecord sealed(Chain own, List<ShardHead> heads, ChainOpener chains) {
+        Map<String, ShardHead> byName = new LinkedHashMap<>();
+        heads.stream().filter(head -> head.getSegments() > 0).forEach(head -> byName.put(head.getName(), head));
+        return new PoolRecord(LogRecord.sealed(own), List.copyOf(byName.keySet()), shard -> {
+            ShardHead noted = Objects.requireNonNull(byName.get(shard));
+            Chain chain = chains.open(noted);
+            if (!chain.head().hash().equals(Hash.from(noted.getHead()))) {
+                throw new DamageException(
+                        noted.getSegments(), "of " + shard + " is not the one that its pool's chain vouches for");
+            }
+            return LogRecord.sealed(chain);
+        });
+    }
+
+    /** What the head of a pool's chain notes of its shards. */
+    public static List<ShardHead> shardHeads(Chain own) throws IOException {
+        return own.head().number() == 0
+                ? List.of()
+                : own.open(own.head().number()).contents().getShardsList();
+    }
+
+    public LogRecord own() {
+        return own;
+    }
+
+    /** The pool's name, and then those of its shards. */
+    public List<String> logs() {
+        return Stream.concat(Stream.of(own.name()), shards.stream()).toList();
+    }
+
+    public LogRecord log(String name) throws IOException {
+        if (name.equals(own.name())) {
+            return own;
+        }
+        LogRecord record = opened.containsKey(name) ? opened.get(name).get() : null;
+        if (record == null) {
+            record = opener.open(name);
+            opened.put(name, new SoftReference<>(record));
+        }
+        return record;
+    }
+
+    /** A shard's log that never had the unit, if one is selected, need not be read. */
+    public boolean concerns(String name, Selection selection) throws IOException {
+        return name.equals(own.name())
+                || selection.unit().isEmpty()
+                || log(name).mayHave(selection.unit().get());
+    }
+
+    @Override
+    public Scan scan(Selection selection) {
+        return new Scan(this, selection);
+    }
+}

@@ -1,0 +1,81 @@
+package tidewell.node;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.Catalog;
+import tidewell.catalog.Directory;
+import tidewell.node.api.Whereabouts;
+import tidewell.node.peer.Calls;
+import tidewell.settlement.Archive;
+import tidewell.settlement.http.Logs;
+import tidewell.settlement.ledger.PoolLedger;
+import tidewell.web.HttpException;
+import tidewell.web.NodeClient;
+import tidewell.web.Request;
+import tidewell.web.identity.Credentials;
+
+/** Tells the record's routes where each log is, from the catalog. */
+final class ClusterLogs implements Logs, AutoCloseable {
+    private final NodeConfig config;
+    private final Archive archive;
+    private final Catalog catalog;
+    private final Calls calls;
+    private final Optional<Credentials> credentials;
+    private @Nullable HttpClient client;
+
+    ClusterLogs(NodeConfig config, Archive archive, Catalog catalog, Calls calls, Optional<Credentials> credentials) {
+        this.config = config;
+        this.archive = archive;
+        this.catalog = catalog;
+        this.calls = calls;
+        this.credentials = credentials;
+    }
+
+    @Override
+    public Optional<PoolLedger> here(String log) {
+        return archive.find(log);
+    }
+
+    @Override
+    public boolean belongsHere(String log) {
+        return replicas(catalog.directory(), log).contains(calls.self());
+    }
+
+    @Override
+    public List<URI> others(String log) {
+        Directory directory = catalog.directory();
+        return calls.nearestFirst(replicas(directory, log)).stream()
+                .filter(node -> node != calls.self())
+                .flatMap(node -> directory.node(node).stream())
+                .map(config::httpAddress)
+                .toList();
+    }
+
+    private static List<Integer> replicas(Directory directory, String log) {
+        return directory.poolRow(log).map(row -> row.getReplicasList()).orElse(List.of());
+    }
+
+    @Override
+    public HttpException elsewhere(Request request) {
+        return new Whereabouts(catalog, calls, config::httpAddress).elsewhere(request);
+    }
+
+    /** Made when first needed, which a cluster without shards never does. */
+    @Override
+    public synchronized HttpClient client() {
+        if (client == null) {
+            client = NodeClient.httpClient(credentials.orElse(null));
+        }
+        return client;
+    }
+
+    @Override
+    public synchronized void close() {
+        if (client != null) {
+            client.shutdownNow();
+        }
+    }
+}
