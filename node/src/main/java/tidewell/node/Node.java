@@ -29,6 +29,7 @@ import tidewell.node.mqtt.MqttServer;
 import tidewell.node.oncall.Metrics;
 import tidewell.node.oncall.OnCallRoutes;
 import tidewell.node.oncall.SelfCheck;
+import tidewell.node.oncall.TroubleRoute;
 import tidewell.node.peer.Calls;
 import tidewell.node.peer.Peers;
 import tidewell.node.pool.HostedPools;
@@ -155,6 +156,7 @@ public final class Node implements AutoCloseable {
         station.serve(new ClusterPlant(catalog, parts.pools(), targets, calls, clock));
         new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool)).mount(router);
         new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
+        new TroubleRoute(catalog, parts.pools(), calls).mount(router);
         metrics.mount(router, selfCheck);
         Description.mount(router);
         CatalogApi.mount(router, catalog, clock);

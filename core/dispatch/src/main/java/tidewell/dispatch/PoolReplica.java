@@ -16,6 +16,7 @@ import tidewell.dispatch.wire.ShardStatus;
 import tidewell.dispatch.wire.Summary;
 import tidewell.planner.Figures;
 import tidewell.planner.Planner;
+import tidewell.planner.Troubles;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.ReplicatedLog;
@@ -224,6 +225,11 @@ public final class PoolReplica implements StateMachine {
                 .setEnrolmentVersion(state.roster().version())
                 .setUnstoredUnits(feed.unitsWithUnstoredRecords())
                 .build();
+    }
+
+    /** See {@link Planner#troubles}. Empty from a replica that is not ready, whose units would all seem silent. */
+    public Optional<Troubles> troubles(int offset, int limit) {
+        return status().filter(PoolStatus::ready).map(_ -> unitPlanner.troubles(world.nowMillis(), offset, limit));
     }
 
     private Figures figures(long nowMillis) {

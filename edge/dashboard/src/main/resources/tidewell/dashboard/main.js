@@ -6,6 +6,7 @@ import { age } from "./format.js";
 import { overviewPage } from "./overview.js";
 import { poolPage } from "./pool.js";
 import { epochPage, unitPage } from "./records.js";
+import { troublesPage } from "./troubles.js";
 
 const page = /** @type {HTMLElement} */ (document.getElementById("page"));
 const freshness = /** @type {HTMLElement} */ (document.getElementById("freshness"));
@@ -25,11 +26,13 @@ let record;
 function render() {
   const overview = feed.overview;
   if (!overview) return;
-  const [view, name, epoch, unit] = route();
+  const [view, name, number, unit] = route();
   if (view === "unit") {
     showRecord(() => unitPage(overview, name));
   } else if (view === "epoch") {
-    showRecord(() => epochPage(overview, name, Number(epoch), unit));
+    showRecord(() => epochPage(overview, name, Number(number), unit));
+  } else if (view === "troubles") {
+    showRecord(() => troublesPage(name, Number(number ?? 0)));
   } else {
     record = undefined;
     patch(page, view === "pool" ? poolPage(overview, feed, name) : overviewPage(overview, feed));

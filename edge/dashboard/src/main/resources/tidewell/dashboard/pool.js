@@ -5,11 +5,13 @@ import { el, facts, link, panel, table } from "./dom.js";
 import { HISTORY_MILLIS } from "./feed.js";
 import { age, count, power } from "./format.js";
 import { badge, legend, makersPanel, noticesPanel } from "./panels.js";
+import { troublesTable } from "./troubles.js";
 
 /** @import {Feed} from "./feed.js" */
 /** @import {Direction, Overview, Point, PoolView} from "./types.js" */
 
 const MAX_NOTICES = 20;
+const MAX_SUSPECTS = 5;
 
 /**
  * @param {Overview} overview
@@ -28,7 +30,7 @@ export function poolPage(overview, feed, name) {
     el("div.summary", [title, outdated ? el("p", `These figures are ${age(view.age_ms)} old.`) : figures(name, view)]),
     el(`div.columns.${outdated ? "outdated" : ""}`, [
       el("div.stack", [history(feed.history(name), view.sold_watts), reserve(view)]),
-      el("aside", [makersPanel([view]), replicas(view), noticesPanel(notices, MAX_NOTICES)]),
+      el("aside", [makersPanel([view]), suspects(name, view), replicas(view), noticesPanel(notices, MAX_NOTICES)]),
     ]),
   ];
 }
@@ -85,6 +87,19 @@ function reserve(view) {
       row("Safe to sell for 15 minutes", (side) => side.sellable_quarter_hour_watts),
       row("Safe to sell for 4 hours", (side) => side.sellable_four_hours_watts),
     ]),
+  );
+}
+
+/**
+ * @param {string} name
+ * @param {PoolView} view
+ */
+function suspects(name, view) {
+  const worst = view.figures.suspects.slice(0, MAX_SUSPECTS).map((each) => ({ ...each, trouble: each.trouble.toLowerCase() }));
+  return panel(
+    "Units in trouble",
+    troublesTable(worst, "No answering unit misbehaves."),
+    el("p", link("List them all, and the silent ones", "troubles", name)),
   );
 }
 

@@ -2,6 +2,7 @@
 
 /** @typedef {{age_ms: number, target_watts: number, band_watts: number, delivered_watts: number, held_watts: number}} Sample */
 /** @typedef {Sample & {at: number}} Point A sample on this page's own clock. */
+/** @typedef {{unit: string, trouble: string}} Suspect */
 /** @typedef {{name: string, answering: number, silent: number, set_aside: number}} Maker */
 /** @typedef {{pool: string, epoch: number, kind: string, watts: number, cause: string, age_ms: number}} Notice */
 /** @typedef {{sold_watts: number, covered: boolean}} Cover */
@@ -30,6 +31,7 @@
  * @property {Direction} up
  * @property {Direction} down
  * @property {Maker[]} makers
+ * @property {Suspect[]} suspects
  */
 
 /**

@@ -59,8 +59,16 @@ final class FakeCluster implements Site {
                 5_000_000,
                 2_900_000,
                 1_100_000);
-        var figures =
-                new Figures(100, 90, deliveredWatts, 0, 0, side, side, List.of(new Figures.Maker(MAKER, 90, 10, 2)));
+        var figures = new Figures(
+                100,
+                90,
+                deliveredWatts,
+                0,
+                0,
+                side,
+                side,
+                List.of(new Figures.Maker(MAKER, 90, 10, 2)),
+                List.of(new Figures.Suspect("u9", Figures.Trouble.METER_STUCK)));
         var status = new PoolStatus(
                 Pools.defaults(pool, 2_000_000),
                 1,

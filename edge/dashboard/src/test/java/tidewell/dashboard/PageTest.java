@@ -66,6 +66,9 @@ class PageTest {
         cluster.notices.add(notice("a", Kind.SHORT, 7, 0));
         Router router = new Router()
                 .get("/v1/units/{unit}", Access.READ, request -> slotsOf(request.path("unit")))
+                .get("/v1/pools/a/troubles", Access.READ, _ -> Response.text("application/json", """
+                        {"counts": {"silent": 1234}, "units": [{"unit": "<b>u1", "trouble": "silent"}], "next_offset": 100}
+                        """))
                 .get("/v1/pools/a/epochs/7", Access.READ, _ -> epochInProgress())
                 .get("/v1/pools/b/settlement.csv", Access.READ, _ -> Response.text(Response.CSV, "epoch\n"))
                 .get("/v1/pools/a/settlement.csv", Access.READ, _ -> Response.text(Response.CSV, """
@@ -175,6 +178,12 @@ class PageTest {
         assertThat(page("/", 3))
                 .contains("<dt>Target up</dt><dd>1.50 MW", "<dt>Delivery up</dt><dd>1.48 MW")
                 .contains("<dt>Target down</dt><dd>0.90 MW", "<dt>Delivery down</dt><dd>0.20 MW");
+    }
+
+    @Test
+    void silentAndMisbehavingUnitsAreListedWithTheirTrouble() throws Exception {
+        assertThat(page("/#/pool/a", 3)).containsSubsequence("Units in trouble", ">u9<", "Meter stuck", "#/troubles/a");
+        assertThat(page("/#/troubles/a", 3)).contains("1,234", "&lt;b&gt;u1</a></td><td>Silent", "#/troubles/a/100");
     }
 
     @Test

@@ -14,6 +14,7 @@ import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.node.runtime.Tally;
+import tidewell.planner.Troubles;
 import tidewell.protocol.Background;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
@@ -87,6 +88,13 @@ public final class HostedPool {
         if (placement.members().contains(node)) {
             run(replica -> replica.log().disconnected(node));
         }
+    }
+
+    /** See {@code PoolReplica.troubles}. It never completes if the replica has no answer. */
+    public CompletableFuture<Troubles> troubles(int offset, int limit) {
+        var page = new CompletableFuture<Troubles>();
+        run(replica -> replica.dispatch().troubles(offset, limit).ifPresent(page::complete));
+        return page;
     }
 
     public void vouch() {

@@ -105,6 +105,21 @@ paths:
           description: At most half a second old.
           content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/troubles:
+    get:
+      operationId: listTroubles
+      tags: [on-call]
+      x-access: read
+      summary: Lists a pool's silent and misbehaving units, worst first, a page at a time
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+      responses:
+        "200":
+          description: The list is live, so a unit whose trouble changes between two pages may be in both, or in neither.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Troubles"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/health:
     get:
       operationId: health
@@ -1004,15 +1019,23 @@ components:
         suspects:
           type: array
           description: Up to 20 answering units that someone should look at.
-          items:
-            type: object
-            required: [unit, trouble]
-            properties:
-              unit: {type: string}
-              trouble:
-                type: string
-                enum: [name_shared, clock_went_back, meter_stuck, meter_wrong, not_following, commands_lost, reports_late,
-                  meter_high, charge_stale, silent, never_heard]
+          items: {$ref: "#/components/schemas/Suspect"}
+    Suspect:
+      type: object
+      required: [unit, trouble]
+      properties:
+        unit: {type: string}
+        trouble:
+          type: string
+          enum: [name_shared, clock_went_back, meter_stuck, meter_wrong, not_following, commands_lost, reports_late,
+            meter_high, charge_stale, silent, never_heard]
+    Troubles:
+      type: object
+      required: [counts, units]
+      properties:
+        counts: {type: object, additionalProperties: {type: integer}, description: "How many units of the pool have each trouble."}
+        units: {type: array, items: {$ref: "#/components/schemas/Suspect"}}
+        next_offset: {type: integer, description: "Left out at the end."}
     NodeStatus:
       type: object
       required: [node, process_id, ready, wall_us, uptime_s, cpu_s, peak_rss_mb, disk_bytes, disk_free_bytes, links,

@@ -1,0 +1,59 @@
+// A pool's silent and misbehaving units, a page at a time.
+
+import { el, facts, link, panel, table } from "./dom.js";
+import { get } from "./feed.js";
+import { count } from "./format.js";
+
+/** @import {Suspect} from "./types.js" */
+
+const PAGE_UNITS = 100;
+
+/** @type {Record<string, string>} */
+const TROUBLES = {
+  name_shared: "Two devices use this name",
+  clock_went_back: "Its clock went back",
+  meter_stuck: "Meter stuck",
+  meter_wrong: "Meter has the wrong sign or scale",
+  not_following: "Does not follow",
+  commands_lost: "Commands do not reach it",
+  reports_late: "Reports come too late",
+  meter_high: "Meter reads high",
+  charge_stale: "Charge reading is stale",
+  silent: "Silent",
+  never_heard: "Never heard",
+};
+
+/** @param {string} trouble */
+function words(trouble) {
+  return TROUBLES[trouble] ?? trouble;
+}
+
+/**
+ * @param {Suspect[]} units
+ * @param {string} ifEmpty
+ */
+export function troublesTable(units, ifEmpty) {
+  return table(["Unit", "Trouble"], units.map(({ unit, trouble }) => [link(unit, "unit", unit), words(trouble)]), ifEmpty);
+}
+
+/**
+ * @param {string} pool
+ * @param {number} offset
+ */
+export async function troublesPage(pool, offset) {
+  const answer = await get(`/v1/pools/${encodeURIComponent(pool)}/troubles?offset=${offset}&limit=${PAGE_UNITS}`);
+  /** @type {{counts: Record<string, number>, units: Suspect[], next_offset?: number}} */
+  const { counts, units, next_offset } = await answer.json();
+  return [
+    el("div.headline", [
+      el("h1", `Units of ${pool} in trouble`),
+      el("p", [
+        link(`Pool ${pool}`, "pool", pool),
+        offset > 0 ? link("Previous", "troubles", pool, Math.max(0, offset - PAGE_UNITS)) : "",
+        next_offset === undefined ? "" : link("Next", "troubles", pool, next_offset),
+      ]),
+    ]),
+    facts(Object.entries(counts).map(([trouble, number]) => [words(trouble), count(number)])),
+    panel("Worst first", troublesTable(units, offset > 0 ? "There are no more." : "Every unit answers and follows.")),
+  ];
+}
