@@ -36,11 +36,31 @@ for the confirmation, so all three can lie in a paused node's socket together.
 With a 2 s period a setpoint has at least 1.5 s, less a round trip, to take its seq. That covers an election. After that it may retry
 the same seq, which is always safe. `SetpointTest` has the paused node and the tie.
 
-## Why t1 stays at 15 s
+## Masters that are slow with test frames
 
-Shortening t1 and t3 is the obvious watchdog. But a master with default settings acknowledges data only after eight frames or 10 s,
-so a short t1 would drop a healthy master on a quiet pool. Test frames are answered at once whatever the settings, so only they get the
-short limit of 2 s.
+We assumed that test frames are answered at once, and closed a link after 2 s. The standard allows t1, 15 s. Raising the limit alone
+keeps the link and loses its setpoints, since each is then dated up to 15 s too early to take a seq.
+
+| option | verdict |
+| --- | --- |
+| Trust the time of the read for such masters | Brings back the old setpoint that replaces a newer one. |
+| Ask for proof after the setpoint has come | A master that has switched may still answer on the connection that it left. |
+| **The acknowledgement in the setpoint's own frame** | It names the last data that the master had seen, so it dates the setpoint as a test frame would. While a test frame is overdue, the station repeats one value every 250 ms to have something recent acknowledged. |
+| **Let an undated setpoint follow its own connection's last target** | That target cannot be newer. It covers a master that also acknowledges late. |
+
+The first setpoint on a connection has neither. It is dated by the confirmation of STARTDT, provided it did not lie in the socket together
+with that STARTDT. This is the one step that is not causal: it is wrong if a master does not wait for the confirmation, and the network
+delays both frames by over a period and then delivers them apart. A dead link now takes 15 s to notice.
+
+## Holding, and copies
+
+A long `keep_target_ms` would serve a master that sends only on a change, but would also follow a dead one for as long. A lease in the
+log would need a new kind of entry. The station instead repeats the target each period, so nothing behind it changes. Repeating the
+connection's own value fails with two connections: the idle one brings its old value back. It repeats the pool's last target under the next
+seq, which the pool takes only if nothing came between.
+
+Two nodes that read the same seq already made one epoch of a redundant master's copies. A copy that came after the commit made a second.
+It now offers the last seq again if the value is the same and that target is under half a period older.
 
 ## Why the station is written here
 

@@ -102,7 +102,7 @@ public final class Node implements AutoCloseable {
         bind("mqtt_port", config.self().mqttPort(), address -> mqtt.bind(address, config.maxLinks()));
         bind("http_port", config.self().httpPort(), Node::probe);
         Sockets stationSockets = own(new Sockets("iec104", 1, credentials.orElse(null)));
-        var station = new StationPort(stationSockets, clock);
+        var station = new StationPort(stationSockets, config.iec104Points(), clock);
         config.iec104Port().ifPresent(port -> bind("iec104_port", port, station::bind));
         folder.claim(config);
 

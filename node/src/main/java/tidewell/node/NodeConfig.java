@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.NodeAddress;
+import tidewell.iec104.PointTable;
 import tidewell.input.Default;
 import tidewell.input.Range;
 import tidewell.input.Replicas;
@@ -42,7 +43,8 @@ public record NodeConfig(
         int replicas,
         int retentionDays,
         int maxLinks,
-        Optional<Integer> iec104Port) {
+        Optional<Integer> iec104Port,
+        PointTable iec104Points) {
 
     private static final String NAME = "[A-Za-z0-9._-]{1,64}";
     private static final String NAME_RULE = "use at most 64 of A-Z, a-z, digits, '.', '_' and '-'.";
@@ -58,6 +60,7 @@ public record NodeConfig(
             @Default("{}") Map<Integer, Yaml> routes,
             @Nullable String tls,
             @Nullable @Range(min = 1, max = MAX_PORT) Integer iec104Port,
+            @Nullable String iec104Points,
             @Default("0") @Range(max = 36_500) int retentionDays,
 
             @Default("100000") @Range(min = 1, max = 10_000_000)
@@ -97,7 +100,10 @@ public record NodeConfig(
                 replicas(yaml, keys, founders.size()),
                 keys.retentionDays(),
                 keys.maxLinks(),
-                Optional.ofNullable(keys.iec104Port()));
+                Optional.ofNullable(keys.iec104Port()),
+                Optional.ofNullable(keys.iec104Points())
+                        .map(table -> PointTable.read(place.resolveSibling(table)))
+                        .orElse(PointTable.STANDARD));
     }
 
     public InetSocketAddress peerAddress(NodeAddress node) {

@@ -1,6 +1,7 @@
 package tidewell.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,7 +47,7 @@ class MasterFailoverTest {
 
     private static final int ECHO = 104;
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
-    private static final Identity OPERATOR = new Identity(Role.OPERATOR, "tso", Set.of("north"));
+    private static final Identity OPERATOR = new Identity(Role.OPERATOR, "tso", Set.of("north", "held"));
 
     record PoolSeen(int coordinator) {}
 
@@ -134,11 +136,17 @@ class MasterFailoverTest {
     void start() throws IOException {
         authority = Authority.create(root.resolve("pki"));
         cluster = new TestCluster(root, NODES, root.resolve("pki"));
+        Path points = Files.writeString(root.resolve("points.csv"), """
+                pool,common_address,object_address,name,unit,hold
+                held,300,1,setpoint,MW,yes
+                """);
         for (int id = 0; id < NODES; id++) {
             authority.issue(Identity.node(id), List.of("127.0.0.1"));
             stationPorts.add(cluster.freePort());
             Files.writeString(
-                    cluster.config(id), "iec104_port: " + stationPorts.getLast() + "\n", StandardOpenOption.APPEND);
+                    cluster.config(id),
+                    "iec104_port: " + stationPorts.getLast() + "\niec104_points: " + points + "\n",
+                    StandardOpenOption.APPEND);
             cluster.start(id);
         }
     }
@@ -179,6 +187,55 @@ class MasterFailoverTest {
             });
         }
         return targets;
+    }
+
+    @Test
+    void aSetpointInMegawattsThatIsSentOnceIsHeldPastItsTime() throws Exception {
+        try (var client = admin(3);
+                var master = new Master(3)) {
+            byte[] pools =
+                    "pool,sold_kw,period_ms,keep_target_ms\nheld,2000,1000,2000\n".getBytes(StandardCharsets.UTF_8);
+            client.call("POST", "/v1/pools", "text/csv", pools, Object.class);
+            while (!master.offer(300, 1.1f)) {
+                Thread.sleep(200);
+            }
+            var targets = new ArrayList<Double>();
+            while (targets.size() < 6) {
+                Thread.sleep(500);
+                targets.clear();
+                Table.read(
+                        "revisions",
+                        TextFiles.utf8(client.open("/v1/pools/held/revisions.csv")),
+                        List.of("revision", "target_kw"),
+                        row -> {
+                            if (row.number("revision") == 0) {
+                                targets.add(row.number("target_kw"));
+                            }
+                        });
+            }
+            assertThat(targets).containsOnly(1_100.0);
+        }
+    }
+
+    @Test
+    void aMasterMayUseTls12WithAModernCipherOnly() throws IOException {
+        assertThat(startDataTransfer("TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256")).isEqualTo(0x68);
+        assertThatThrownBy(() -> startDataTransfer("TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA256"))
+                .isInstanceOf(IOException.class);
+    }
+
+    /** The first byte of the answer. */
+    private int startDataTransfer(String cipher) throws IOException {
+        try (var socket = (SSLSocket) authority
+                .credentials(OPERATOR)
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(LOOPBACK, stationPorts.getFirst())) {
+            socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+            socket.setEnabledCipherSuites(new String[] {cipher});
+            socket.getOutputStream().write(new byte[] {0x68, 4, 7, 0, 0, 0});
+            return socket.getInputStream().read();
+        }
     }
 
     @Test

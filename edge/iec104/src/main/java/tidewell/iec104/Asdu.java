@@ -22,6 +22,7 @@ record Asdu(int type, int qualifier, int cause, int originator, int commonAddres
     static final int CLOCK_SYNCHRONISATION = 103;
     static final int TIMED_TEST = 107;
 
+    static final int PERIODIC = 1;
     static final int SPONTANEOUS = 3;
     static final int ACTIVATION = 6;
     static final int CONFIRMATION = 7;

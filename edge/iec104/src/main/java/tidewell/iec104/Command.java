@@ -19,11 +19,13 @@ enum Command {
 
     static Optional<Command> of(int type) {
         return switch (type) {
-            case Asdu.SETPOINT, Asdu.TIMED_SETPOINT -> Optional.of(SETPOINT);
             case Asdu.INTERROGATION -> Optional.of(INTERROGATION);
             case Asdu.CLOCK_SYNCHRONISATION -> Optional.of(CLOCK_SYNCHRONISATION);
             case Asdu.TIMED_TEST -> Optional.of(TEST);
-            default -> Optional.empty();
+            default ->
+                Coding.of(type)
+                        .filter(coding -> coding.use == Coding.Use.COMMAND)
+                        .map(_ -> SETPOINT);
         };
     }
 

@@ -5,9 +5,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** One pool's points, as one master should see them and as it last did. */
@@ -18,9 +20,10 @@ final class Image {
     private static final int INVALID = 0x80;
     private static final int NOT_TOPICAL = 0x40;
 
-    private record Value(float number, int quality) {}
+    /** {@code number} is as it goes on the wire. */
+    private record Value(double number, int quality) {}
 
-    private final Map<Point, Value> shown = new EnumMap<>(Point.class);
+    private final Map<Binding, Value> shown = new LinkedHashMap<>();
     private final int commonAddress;
     private @Nullable Feed feed;
     private long readMillis;
@@ -36,40 +39,40 @@ final class Image {
 
     /** Every point as it was last sent, without time tags, for a general interrogation. */
     List<Asdu> all(int originator) {
-        var head = new Asdu(0, 0, Asdu.INTERROGATED, originator, commonAddress, ByteString.EMPTY);
-        return pack(shown, head, Asdu.SINGLE_POINT, Asdu.MEASUREMENT, ByteString.EMPTY);
+        return pack(shown, Asdu.INTERROGATED, originator, ByteString.EMPTY);
+    }
+
+    /** One point again, as it was last sent: the heartbeat if there is one. */
+    List<Asdu> repeatOne() {
+        return shown.entrySet().stream()
+                .filter(entry -> entry.getKey().coding().use == Coding.Use.MEASUREMENT)
+                .max(Comparator.comparing(entry -> entry.getKey().point() == Point.HEARTBEAT))
+                .map(entry -> pack(Map.of(entry.getKey(), entry.getValue()), Asdu.PERIODIC, 0, ByteString.EMPTY))
+                .orElse(List.of());
     }
 
     /** The points that have changed since they were last sent. */
-    List<Asdu> changes(Plant.Pool pool, long nowMillis, Instant wall) {
-        var changed = values(pool, nowMillis);
+    List<Asdu> changes(Outstation station, long nowMillis, Instant wall) {
+        var changed = new LinkedHashMap<Binding, Value>();
+        for (Binding binding : station.bindings()) {
+            if (binding.coding().use != Coding.Use.COMMAND) {
+                changed.put(binding, value(binding, station.pool(), nowMillis));
+            }
+        }
         changed.entrySet().removeAll(shown.entrySet());
         shown.putAll(changed);
-        return events(changed, wall);
+        return pack(changed, Asdu.SPONTANEOUS, 0, TimeTag.encode(wall));
     }
 
     /** The last word at this address: not ready, and all else invalid. */
     List<Asdu> retire(Instant wall) {
-        shown.replaceAll((point, last) -> point == Point.READY ? new Value(0, 0) : new Value(last.number(), INVALID));
-        return events(shown, wall);
+        shown.replaceAll((binding, last) ->
+                binding.point() == Point.READY ? new Value(0, 0) : new Value(last.number(), INVALID));
+        return pack(shown, Asdu.SPONTANEOUS, 0, TimeTag.encode(wall));
     }
 
-    private List<Asdu> events(Map<Point, Value> changed, Instant wall) {
-        var head = new Asdu(0, 0, Asdu.SPONTANEOUS, 0, commonAddress, ByteString.EMPTY);
-        return pack(changed, head, Asdu.TIMED_SINGLE_POINT, Asdu.TIMED_MEASUREMENT, TimeTag.encode(wall));
-    }
-
-    private Map<Point, Value> values(Plant.Pool pool, long nowMillis) {
-        var values = new EnumMap<Point, Value>(Point.class);
-        for (var point : Point.values()) {
-            if (point.kind != Point.Kind.COMMAND) {
-                values.put(point, value(point, pool, nowMillis));
-            }
-        }
-        return values;
-    }
-
-    private Value value(Point point, Plant.Pool pool, long nowMillis) {
+    private Value value(Binding binding, Plant.Pool pool, long nowMillis) {
+        Point point = binding.point();
         boolean fresh = feed != null && nowMillis - readMillis <= STALE_MILLIS;
         if (point == Point.READY && !fresh) {
             return new Value(0, 0);
@@ -77,39 +80,35 @@ final class Image {
         if (feed == null || (point == Point.ECHO && feed.epoch() == 0)) {
             return new Value(0, INVALID);
         }
-        // Adding zero turns the minus zero of a flipped sign into zero.
-        float number = (float) (point.in(feed, readMillis) * (point.kind == Point.Kind.SIGNED ? pool.sign() : 1)) + 0f;
-        return new Value(number, !fresh ? INVALID : feed.ready() || point == Point.READY ? 0 : NOT_TOPICAL);
+        double number =
+                point.in(feed, pool.settings(), readMillis) * (point.kind == Point.Kind.SIGNED ? pool.sign() : 1);
+        return new Value(
+                number / binding.step(), !fresh ? INVALID : feed.ready() || point == Point.READY ? 0 : NOT_TOPICAL);
     }
 
-    /** Status first, since it is the more urgent. The points of either kind fit one ASDU. */
-    private static List<Asdu> pack(
-            Map<Point, Value> values, Asdu head, int statusType, int measurementType, ByteString time) {
+    private List<Asdu> pack(Map<Binding, Value> values, int cause, int originator, ByteString time) {
         var asdus = new ArrayList<Asdu>();
-        for (boolean status : List.of(true, false)) {
-            var bytes = ByteBuffer.allocate(Asdu.MAX_OBJECT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            var chosen = values.entrySet().stream()
-                    .filter(entry -> (entry.getKey().kind == Point.Kind.STATUS) == status)
-                    .toList();
-            chosen.forEach(entry -> time.copyTo(put(bytes, entry.getKey(), entry.getValue())));
-            if (!chosen.isEmpty()) {
-                int type = status ? statusType : measurementType;
-                asdus.add(new Asdu(
-                        type,
-                        chosen.size(),
-                        head.cause(),
-                        head.originator(),
-                        head.commonAddress(),
-                        ByteString.copyFrom(bytes.flip())));
-            }
+        for (Coding coding : Coding.values()) {
+            int type = time.isEmpty() ? coding.type : coding.timedType;
+            values.entrySet().stream()
+                    .filter(entry -> entry.getKey().coding() == coding)
+                    .gather(Gatherers.windowFixed(
+                            Asdu.MAX_OBJECT_BYTES / (Asdu.ADDRESS_BYTES + coding.bytes() + time.size())))
+                    .forEach(some -> asdus.add(
+                            new Asdu(type, some.size(), cause, originator, commonAddress, objects(some, time))));
         }
         return asdus;
     }
 
-    private static ByteBuffer put(ByteBuffer bytes, Point point, Value value) {
-        bytes.putShort((short) point.address).put((byte) (point.address >> Short.SIZE));
-        return point.kind == Point.Kind.STATUS
-                ? bytes.put((byte) (value.quality() | (int) value.number()))
-                : bytes.putFloat(value.number()).put((byte) value.quality());
+    private static ByteString objects(List<Map.Entry<Binding, Value>> values, ByteString time) {
+        var bytes = ByteBuffer.allocate(Asdu.MAX_OBJECT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        for (var entry : values) {
+            Binding binding = entry.getKey();
+            bytes.putShort((short) binding.address()).put((byte) (binding.address() >> Short.SIZE));
+            binding.coding()
+                    .write(bytes, entry.getValue().number(), entry.getValue().quality());
+            time.copyTo(bytes);
+        }
+        return ByteString.copyFrom(bytes.flip());
     }
 }

@@ -19,17 +19,16 @@ final class Link {
     /** The standard's w: frames received before they must be acknowledged. */
     static final int ACKNOWLEDGE_AFTER = 8;
 
-    /** The standard's t1. It stays at its default, because a master may hold back acknowledgements for 10 s. */
+    /** The standard's t1. A master may take this long over an acknowledgement or a test frame. */
     static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 15_000;
 
     /** The standard's t2. */
     static final long ACKNOWLEDGE_WITHIN_MILLIS = 500;
 
-    /** In place of t3. A test frame is answered at once, so it finds a dead link long before t1 would. */
+    /** In place of t3. The answers date what follows them: see {@link #provenMillis}. */
     static final long PROBE_GAP_MILLIS = 250;
 
     static final long STANDBY_PROBE_GAP_MILLIS = 1_000;
-    static final long PROBE_TIMEOUT_MILLIS = 2_000;
 
     /** Enough for an interrogation of the most pools that a cluster can have. */
     static final int MAX_QUEUED = 50_000;
@@ -53,12 +52,15 @@ final class Link {
     private long owedSinceMillis;
     private boolean probing;
     private long probedMillis;
+    private long sentMillis;
+    private OptionalLong startConfirmedMillis = OptionalLong.empty();
     private OptionalLong provenMillis = OptionalLong.empty();
 
     Link(Clock clock, Consumer<Frame> out) {
         this.clock = clock;
         this.out = out;
         probedMillis = clock.nowMillis();
+        sentMillis = probedMillis;
     }
 
     boolean started() {
@@ -71,11 +73,25 @@ final class Link {
 
     /**
      * Whatever is read from now on was sent after this time, on this process's clock: it follows the master's answer to
-     * a frame that left here then. No pause of this process and no delay on the way can make that untrue. Connecting
-     * and STARTDT prove nothing, since a master may send a setpoint behind them without waiting for an answer.
+     * a frame that left here then, be that a test frame, or data that the master has acknowledged. No pause of this
+     * process and no delay on the way can make that untrue.
      */
     OptionalLong provenMillis() {
         return provenMillis;
+    }
+
+    private void prove(long millis) {
+        provenMillis = OptionalLong.of(Math.max(millis, provenMillis.orElse(millis)));
+    }
+
+    /** What did not lie in the socket together with its STARTDT is taken to have waited for the confirmation. */
+    void caughtUp() {
+        startConfirmedMillis.ifPresent(this::prove);
+    }
+
+    /** The master is slow with test frames, and has had no data lately that its next setpoint could acknowledge. */
+    boolean needsFrameForProof() {
+        return probing && !backedUp() && clock.nowMillis() - Math.max(probedMillis, sentMillis) >= PROBE_GAP_MILLIS;
     }
 
     /** Returns the ASDU that the frame carries, if any. */
@@ -110,8 +126,8 @@ final class Link {
         if (oldest != null && now - oldest > ACKNOWLEDGEMENT_TIMEOUT_MILLIS) {
             throw new Violation("a frame was not acknowledged within " + ACKNOWLEDGEMENT_TIMEOUT_MILLIS + " ms");
         }
-        if (probing && now - probedMillis > PROBE_TIMEOUT_MILLIS) {
-            throw new Violation("a test frame was not answered within " + PROBE_TIMEOUT_MILLIS + " ms");
+        if (probing && now - probedMillis > ACKNOWLEDGEMENT_TIMEOUT_MILLIS) {
+            throw new Violation("a test frame was not answered within " + ACKNOWLEDGEMENT_TIMEOUT_MILLIS + " ms");
         }
         if (now - probedMillis >= (started() ? PROBE_GAP_MILLIS : STANDBY_PROBE_GAP_MILLIS)) {
             probe();
@@ -135,6 +151,7 @@ final class Link {
                 // A master that waits for the confirmation has then answered a test frame before its first setpoint.
                 probe();
                 phase = Phase.STARTED;
+                startConfirmedMillis = OptionalLong.of(clock.nowMillis());
                 out.accept(Control.START_CON);
             }
             case STOP_ACT -> {
@@ -147,7 +164,7 @@ final class Link {
             case TEST_ACT -> out.accept(Control.TEST_CON);
             case TEST_CON -> {
                 if (probing) {
-                    provenMillis = OptionalLong.of(probedMillis);
+                    prove(probedMillis);
                 }
                 probing = false;
             }
@@ -178,7 +195,7 @@ final class Link {
             throw new Violation("the master expects frame " + nextExpected + ", and the next is " + nextToSend);
         }
         while (unacknowledgedSinceMillis.size() > open) {
-            unacknowledgedSinceMillis.remove();
+            prove(unacknowledgedSinceMillis.remove());
         }
         advance();
     }
@@ -204,7 +221,8 @@ final class Link {
         while (unacknowledgedSinceMillis.size() < MAX_UNACKNOWLEDGED && !(urgent.isEmpty() && routine.isEmpty())) {
             var frame = new Information(nextToSend, nextToReceive, (urgent.isEmpty() ? routine : urgent).remove());
             nextToSend = (nextToSend + 1) % Frame.NUMBERS;
-            unacknowledgedSinceMillis.add(clock.nowMillis());
+            sentMillis = clock.nowMillis();
+            unacknowledgedSinceMillis.add(sentMillis);
             owed = 0;
             out.accept(frame);
         }

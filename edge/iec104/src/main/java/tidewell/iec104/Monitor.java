@@ -2,35 +2,41 @@ package tidewell.iec104;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Shows one master its pools' points: their changes, and all of them when it asks. */
 final class Monitor {
     private static final int STATION_INTERROGATION = 20;
 
-    /** What is shown at one common address. */
+    private record Key(int commonAddress, String pool) {
+        static Key of(Outstation station) {
+            return new Key(station.commonAddress(), station.pool().name());
+        }
+    }
+
+    /** What is shown of one pool at one common address. */
     private static final class View {
         final Image image;
-        Plant.Pool pool;
+        Outstation station;
         CompletableFuture<?> read = CompletableFuture.completedFuture(true);
         boolean published;
 
-        @Nullable
-        Asdu interrogation;
-
-        View(Plant.Pool pool) {
-            this.pool = pool;
-            image = new Image(pool.commonAddress());
+        View(Outstation station) {
+            this.station = station;
+            image = new Image(station.commonAddress());
         }
     }
 
     private final Session.Means means;
     private final Link link;
-    private final Map<Integer, View> views = new HashMap<>();
+    private final Map<Key, View> views = new LinkedHashMap<>();
+
+    /** Those that wait for their answer, by common address. */
+    private final Map<Integer, Asdu> interrogations = new HashMap<>();
 
     Monitor(Session.Means means, Link link) {
         this.means = means;
@@ -40,79 +46,83 @@ final class Monitor {
     /** Data transfer has stopped. When it starts again, every point is sent anew. */
     void forget() {
         views.clear();
+        interrogations.clear();
     }
 
-    void refresh(List<Plant.Pool> pools) {
-        // The values at an address that a pool has left would otherwise stand still, and look good.
-        var left = new HashSet<>(views.keySet());
-        pools.forEach(pool -> left.remove(pool.commonAddress()));
-        left.forEach(address -> retire(Objects.requireNonNull(views.remove(address))));
-        for (Plant.Pool pool : pools) {
-            View view = view(pool);
+    void refresh(List<Outstation> stations) {
+        retireAllBut(stations);
+        for (Outstation station : stations) {
+            View view = view(station);
             // Publishing comes first too, so that values turn invalid on time while a read hangs.
             if (view.published) {
                 publish(view);
             }
             var _ = read(view);
         }
+        if (link.needsFrameForProof()) {
+            views.values().stream()
+                    .flatMap(view -> view.image.repeatOne().stream())
+                    .findFirst()
+                    .ifPresent(link::send);
+        }
     }
 
-    void interrogate(Asdu command, Plant.Pool pool) {
+    /** The values at an address that a pool has left would otherwise stand still, and look good. */
+    void retireAllBut(List<Outstation> stations) {
+        var left = new HashSet<>(views.keySet());
+        stations.forEach(station -> left.remove(Key.of(station)));
+        left.forEach(key -> Objects.requireNonNull(views.remove(key))
+                .image
+                .retire(means.wall())
+                .forEach(link::send));
+    }
+
+    /** {@code stations} are all those at the command's common address. */
+    void interrogate(Asdu command, List<Outstation> stations) {
         int group = command.elements(1).get();
-        View view = view(pool);
         if (command.plainCause() == Asdu.DEACTIVATION) {
-            // The answer is two frames, which leave together, so there is never a rest to call off.
+            // The frames of the answer leave together, so there is never a rest to call off.
             link.send(command.refused(Asdu.DEACTIVATION_CONFIRMATION));
-        } else if (group != STATION_INTERROGATION || view.interrogation != null) {
+        } else if (group != STATION_INTERROGATION
+                || interrogations.putIfAbsent(command.commonAddress(), command) != null) {
             link.send(command.refused(Asdu.CONFIRMATION));
         } else {
-            view.interrogation = command;
             link.send(command.mirrored(Asdu.CONFIRMATION));
-            var _ = read(view).thenRun(() -> means.loop().execute(() -> answer(view)));
+            List<View> asked = stations.stream().map(this::view).toList();
+            var reads = asked.stream().map(this::read).toArray(CompletableFuture<?>[]::new);
+            means.whenDone(CompletableFuture.allOf(reads), _ -> answer(command, asked));
         }
     }
 
     /** Changes go first, since the answer has no time tags and must not take the place of an event. */
-    private void answer(View view) {
-        Asdu interrogation = view.interrogation;
-        if (interrogation != null && isCurrent(view)) {
-            view.interrogation = null;
-            publish(view);
-            view.image.all(interrogation.originator()).forEach(link::send);
+    private void answer(Asdu interrogation, List<View> asked) {
+        if (interrogations.remove(interrogation.commonAddress(), interrogation)) {
+            for (View view : asked) {
+                if (isCurrent(view)) {
+                    publish(view);
+                    view.image.all(interrogation.originator()).forEach(link::send);
+                }
+            }
             link.send(interrogation.mirrored(Asdu.TERMINATION));
         }
     }
 
-    private View view(Plant.Pool pool) {
-        View view = views.get(pool.commonAddress());
-        if (view == null || !view.pool.name().equals(pool.name())) {
-            if (view != null) {
-                retire(view);
-            }
-            view = new View(pool);
-            views.put(pool.commonAddress(), view);
-        }
-        view.pool = pool;
+    private View view(Outstation station) {
+        View view = views.computeIfAbsent(Key.of(station), _ -> new View(station));
+        view.station = station;
         return view;
-    }
-
-    private void retire(View view) {
-        view.image.retire(means.wall()).forEach(link::send);
-        if (view.interrogation != null) {
-            link.send(view.interrogation.mirrored(Asdu.TERMINATION));
-        }
     }
 
     /** A view has one read under way at most. */
     private CompletableFuture<?> read(View view) {
         if (view.read.isDone()) {
             view.read = means.plant()
-                    .read(view.pool.name())
+                    .read(view.station.pool().name())
                     .thenAcceptAsync(
                             feed -> feed.ifPresent(newer ->
                                     view.image.update(newer, means.clock().nowMillis())),
                             means.loop());
-            var _ = view.read.thenRun(() -> means.loop().execute(() -> publish(view)));
+            means.whenDone(view.read, _ -> publish(view));
         }
         return view.read;
     }
@@ -122,12 +132,12 @@ final class Monitor {
         if (isCurrent(view)) {
             view.published = true;
             view.image
-                    .changes(view.pool, means.clock().nowMillis(), means.wall())
+                    .changes(view.station, means.clock().nowMillis(), means.wall())
                     .forEach(link::send);
         }
     }
 
     private boolean isCurrent(View view) {
-        return view.equals(views.get(view.pool.commonAddress()));
+        return view.equals(views.get(Key.of(view.station)));
     }
 }

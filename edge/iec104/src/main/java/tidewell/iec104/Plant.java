@@ -2,7 +2,6 @@ package tidewell.iec104;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
@@ -28,9 +27,14 @@ public interface Plant {
     CompletableFuture<Optional<Feed>> read(String pool);
 
     /**
-     * The seq of the pool's last target, counting all that were accepted before this call. Empty if that is unknown.
+     * A pool's last target. Before the first, its seq is 0.
+     *
+     * @param followed it has not run out
      */
-    CompletableFuture<OptionalLong> currentSeq(String pool);
+    record LastTarget(long seq, long watts, long ageMillis, boolean followed) {}
+
+    /** It counts all targets that were accepted before this call. Empty if that is unknown. */
+    CompletableFuture<Optional<LastTarget>> lastTarget(String pool);
 
     CompletableFuture<Answer> offer(String pool, Offer offer);
 }

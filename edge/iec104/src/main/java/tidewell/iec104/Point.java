@@ -1,8 +1,9 @@
 package tidewell.iec104;
 
 import tidewell.dispatch.Condition;
+import tidewell.protocol.log.PoolSettings;
 
-/** The information objects of a pool. Every pool has the same, under its own common address. */
+/** The information objects of a pool. Their addresses and units here are the standard ones, which a point table may replace. */
 enum Point {
     SETPOINT(1, Kind.COMMAND, "kW", "The pool's target"),
     DELIVERY(101, Kind.SIGNED, "kW", "Metered power less the baseline"),
@@ -16,6 +17,8 @@ enum Point {
     FIRM_DOWN(114, Kind.PLAIN, "kW", "Power downward after losing the worst failure domain"),
     ENERGY_UP(115, Kind.PLAIN, "kWh", "Energy that can be given"),
     ENERGY_DOWN(116, Kind.PLAIN, "kWh", "Energy that can be taken"),
+    GRADIENT_UP(117, Kind.PLAIN, "kW/min", "How fast the pool can rise from rest, over its deadline"),
+    GRADIENT_DOWN(118, Kind.PLAIN, "kW/min", "How fast it can fall"),
     UNITS_ANSWERING(121, Kind.PLAIN, "", "Units that are reporting"),
     HEARTBEAT(122, Kind.PLAIN, "s", "Counts seconds from 0 to 59 while the pool is read"),
     READY(201, Kind.STATUS, "", "This node can take the pool's setpoints"),
@@ -45,7 +48,8 @@ enum Point {
     }
 
     /** In the point's unit, positive for upward regulation. A status is 0 or 1. */
-    double in(Feed feed, long readMillis) {
+    double in(Feed feed, PoolSettings pool, long readMillis) {
+        double deadlineMinutes = pool.getDeadlineMs() / 60e3;
         var figures = feed.figures();
         return switch (this) {
             case SETPOINT, ECHO -> feed.targetWatts() / 1e3;
@@ -59,6 +63,8 @@ enum Point {
             case FIRM_DOWN -> figures.down().firmWatts() / 1e3;
             case ENERGY_UP -> figures.up().energyWattHours() / 1e3;
             case ENERGY_DOWN -> figures.down().energyWattHours() / 1e3;
+            case GRADIENT_UP -> figures.up().inTimeWatts() / 1e3 / deadlineMinutes;
+            case GRADIENT_DOWN -> figures.down().inTimeWatts() / 1e3 / deadlineMinutes;
             case UNITS_ANSWERING -> figures.answering();
             case HEARTBEAT -> Math.floorMod(Math.floorDiv(readMillis, 1_000), 60);
             case READY -> bit(feed.ready());

@@ -1,22 +1,25 @@
 package tidewell.iec104;
 
 import java.io.Writer;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tidewell.input.InputException;
 import tidewell.input.Subcommand;
 import tidewell.input.TableWriter;
 import tidewell.input.Words;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.web.NodeOptions;
 
 /** Exports the point list, for a control system to import. */
 @Command(name = "iec104-points", description = "Prints the IEC 60870-5-104 point list of a running cluster, as CSV.")
 public final class PointsCommand implements Subcommand, Runnable {
-    private static final List<String> COLUMNS = List.of(
-            "pool", "common_address", "object_address", "name", "direction", "type", "timed_type", "unit", "meaning");
-
     record Pool(String pool, int commonAddress, boolean offtakePositive) {}
 
     record Listing(List<Pool> pools) {}
@@ -27,37 +30,55 @@ public final class PointsCommand implements Subcommand, Runnable {
     @Mixin
     private NodeOptions node;
 
+    @Option(
+            names = "--table",
+            paramLabel = "FILE",
+            description = "Checks the nodes' point table, and prints what it gives.")
+    private @Nullable Path table;
+
     @Override
     public void run() {
         try (var client = node.client()) {
             write(
+                    table == null ? PointTable.STANDARD : PointTable.read(table),
                     client.get("/v1/pools", Listing.class).pools(),
                     spec.commandLine().getOut());
         }
     }
 
-    static void write(List<Pool> pools, Writer out) {
-        var table = new TableWriter(out, COLUMNS);
-        for (var pool : pools) {
-            for (var point : Point.values()) {
-                table.text(pool.pool())
-                        .whole(pool.commonAddress())
-                        .whole(point.address)
-                        .text(Words.of(point));
-                switch (point.kind) {
-                    case COMMAND -> table.text("control").whole(Asdu.SETPOINT).whole(Asdu.TIMED_SETPOINT);
-                    case SIGNED, PLAIN ->
-                        table.text("monitor").whole(Asdu.MEASUREMENT).whole(Asdu.TIMED_MEASUREMENT);
-                    case STATUS ->
-                        table.text("monitor").whole(Asdu.SINGLE_POINT).whole(Asdu.TIMED_SINGLE_POINT);
-                }
-                boolean signed = point.kind == Point.Kind.COMMAND || point.kind == Point.Kind.SIGNED;
-                String sign = pool.offtakePositive() ? " (positive is offtake)" : " (positive is injection)";
-                table.text(point.unit)
-                        .text(point.meaning + (signed ? sign : ""))
-                        .endRow();
-            }
-        }
+    static void write(PointTable points, List<Pool> listed, Writer out) {
+        List<Plant.Pool> pools = listed.stream()
+                .map(pool -> new Plant.Pool(
+                        pool.commonAddress(),
+                        PoolSettings.newBuilder()
+                                .setName(pool.pool())
+                                .setOfftakePositive(pool.offtakePositive())
+                                .build()))
+                .toList();
+        Consumer<String> refuse = problem -> {
+            throw new InputException(problem);
+        };
+        points.unknownPools(pools)
+                .forEach(pool -> refuse.accept("the point table names the unknown pool " + pool + ". Correct it."));
+        List<Outstation> stations = points.place(pools, refuse);
+        var table = new TableWriter(out, PointTable.COLUMNS);
+        stations.forEach(station -> station.bindings().forEach(binding -> write(table, station, binding)));
         table.flush();
+    }
+
+    private static void write(TableWriter table, Outstation station, Binding binding) {
+        Point point = binding.point();
+        boolean command = point.kind == Point.Kind.COMMAND;
+        String sign =
+                station.pool().sign() * binding.scale() < 0 ? " (positive is offtake)" : " (positive is injection)";
+        table.text(station.pool().name())
+                .whole(station.commonAddress())
+                .whole(binding.address())
+                .text(Words.of(point));
+        table.text(command ? "control" : "monitor").whole(binding.coding().type).whole(binding.coding().timedType);
+        table.text(binding.unit()).text(point.meaning + (command || point.kind == Point.Kind.SIGNED ? sign : ""));
+        (binding.scale() == 1 && !binding.coding().normalised() ? table.empty() : table.number(binding.scale()))
+                .text(command ? Boolean.toString(binding.hold()) : "")
+                .endRow();
     }
 }

@@ -4,8 +4,13 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 import tidewell.web.identity.Identity;
@@ -19,7 +24,17 @@ final class Session {
 
     /** What a session runs on. A {@link Violation} that a task on the loop throws must close the connection. */
     record Means(
-            Plant plant, Clock clock, Loop loop, Supplier<Optional<Identity>> master, Consumer<String> complaints) {
+            Plant plant,
+            PointTable points,
+            Clock clock,
+            Loop loop,
+            Supplier<Optional<Identity>> master,
+            LongSupplier unreadMillis,
+            Consumer<String> complaints) {
+        <T> void whenDone(CompletableFuture<T> call, Consumer<T> onLoop) {
+            Background.watch("IEC 104 station", call.thenAccept(value -> loop.execute(() -> onLoop.accept(value))));
+        }
+
         Instant wall() {
             return Instant.EPOCH.plus(clock.wallMicros(), ChronoUnit.MICROS);
         }
@@ -53,11 +68,19 @@ final class Session {
         long now = means.clock().nowMillis();
         if (link.started() && now >= nextReadMillis) {
             nextReadMillis = now + READ_GAP_MILLIS;
+            Identity master = master();
+            List<Outstation> stations = visibleTo(master);
+            setpoints.hold(stations, master);
             // Nothing is queued behind a full window: the newest values go once it opens.
             if (!link.backedUp()) {
-                monitor.refresh(visibleTo(master()));
+                monitor.refresh(stations);
             }
         }
+    }
+
+    /** All that was in the socket has been read. */
+    void caughtUp() {
+        link.caughtUp();
     }
 
     void closed() {
@@ -72,9 +95,9 @@ final class Session {
                         new Violation("its certificate is not that of an operator or viewer, or no longer holds"));
     }
 
-    private List<Plant.Pool> visibleTo(Identity master) {
-        return means.plant().pools().stream()
-                .filter(pool -> master.mayRead(pool.name()))
+    private List<Outstation> visibleTo(Identity master) {
+        return means.points().place(means.plant().pools(), means.complaints()).stream()
+                .filter(station -> master.mayRead(station.pool().name()))
                 .toList();
     }
 
@@ -85,25 +108,29 @@ final class Session {
             return;
         }
         boolean global = command.commonAddress() == Asdu.GLOBAL_ADDRESS && kind.mayBeGlobal;
-        var pools = visibleTo(master).stream()
-                .filter(pool -> global || pool.commonAddress() == command.commonAddress())
+        List<Outstation> visible = visibleTo(master);
+        var stations = visible.stream()
+                .filter(station -> global || station.commonAddress() == command.commonAddress())
                 .toList();
         if (!kind.knows(command.plainCause())) {
             link.send(command.refused(Asdu.UNKNOWN_CAUSE));
-        } else if (pools.isEmpty()) {
+        } else if (stations.isEmpty()) {
             link.send(command.refused(Asdu.UNKNOWN_COMMON_ADDRESS));
         } else if (kind == Command.SETPOINT) {
-            setpoints.command(command, pools.getFirst(), master);
+            setpoints.command(command, stations, master);
         } else if (command.objectAddress() != 0) {
             link.send(command.refused(Asdu.UNKNOWN_OBJECT_ADDRESS));
         } else {
-            pools.forEach(pool -> systemCommand(kind, command.at(pool.commonAddress()), pool));
+            monitor.retireAllBut(visible);
+            stations.stream()
+                    .collect(Collectors.groupingBy(Outstation::commonAddress, TreeMap::new, Collectors.toList()))
+                    .forEach((address, there) -> systemCommand(kind, command.at(address), there));
         }
     }
 
-    private void systemCommand(Command kind, Asdu command, Plant.Pool pool) {
+    private void systemCommand(Command kind, Asdu command, List<Outstation> stations) {
         switch (kind) {
-            case INTERROGATION -> monitor.interrogate(command, pool);
+            case INTERROGATION -> monitor.interrogate(command, stations);
             // The machine keeps its own time. The answer says what that is.
             case CLOCK_SYNCHRONISATION -> {
                 var _ = command.elements(TimeTag.BYTES);

@@ -1,6 +1,6 @@
 package tidewell.iec104;
 
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
@@ -13,7 +13,8 @@ import tidewell.protocol.log.PoolSettings;
  *
  * <p>The protocol gives it no seq, so it takes the one after the pool's current seq. It may take one only until the
  * master's next setpoint can have been sent, which is a period after this one was. So a later setpoint, through any
- * node, gets the same seq or a higher one. On a tie one of the two is refused, and only the later may try again.
+ * node, gets the same seq or a higher one. On a tie one of the two is refused, and only the later may try again. Past
+ * that time it may still follow a target that came over its own connection, since that cannot be a later one.
  */
 final class Setpoint {
     static final long RETRY_MILLIS = 50;
@@ -21,26 +22,37 @@ final class Setpoint {
     /** The rest of the period is allowed for jitter in the master's cycle. */
     private static final double WINDOW_SHARE_OF_PERIOD = 0.9;
 
-    private final Plant plant;
+    private final Session.Means means;
+    private final Steering steering;
     private final Clock clock;
     private final Loop loop;
     private final String pool;
     private final long watts;
+    private final long periodMillis;
     private final long readMillis;
     private final long takeSeqByMillis;
     private final long giveUpMillis;
     private final Consumer<Answer> done;
     private boolean withdrawn;
+    private boolean answered;
 
     /** {@code sentAfterMillis} is the earliest that the master can have sent it. */
-    Setpoint(Session.Means means, PoolSettings settings, long watts, long sentAfterMillis, Consumer<Answer> done) {
-        plant = means.plant();
+    Setpoint(
+            Session.Means means,
+            Steering steering,
+            PoolSettings settings,
+            long watts,
+            long sentAfterMillis,
+            Consumer<Answer> done) {
+        this.means = means;
+        this.steering = steering;
+        periodMillis = settings.getPeriodMs();
         clock = means.clock();
         loop = means.loop();
         pool = settings.getName();
         this.watts = watts;
         this.done = done;
-        readMillis = clock.nowMillis();
+        readMillis = clock.nowMillis() - means.unreadMillis().getAsLong();
         takeSeqByMillis = sentAfterMillis + (long) (WINDOW_SHARE_OF_PERIOD * settings.getPeriodMs());
         giveUpMillis = readMillis + Math.min(settings.getPeriodMs(), settings.getDeadlineMs());
     }
@@ -50,24 +62,47 @@ final class Setpoint {
         withdrawn = true;
     }
 
-    void takeSeq() {
-        var _ = plant.currentSeq(pool).thenAccept(seq -> loop.execute(() -> take(seq)));
+    boolean answered() {
+        return answered;
     }
 
-    private void take(OptionalLong seq) {
-        if (withdrawn || clock.nowMillis() >= takeSeqByMillis) {
-            done.accept(new Answer.Refused(
+    void takeSeq() {
+        means.whenDone(means.plant().lastTarget(pool), this::take);
+    }
+
+    private void take(Optional<Plant.LastTarget> last) {
+        long nowMillis = clock.nowMillis();
+        boolean mayBeOvertaken = last.filter(
+                        target -> target.seq() != 0 && !steering.owns(target.seq()) && !isCopy(target))
+                .isPresent();
+        if (withdrawn || nowMillis >= (mayBeOvertaken ? takeSeqByMillis : giveUpMillis)) {
+            finish(new Answer.Refused(
                     Answer.Cause.UNAVAILABLE, "it could not be placed before the next setpoint was due"));
-        } else if (seq.isPresent()) {
-            offer(seq.getAsLong() + 1);
+        } else if (last.isPresent()) {
+            offer(last.get().seq() + (isCopy(last.get()) ? 0 : 1));
         } else {
             loop.schedule(this::takeSeq, RETRY_MILLIS);
         }
     }
 
+    /** A redundant master has sent this very setpoint through another connection too. Its seq is offered again. */
+    private boolean isCopy(Plant.LastTarget last) {
+        long earlierMillis = last.ageMillis() - (clock.nowMillis() - readMillis);
+        return last.followed()
+                && last.watts() == watts
+                && !steering.owns(last.seq())
+                && earlierMillis < periodMillis / 2;
+    }
+
     private void offer(long seq) {
-        var _ = plant.offer(pool, new Offer(seq, watts, clock.nowMillis() - readMillis))
-                .thenAccept(answer -> loop.execute(() -> answered(seq, answer)));
+        means.whenDone(
+                means.plant().offer(pool, new Offer(seq, watts, clock.nowMillis() - readMillis)),
+                answer -> answered(seq, answer));
+    }
+
+    private void finish(Answer answer) {
+        answered = true;
+        done.accept(answer);
     }
 
     private void answered(long seq, Answer answer) {
@@ -76,7 +111,10 @@ final class Setpoint {
                 || cause == Answer.Cause.INVALID
                 || withdrawn
                 || clock.nowMillis() >= giveUpMillis) {
-            done.accept(answer);
+            if (answer instanceof Answer.Accepted) {
+                steering.accepted(seq);
+            }
+            finish(answer);
         } else if (cause == Answer.Cause.CONFLICT) {
             takeSeq();
         } else {

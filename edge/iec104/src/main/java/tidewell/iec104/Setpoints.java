@@ -1,12 +1,12 @@
 package tidewell.iec104;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import tidewell.dispatch.Answer;
 import tidewell.web.identity.Identity;
 
@@ -16,15 +16,20 @@ final class Setpoints {
     static final int MAX_OVERTAKEN = 64;
 
     private static final int SELECT = 0x80;
-    private static final int VALUE_AND_QUALIFIER_BYTES = Float.BYTES + 1;
 
     /** Beyond any pool, and far inside a long. */
     private static final double MAX_WATTS = 1e15;
 
+    /** What an execution must have in common with its selection. */
+    private record Order(int objectAddress, double kilowatts, int qualifier) {}
+
     private final Session.Means means;
     private final Link link;
-    private final Map<String, Setpoint> newest = new HashMap<>();
-    private final Set<String> selected = new HashSet<>();
+    private final Map<String, Steering> steerings = new HashMap<>();
+
+    /** By pool. */
+    private final Map<String, Order> selected = new HashMap<>();
+
     private int open;
 
     Setpoints(Session.Means means, Link link) {
@@ -32,53 +37,86 @@ final class Setpoints {
         this.link = link;
     }
 
-    void command(Asdu command, Plant.Pool pool, Identity master) {
-        boolean timed = command.type() == Asdu.TIMED_SETPOINT;
-        var elements = command.elements(VALUE_AND_QUALIFIER_BYTES + (timed ? TimeTag.BYTES : 0));
-        float kilowatts = elements.getFloat();
-        boolean select = (elements.get() & SELECT) != 0;
-        if (command.objectAddress() != Point.SETPOINT.address) {
-            link.sendFirst(command.refused(Asdu.UNKNOWN_OBJECT_ADDRESS));
-        } else if (command.plainCause() == Asdu.DEACTIVATION) {
+    /** {@code stations} are all those at the command's common address. */
+    void command(Asdu command, List<Outstation> stations, Identity master) {
+        Coding coding = Coding.of(command.type()).orElseThrow();
+        boolean timed = command.type() == coding.timedType;
+        ByteBuffer elements = command.elements(coding.bytes() + (timed ? TimeTag.BYTES : 0));
+        for (Outstation station : stations) {
+            for (Binding binding : station.bindings()) {
+                if (binding.address() == command.objectAddress() && binding.coding().use == Coding.Use.COMMAND) {
+                    if (binding.coding() == coding) {
+                        command(command, station.pool(), coding.read(elements) * binding.step(), elements, master);
+                    } else {
+                        link.sendFirst(command.refused(Asdu.UNKNOWN_TYPE));
+                    }
+                    return;
+                }
+            }
+        }
+        link.sendFirst(command.refused(Asdu.UNKNOWN_OBJECT_ADDRESS));
+    }
+
+    /** {@code rest} is the qualifier, and any time tag. */
+    private void command(Asdu command, Plant.Pool pool, double kilowatts, ByteBuffer rest, Identity master) {
+        int qualifier = Byte.toUnsignedInt(rest.get());
+        boolean select = (qualifier & SELECT) != 0;
+        var order = new Order(command.objectAddress(), kilowatts, qualifier & ~SELECT);
+        Optional<Order> selection = Optional.ofNullable(selected.remove(pool.name()));
+        if (command.plainCause() == Asdu.DEACTIVATION) {
             // A selection can be undone. An execution cannot.
             link.sendFirst(
-                    selected.remove(pool.name())
+                    selection.isPresent()
                             ? command.mirrored(Asdu.DEACTIVATION_CONFIRMATION)
                             : command.refused(Asdu.DEACTIVATION_CONFIRMATION));
-        } else {
-            selected.remove(pool.name());
-            objection(command, pool, master, kilowatts)
-                    .or(() -> timed ? lateness(TimeTag.decode(elements), pool) : Optional.empty())
-                    .ifPresentOrElse(reason -> refuse(command, pool, reason), () -> {
-                        if (select) {
-                            selected.add(pool.name());
-                            link.sendFirst(command.mirrored(Asdu.CONFIRMATION));
-                        } else {
-                            execute(command, pool, kilowatts);
-                        }
-                    });
+            return;
+        }
+        objection(command, pool, master, kilowatts)
+                .or(() -> rest.hasRemaining() ? lateness(TimeTag.decode(rest), pool) : Optional.empty())
+                .or(() -> selection
+                        .filter(other -> !select && !other.equals(order))
+                        .map(other -> "it differs from its selection, which was for " + other.kilowatts() + " kW"))
+                .ifPresentOrElse(reason -> refuse(command, pool, reason), () -> {
+                    if (select) {
+                        selected.put(pool.name(), order);
+                        link.sendFirst(command.mirrored(Asdu.CONFIRMATION));
+                    } else {
+                        execute(command, pool, kilowatts);
+                    }
+                });
+    }
+
+    void hold(List<Outstation> stations, Identity master) {
+        for (Outstation station : stations) {
+            if (station.bindings().stream().anyMatch(Binding::hold)
+                    && master.mayOperate(station.pool().name())) {
+                steering(station.pool()).hold(station.pool().settings());
+            }
         }
     }
 
     void withdrawAll() {
-        newest.values().forEach(Setpoint::withdraw);
+        steerings.values().forEach(Steering::end);
+        steerings.clear();
         selected.clear();
     }
 
-    private Optional<String> objection(Asdu command, Plant.Pool pool, Identity master, float kilowatts) {
+    private Optional<String> objection(Asdu command, Plant.Pool pool, Identity master, double kilowatts) {
         if (!master.mayOperate(pool.name())) {
             return Optional.of(master + " is not the pool's operator");
         }
         if (command.test()) {
             return Optional.of("its test bit is set");
         }
-        if (!Float.isFinite(kilowatts)) {
+        if (!Double.isFinite(kilowatts)) {
             return Optional.of("its value is " + kilowatts);
         }
         if (link.provenMillis().isEmpty()) {
             return Optional.of("its age is unknown: on a new connection, wait for STARTDT to be confirmed");
         }
-        return open >= newest.size() + MAX_OVERTAKEN ? Optional.of("too many setpoints are waiting") : Optional.empty();
+        return open >= steerings.size() + MAX_OVERTAKEN
+                ? Optional.of("too many setpoints are waiting")
+                : Optional.empty();
     }
 
     private Optional<String> lateness(Optional<Instant> tag, Plant.Pool pool) {
@@ -91,17 +129,21 @@ final class Setpoints {
                         .formatted(tag.map(Instant::toString).orElse("invalid"), limitMillis, now));
     }
 
-    private void execute(Asdu command, Plant.Pool pool, float kilowatts) {
+    private void execute(Asdu command, Plant.Pool pool, double kilowatts) {
         long watts = pool.sign() * Math.round(Math.clamp(kilowatts * 1e3, -MAX_WATTS, MAX_WATTS));
         var setpoint = new Setpoint(
                 means,
+                steering(pool),
                 pool.settings(),
                 watts,
                 link.provenMillis().orElseThrow(),
                 answer -> answered(command, pool, answer));
-        Optional.ofNullable(newest.put(pool.name(), setpoint)).ifPresent(Setpoint::withdraw);
         open++;
-        setpoint.takeSeq();
+        steering(pool).start(setpoint);
+    }
+
+    private Steering steering(Plant.Pool pool) {
+        return steerings.computeIfAbsent(pool.name(), _ -> new Steering(means));
     }
 
     private void answered(Asdu command, Plant.Pool pool, Answer answer) {

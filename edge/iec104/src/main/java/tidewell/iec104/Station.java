@@ -10,8 +10,10 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
+import tidewell.web.Transport;
 import tidewell.web.identity.Identity;
 
 /**
@@ -27,18 +29,22 @@ public final class Station {
     private static final long MAX_UNREAD_BYTES = 1 << 20;
 
     private final Plant plant;
+    private final PointTable points;
     private final Clock clock;
     private final Consumer<String> complaints;
 
     /** {@code complaints} hears why a setpoint was not confirmed or a connection was closed. */
-    public Station(Plant plant, Clock clock, Consumer<String> complaints) {
+    public Station(Plant plant, PointTable points, Clock clock, Consumer<String> complaints) {
         this.plant = plant;
+        this.points = points;
         this.clock = clock;
         this.complaints = complaints;
     }
 
     /** Serves a new connection, behind whatever TLS its pipeline has. The identity is asked for at every frame. */
     public void attach(Channel channel, Supplier<Optional<Identity>> master) {
+        points.unknownPools(plant.pools())
+                .forEach(pool -> complaints.accept("the IEC 104 point table names the unknown pool " + pool));
         channel.pipeline().addLast(new Connection(channel, master));
     }
 
@@ -48,7 +54,16 @@ public final class Station {
 
         Connection(Channel channel, Supplier<Optional<Identity>> master) {
             this.channel = channel;
-            session = new Session(new Session.Means(plant, clock, this, master, this::complain), this::write);
+            session = new Session(
+                    new Session.Means(
+                            plant,
+                            points,
+                            clock,
+                            this,
+                            master,
+                            () -> Transport.millisSinceData(channel),
+                            this::complain),
+                    this::write);
         }
 
         @Override
@@ -68,6 +83,12 @@ public final class Station {
             var bytes = in.nioBuffer();
             guarded(() -> Frame.decode(bytes).ifPresent(session::receive));
             in.skipBytes(channel.isOpen() ? bytes.position() : in.readableBytes());
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+            session.caughtUp();
+            super.channelReadComplete(context);
         }
 
         @Override
@@ -105,6 +126,9 @@ public final class Station {
                 }
             } catch (Violation violation) {
                 hangUp(String.valueOf(violation.getMessage()));
+            } catch (RuntimeException bug) {
+                Background.failed("IEC 104 station", bug);
+                hangUp("the station failed: " + bug);
             }
         }
 

@@ -32,14 +32,22 @@ final class Bench implements Clock {
     private int lastAcknowledged;
 
     Bench(FakePlant plant) {
+        this(plant, PointTable.STANDARD);
+    }
+
+    Bench(FakePlant plant, PointTable points) {
         this.plant = plant;
         channel.freezeTime();
-        new Station(plant, this, complaints::add).attach(channel, () -> master);
+        new Station(plant, points, this, complaints::add).attach(channel, () -> master);
         channel.pipeline().fireChannelActive();
     }
 
     static Bench started(FakePlant plant) {
-        var bench = new Bench(plant);
+        return started(plant, PointTable.STANDARD);
+    }
+
+    static Bench started(FakePlant plant, PointTable points) {
+        var bench = new Bench(plant, points);
         bench.send(Control.START_ACT);
         return bench;
     }

@@ -2,10 +2,10 @@ package tidewell.iec104;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.Offer;
@@ -28,6 +28,8 @@ final class FakePlant implements Plant {
     volatile boolean reachable = true;
     volatile boolean ready = true;
     volatile boolean isShort;
+    volatile LongSupplier clock = () -> 0;
+    private volatile long acceptedMillis;
 
     /** Reads wait for this. */
     volatile CompletableFuture<Boolean> reply = CompletableFuture.completedFuture(true);
@@ -56,8 +58,12 @@ final class FakePlant implements Plant {
     }
 
     @Override
-    public CompletableFuture<OptionalLong> currentSeq(String pool) {
-        return CompletableFuture.completedFuture(reachable ? OptionalLong.of(lastSeq()) : OptionalLong.empty());
+    public CompletableFuture<Optional<LastTarget>> lastTarget(String pool) {
+        long ageMillis = clock.getAsLong() - acceptedMillis;
+        var last = accepted.isEmpty()
+                ? new LastTarget(0, 0, 0, false)
+                : new LastTarget(lastSeq(), accepted.getLast().targetWatts(), ageMillis, ageMillis < 10_000);
+        return CompletableFuture.completedFuture(Optional.of(last).filter(_ -> reachable));
     }
 
     @Override
@@ -71,6 +77,7 @@ final class FakePlant implements Plant {
         }
         if (offer.seq() > lastSeq()) {
             accepted.add(offer);
+            acceptedMillis = clock.getAsLong();
         }
         boolean taken = accepted.stream()
                 .anyMatch(each -> each.seq() == offer.seq() && each.targetWatts() == offer.targetWatts());

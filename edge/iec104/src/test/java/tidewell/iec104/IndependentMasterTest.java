@@ -62,7 +62,7 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
 
     @BeforeEach
     void connect() throws Exception {
-        var station = new Station(plant, this, _ -> {});
+        var station = new Station(plant, PointTable.STANDARD, this, _ -> {});
         var server = new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)
@@ -131,7 +131,7 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
         assertThat(((IeSinglePointWithQuality) point(status, 201)[0]).isOn()).isTrue();
 
         var list = new StringWriter();
-        PointsCommand.write(List.of(new PointsCommand.Pool("south", 7, true)), list);
+        PointsCommand.write(PointTable.STANDARD, List.of(new PointsCommand.Pool("south", 7, true)), list);
         var listed = list.toString()
                 .lines()
                 .filter(line -> line.contains(",monitor,"))

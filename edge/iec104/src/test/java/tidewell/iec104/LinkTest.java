@@ -28,11 +28,11 @@ class LinkTest {
     }
 
     @Test
-    void aSilentMasterIsDroppedWithinTwoAndAHalfSeconds() {
+    void aSilentMasterIsDroppedAfterT1() {
         var bench = Bench.started(plant);
         bench.run(1_000);
         bench.answersProbes = false;
-        bench.run(1_900);
+        bench.run(14_900);
         assertThat(bench.channel.isOpen()).isTrue();
         bench.run(600);
         assertThat(bench.complaints).singleElement().asString().contains("test frame was not answered");

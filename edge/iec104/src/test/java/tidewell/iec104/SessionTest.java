@@ -56,8 +56,8 @@ class SessionTest {
         bench.frames.clear();
         plant.pools = List.of(new Plant.Pool(2, FakePlant.NORTH.settings()), FakePlant.SOUTH);
         bench.run(300);
-        assertThat(qualities(1)).hasSize(13).containsOnly(0x80);
-        assertThat(qualities(2)).hasSize(13).contains(0);
+        assertThat(qualities(1)).hasSize(15).containsOnly(0x80);
+        assertThat(qualities(2)).hasSize(15).contains(0);
     }
 
     @Test
@@ -94,7 +94,7 @@ class SessionTest {
         assertThat(qualities(1))
                 .containsOnly(0x40, 0x80)
                 .filteredOn(quality -> quality == 0x40)
-                .hasSize(12);
+                .hasSize(14);
     }
 
     private List<Integer> qualities(int commonAddress) {

@@ -126,6 +126,64 @@ class SetpointTest {
     }
 
     @Test
+    void aValueOtherThanTheSelectedIsNotExecuted() {
+        var bench = Bench.started(plant);
+        bench.send(Bench.setpoint(1, 5).withElements(ByteString.fromHex("0000a04080")));
+        bench.send(Bench.setpoint(1, 500));
+        assertThat(bench.causes(Asdu.SETPOINT)).containsExactly(Asdu.CONFIRMATION, REFUSED);
+        assertThat(plant.accepted).isEmpty();
+    }
+
+    /** Another operator's target comes before each, so that only the age of the setpoint can let it in. */
+    @Test
+    void noneIsLostToAMasterThatTakesAllOfT1ForItsTestFrames() {
+        var bench = new Bench(plant);
+        bench.answersProbes = false;
+        bench.run(9_000);
+        bench.send(Frame.Control.START_ACT);
+        for (int second = 9; second < 60; second++) {
+            plant.judge(new Offer(second * 10L, 1, 0));
+            bench.send(Bench.setpoint(1, second));
+            assertThat(acceptedWatts()).endsWith(second * 1_000L);
+            bench.run(1_000);
+            if (second % 14 == 0) {
+                bench.send(Frame.Control.TEST_CON);
+            }
+        }
+    }
+
+    @Test
+    void oneOfUnknownAgeMayFollowItsOwnConnectionsLastButNoOther() {
+        var bench = Bench.started(plant);
+        bench.answersProbes = false;
+        bench.acknowledges = false;
+        bench.send(Bench.setpoint(1, 1));
+        bench.run(5_000);
+        bench.send(Bench.setpoint(1, 2));
+        Bench.started(plant).send(Bench.setpoint(1, 4));
+        bench.send(Bench.setpoint(1, 3));
+        assertThat(acceptedWatts()).containsExactly(1_000L, 2_000L, 4_000L);
+    }
+
+    @Test
+    void aRedundantMastersCopiesMakeOneEpochInEachPeriod() {
+        var first = Bench.started(plant);
+        var second = Bench.started(plant);
+        plant.clock = second::nowMillis;
+        for (int period = 0; period < 3; period++) {
+            first.send(Bench.setpoint(1, 5));
+            second.run(300);
+            second.send(Bench.setpoint(1, 5));
+            second.run(1_700);
+            first.run(2_000);
+        }
+        assertThat(acceptedWatts()).containsExactly(5_000L, 5_000L, 5_000L);
+        assertThat(List.of(first, second))
+                .allSatisfy(bench ->
+                        assertThat(bench.causes(Asdu.SETPOINT)).hasSize(6).doesNotContain(REFUSED));
+    }
+
+    @Test
     void oneThatLosesItsSeqToItsSuccessorOnAnotherNodeGivesUp() {
         var slow = Bench.started(plant);
         var stuck = new CompletableFuture<Boolean>();

@@ -26,18 +26,30 @@ public final class Headings {
     private static final Set<String> SHARE = Set.of("pct", "percent", "percentage", "%");
 
     /** Other words of the trade for a column, in English and German. */
-    private static final Map<String, List<String>> SYNONYMS = Map.of(
-            "owner",
-                    List.of("customer", "client", "payee", "holder", "ownedby", "kunde", "eigent\u00fcmer", "besitzer"),
-            "standing", List.of("status", "state", "active", "enabled", "disabled", "suspended", "retired", "zustand"),
-            "maker", List.of("manufacturer", "vendor", "brand", "oem", "hersteller"),
-            "link", List.of("connection", "connectivity", "anbindung"),
-            "capacity_kwh", List.of("energy", "kapazit\u00e4t"),
-            "meter_lag_ms", List.of("lag", "meterdelay", "meterlatency"),
-            "command_gap_ms", List.of("gap", "commandinterval", "setpointgap", "setpointinterval"),
-            "period_ms", List.of("cycle", "interval"),
-            "band_pct", List.of("tolerance"),
-            "common_address", List.of("asdu", "asduaddress", "casdu", "ca"));
+    private static final Map<String, List<String>> SYNONYMS = Map.ofEntries(
+            Map.entry(
+                    "owner",
+                    List.of(
+                            "customer",
+                            "client",
+                            "payee",
+                            "holder",
+                            "ownedby",
+                            "kunde",
+                            "eigent\u00fcmer",
+                            "besitzer")),
+            Map.entry(
+                    "standing",
+                    List.of("status", "state", "active", "enabled", "disabled", "suspended", "retired", "zustand")),
+            Map.entry("maker", List.of("manufacturer", "vendor", "brand", "oem", "hersteller")),
+            Map.entry("link", List.of("connection", "connectivity", "anbindung")),
+            Map.entry("capacity_kwh", List.of("energy", "kapazit\u00e4t")),
+            Map.entry("meter_lag_ms", List.of("lag", "meterdelay", "meterlatency")),
+            Map.entry("command_gap_ms", List.of("gap", "commandinterval", "setpointgap", "setpointinterval")),
+            Map.entry("scale", List.of("factor", "scaling", "scalefactor", "fullscale", "multiplier")),
+            Map.entry("period_ms", List.of("cycle", "interval")),
+            Map.entry("band_pct", List.of("tolerance")),
+            Map.entry("common_address", List.of("asdu", "asduaddress", "casdu", "ca")));
 
     /** Headings that say themselves that they are for people. */
     private static final Set<String> FREE_TEXT = Set.of("note", "notes", "comment", "comments", "remark", "remarks");

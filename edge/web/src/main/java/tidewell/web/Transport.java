@@ -35,7 +35,7 @@ public final class Transport {
     }
 
     /** Since the kernel last got data on this connection, however late it was read. The JDK's sockets always say 0. */
-    static long millisSinceData(Channel channel) {
+    public static long millisSinceData(Channel channel) {
         return channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataRecv() : 0;
     }
 }

@@ -3,7 +3,6 @@ package tidewell.node.iec104;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -29,11 +28,11 @@ public final class ClusterPlant implements Plant {
 
     private record FeedReply(@Nullable Feed feed) {}
 
-    private record SeqReply(@Nullable Long seq) {}
+    private record TargetReply(@Nullable LastTarget target) {}
 
-    private static final Calls.Kind<String, FeedReply> FEED =
-            new Calls.Kind<>("conditions_feed", String.class, FeedReply.class);
-    private static final Calls.Kind<String, SeqReply> SEQ = new Calls.Kind<>("seq", String.class, SeqReply.class);
+    private static final Calls.Kind<String, FeedReply> FEED = new Calls.Kind<>("conditions_feed", String.class, FeedReply.class);
+    private static final Calls.Kind<String, TargetReply> TARGET =
+            new Calls.Kind<>("last_target", String.class, TargetReply.class);
 
     private final Catalog catalog;
     private final HostedPools pools;
@@ -48,7 +47,7 @@ public final class ClusterPlant implements Plant {
         this.calls = calls;
         this.clock = clock;
         calls.answer(FEED, this::feedHere);
-        calls.answer(SEQ, this::seqHere);
+        calls.answer(TARGET, this::targetHere);
     }
 
     @Override
@@ -65,9 +64,8 @@ public final class ClusterPlant implements Plant {
     }
 
     @Override
-    public CompletableFuture<OptionalLong> currentSeq(String pool) {
-        return ask(pool, SEQ, this::seqHere, reply -> Optional.ofNullable(reply.seq()))
-                .thenApply(seq -> seq.map(OptionalLong::of).orElse(OptionalLong.empty()));
+    public CompletableFuture<Optional<LastTarget>> lastTarget(String pool) {
+        return ask(pool, TARGET, this::targetHere, reply -> Optional.ofNullable(reply.target()));
     }
 
     @Override
@@ -110,10 +108,15 @@ public final class ClusterPlant implements Plant {
                 new FeedReply(status.map(Feed::of).orElse(null)));
     }
 
-    private CompletableFuture<SeqReply> seqHere(String pool) {
+    private CompletableFuture<TargetReply> targetHere(String pool) {
         return pools.find(pool)
-                .map(HostedPool::currentSeq)
-                .orElseGet(() -> CompletableFuture.completedFuture(OptionalLong.empty()))
-                .thenApply(seq -> new SeqReply(seq.isPresent() ? seq.getAsLong() : null));
+                .map(HostedPool::currentStatus)
+                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
+                .thenApply(found -> new TargetReply(found.map(status -> new LastTarget(
+                                status.seq(),
+                                status.targetWatts(),
+                                status.targetAgeMillis(),
+                                status.epoch() > 0 && !status.operatorSilent()))
+                        .orElse(null)));
     }
 }

@@ -1,27 +1,33 @@
 package tidewell.node.iec104;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.iec104.Plant;
+import tidewell.iec104.PointTable;
 import tidewell.iec104.Station;
 import tidewell.node.runtime.AcceptLimiter;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
 import tidewell.protocol.Clock;
+import tidewell.web.identity.Credentials;
 
 /** The port that IEC 104 masters connect to. A node that is given none never binds it. */
 public final class StationPort {
     private static final int ADMITTED_PER_SECOND = 100;
 
     private final Sockets sockets;
+    private final PointTable points;
     private final Clock clock;
     private @Nullable Channel listener;
     private volatile @Nullable Station station;
 
-    public StationPort(Sockets sockets, Clock clock) {
+    public StationPort(Sockets sockets, PointTable points, Clock clock) {
+        this.points = points;
         this.sockets = sockets;
         this.clock = clock;
     }
@@ -29,16 +35,21 @@ public final class StationPort {
     /** Takes the port, and accepts nothing until {@link #serve}. */
     public Channel bind(InetSocketAddress address) throws IOException {
         var limiter = new AcceptLimiter(sockets, Station.MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock);
-        listener = sockets.bind(
-                address,
-                limiter,
-                channel -> Objects.requireNonNull(station).attach(channel, () -> sockets.identify(channel)));
+        listener = sockets.bind(address, limiter, this::attach);
         return listener;
+    }
+
+    /** IEC 62351-3 allows TLS 1.2, and common masters have nothing newer. */
+    private void attach(Channel channel) {
+        Optional.ofNullable(channel.pipeline().get(SslHandler.class))
+                .map(SslHandler::engine)
+                .ifPresent(Credentials::allowTls12);
+        Objects.requireNonNull(station).attach(channel, () -> sockets.identify(channel));
     }
 
     public void serve(Plant plant) {
         if (listener != null) {
-            station = new Station(plant, clock, new QuietLog(Station.class, clock)::warn);
+            station = new Station(plant, points, clock, new QuietLog(Station.class, clock)::warn);
             listener.config().setAutoRead(true);
         }
     }

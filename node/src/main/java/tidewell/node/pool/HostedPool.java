@@ -3,7 +3,6 @@ package tidewell.node.pool;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -13,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
+import tidewell.dispatch.PoolStatus;
 import tidewell.node.runtime.Tally;
 import tidewell.planner.Troubles;
 import tidewell.protocol.Background;
@@ -76,11 +76,13 @@ public final class HostedPool {
         return answer;
     }
 
-    /** See {@code PoolReplica.currentSeq}. Like {@link #offer}, it may never complete. */
-    public CompletableFuture<OptionalLong> currentSeq() {
-        var seq = new CompletableFuture<OptionalLong>();
-        run(replica -> replica.dispatch().currentSeq(seq::complete));
-        return seq;
+    /** The status once all targets that were accepted before this call are in it. Like {@link #offer}, it may never complete. */
+    public CompletableFuture<Optional<PoolStatus>> currentStatus() {
+        var status = new CompletableFuture<Optional<PoolStatus>>();
+        run(replica -> replica.dispatch()
+                .currentSeq(seq ->
+                        status.complete(seq.isPresent() ? replica.dispatch().status() : Optional.empty())));
+        return status;
     }
 
     /** See {@code RaftLog.disconnected}. */

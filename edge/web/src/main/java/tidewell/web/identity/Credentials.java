@@ -138,6 +138,14 @@ public final class Credentials {
         return engine;
     }
 
+    /** Only with the ciphers that have what TLS 1.3 demands: forward secrecy and authenticated encryption. */
+    public static void allowTls12(SSLEngine server) {
+        server.setEnabledProtocols(new String[] {"TLSv1.3", "TLSv1.2"});
+        server.setEnabledCipherSuites(Stream.of(server.getEnabledCipherSuites())
+                .filter(suite -> suite.matches("TLS_(ECDHE_\\w+_WITH_)?(AES_\\d+_GCM|CHACHA20_POLY1305)_\\w+"))
+                .toArray(String[]::new));
+    }
+
     /** It accepts any node's certificate, whatever the host. Ask {@link #identify} which node it is. */
     public SSLEngine clientEngine() {
         SSLEngine engine = context.createSSLEngine();
