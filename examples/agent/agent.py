@@ -6,18 +6,26 @@ The rules are in docs/reference/unit-protocol.md, and README.md says how to run 
 from __future__ import annotations
 
 import argparse
+import contextlib
 import functools
+import itertools
+import os
 import secrets
+import signal
 import sqlite3
+import struct
 import sys
 import threading
 import time
+import zlib
+from collections.abc import Iterator
 from pathlib import Path
 
 import paho.mqtt.client as mqtt
 import unit_pb2 as pb
 
-REPORT_PERIOD_S, HELLO_PERIOD_S, TICK_S, LOST_AFTER_S = 0.5, 1.0, 0.02, 5.0
+LEAST_PERIOD_MS, MAX_PERIOD_MS = 500, 10_000
+HELLO_PERIOD_S, TICK_S, LOST_AFTER_S, BROKER_HELLO_PERIOD_S = 1.0, 0.02, 5.0, 60.0
 MAX_HOLD_MS, MAX_RECORDS_PER_REPORT, MAX_RECORDS_KEPT = 10_000, 64, 65_536
 
 
@@ -32,8 +40,17 @@ def warn(problem: str) -> None:
     print(problem, file=sys.stderr)
 
 
+@contextlib.contextmanager
+def going_on(what: str) -> Iterator[None]:
+    """No failure of the inverter or the flash may stop the agent, which alone can end a hold."""
+    try:
+        yield
+    except Exception as failure:
+        warn(f"could not {what}: {failure!r}")
+
+
 class Battery:
-    """A stand-in that is always half full, and delivers its setpoint at once."""
+    """A stand-in that is always half full, and delivers its setpoint at once. Any call may raise, and none may hang."""
 
     def __init__(self, limit_w: int) -> None:
         self.limit_w, self.watts, self.joules, self.since_ms = limit_w, 0, 0.0, clock_ms()
@@ -46,72 +63,187 @@ class Battery:
         return self.joules + self.watts * (clock_ms() - self.since_ms) / 1000
 
     def readings(self) -> pb.Report:
-        """Leave out whatever is not known."""
+        """Leave out whatever is not known. Add meter_age_ms and meter_span_ms unless the meter is always current."""
         return pb.Report(delivered_w=self.watts, baseline_w=0, charge_pct=50,
                          discharge_limit_w=self.limit_w, charge_limit_w=self.limit_w)
 
 
-class Agent:
-    """The fence, the hold and the records. Only the token and closed records are on disk."""
+class Journal:
+    """The token and the closed records. It appends 33 bytes for each, and a receipt costs no write.
 
-    def __init__(self, battery: Battery, journal: Path) -> None:
-        self.db = sqlite3.connect(journal, isolation_level=None, check_same_thread=False)
-        self.db.executescript("""
-            PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-            CREATE TABLE IF NOT EXISTS tokens (token INTEGER PRIMARY KEY);
-            CREATE TABLE IF NOT EXISTS records (epoch, revision, record, PRIMARY KEY (epoch, revision));""")
-        self.token: int = self.db.execute("SELECT coalesce(max(token), 0) FROM tokens").fetchone()[0]
-        self.battery, self.boot_id = battery, secrets.randbits(64) | 1
-        self.applied, self.applied_ms, self.applied_joules = (0, 0), 0, 0.0
-        self.setpoint_w, self.first_since_boot = 0, True
-        self.hold_ends_ms: int | None = None
-        battery.steer(0)
+    After a reboot some acknowledged records are sent again, which is harmless.
+    """
 
-    def handle(self, token: int, stamp: tuple[int, int], command: pb.Command) -> None:
-        if token > self.token:
-            self.db.execute("INSERT INTO tokens VALUES (?)", (token,))
-            self.token = token
-        self.forget(command.stored_epoch, command.stored_revision)
-        kept = self.db.execute("SELECT count(*) FROM records").fetchone()[0]
-        now_ms = clock_ms()  # read last, so that nothing slow lies between the check and the act
-        if (token == self.token and command.boot_id == self.boot_id and stamp > self.applied
-                and now_ms < command.apply_by_ms and kept + 2 <= MAX_RECORDS_KEPT):
-            self.battery.steer(command.setpoint_w)
-            joules = self.battery.delivered_joules()
-            self.close_record(now_ms, joules)
-            self.applied, self.applied_ms, self.applied_joules = stamp, now_ms, joules
-            self.setpoint_w, self.hold_ends_ms = command.setpoint_w, now_ms + min(command.hold_ms, MAX_HOLD_MS)
+    MAGIC = b"tidewell example journal 2\n"
+    ENTRY = struct.Struct("<QQIiI?")  # the token, and a record unless its epoch is 0
+    SIZE = ENTRY.size + 4
+    SPARE_ENTRIES = 4_096
+
+    def __init__(self, path: Path) -> None:
+        self.path, self.token, self.entries, self.sound = path, 0, 0, False
+        self.records: dict[tuple[int, int], pb.DeliveryRecord] = {}
+        stored = path.read_bytes() if path.exists() else b""
+        if stored.startswith(b"SQLite"):
+            self.read_version_1()
+        elif stored:
+            self.read(stored)
+        self.rewrite()
+
+    def read_version_1(self) -> None:
+        with contextlib.closing(sqlite3.connect(self.path)) as db:
+            self.token = db.execute("SELECT coalesce(max(token), 0) FROM tokens").fetchone()[0]
+            for epoch, revision, record in db.execute("SELECT * FROM records ORDER BY epoch, revision"):
+                self.records[epoch, revision] = pb.DeliveryRecord.FromString(record)
+
+    def read(self, stored: bytes) -> None:
+        if not stored.startswith(self.MAGIC):
+            sys.exit(f"{self.path} is not a journal")
+        for at in range(len(self.MAGIC), len(stored), self.SIZE):
+            body = stored[at:at + self.ENTRY.size]
+            if stored[at:at + self.SIZE] != self.sealed(body) or len(body) < self.ENTRY.size:
+                if at + self.SIZE < len(stored):  # a power cut tears only the last
+                    sys.exit(f"{self.path} is damaged at byte {at}")
+                return
+            self.token, epoch, revision, watts, in_force_ms, first = self.ENTRY.unpack(body)
+            if epoch:
+                self.records[epoch, revision] = pb.DeliveryRecord(
+                    epoch=epoch, revision=revision, delivered_w=watts, in_force_ms=in_force_ms, first_since_boot=first)
+
+    @staticmethod
+    def sealed(body: bytes) -> bytes:
+        return body + zlib.crc32(body).to_bytes(4, "little")
+
+    def entry(self, record: pb.DeliveryRecord) -> bytes:
+        return self.sealed(self.ENTRY.pack(self.token, record.epoch, record.revision, record.delivered_w,
+                                           record.in_force_ms, record.first_since_boot))
+
+    def save_token(self, token: int) -> None:
+        self.token = token
+        self.append(pb.DeliveryRecord())
+
+    def save_record(self, record: pb.DeliveryRecord) -> None:
+        self.records[record.epoch, record.revision] = record
+        self.append(record)
 
     def forget(self, epoch: int, revision: int) -> None:
-        self.db.execute("DELETE FROM records WHERE (epoch, revision) <= (?, ?)", (epoch, revision))
+        for stamp in list(itertools.takewhile(lambda stamp: stamp <= (epoch, revision), self.records)):
+            del self.records[stamp]
+
+    def append(self, record: pb.DeliveryRecord) -> None:
+        """After a failure the journal is not sound until it has been written anew."""
+        extend = self.sound and self.entries < 2 * len(self.records) + self.SPARE_ENTRIES
+        self.sound = False
+        with going_on("write the journal"):
+            if extend:
+                self.write(self.path, "ab", self.entry(record))
+                self.entries, self.sound = self.entries + 1, True
+            else:
+                self.rewrite()
+
+    def rewrite(self) -> None:
+        entries = [self.entry(record) for record in (pb.DeliveryRecord(), *self.records.values())]
+        draft = self.path.with_name(self.path.name + ".new")
+        self.write(draft, "wb", self.MAGIC + b"".join(entries))
+        draft.replace(self.path)
+        folder = os.open(self.path.parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
+        self.entries, self.sound = len(entries), True
+
+    @staticmethod
+    def write(path: Path, mode: str, data: bytes) -> None:
+        with open(path, mode) as file:
+            file.write(data)
+            file.flush()
+            os.fdatasync(file.fileno())
+
+
+class Agent:
+    """The fence, the hold, the records and the pace of reports."""
+
+    def __init__(self, battery: Battery, journal: Path, command_gap_ms: int = 0) -> None:
+        self.battery, self.in_doubt = battery, False
+        self.steer(0)
+        self.journal = Journal(journal)
+        self.boot_id, self.recorded_before_boot = secrets.randbits(64) | 1, max(self.journal.records, default=(0, 0))
+        self.applied, self.applied_ms = (0, 0), 0
+        self.applied_joules: float | None = None
+        self.setpoint_w, self.first_since_boot = 0, True
+        self.hold_ends_ms: int | None = None
+        self.command_gap_ms, self.gap_ends_ms = command_gap_ms, 0
+        self.turn, self.turns_per_report, self.report_owed = secrets.randbits(32), 1, False
+
+    def steer(self, setpoint_w: int) -> bool:
+        """After a failed write the inverter may be following either setpoint, until `expire` has made it good."""
+        self.in_doubt = True
+        with going_on("steer the inverter"):
+            self.battery.steer(setpoint_w)
+            self.in_doubt = False
+        return not self.in_doubt
+
+    def joules(self) -> float | None:
+        with going_on("read the energy counter"):
+            return self.battery.delivered_joules()
+        return None
+
+    def handle(self, token: int, stamp: tuple[int, int], command: pb.Command) -> None:
+        if token > self.journal.token or not self.journal.sound:
+            self.journal.save_token(max(token, self.journal.token))
+        self.journal.forget(command.stored_epoch, command.stored_revision)
+        self.expire(clock_ms())
+        starts_gap = command.setpoint_w not in (0, self.setpoint_w)
+        now_ms = clock_ms()  # read last, so that nothing slow lies between the check and the act
+        if (token == self.journal.token and command.boot_id == self.boot_id
+                and stamp > max(self.applied, self.recorded_before_boot) and now_ms < command.apply_by_ms
+                and not (starts_gap and now_ms < self.gap_ends_ms)
+                and self.journal.sound and len(self.journal.records) + 2 <= MAX_RECORDS_KEPT
+                and self.steer(command.setpoint_w)):  # not tried again, which could carry it past its deadline
+            turns = max(1, min(command.pace_ms, MAX_PERIOD_MS) // LEAST_PERIOD_MS)
+            self.report_owed |= (command.setpoint_w, turns) != (self.setpoint_w, self.turns_per_report)
+            joules = self.joules()
+            self.close_record(now_ms, joules)
+            self.applied, self.applied_ms, self.applied_joules, self.turns_per_report = stamp, now_ms, joules, turns
+            self.setpoint_w, self.hold_ends_ms = command.setpoint_w, now_ms + min(command.hold_ms, MAX_HOLD_MS)
+            if starts_gap:
+                self.gap_ends_ms = now_ms + self.command_gap_ms
 
     def expire(self, now_ms: int) -> None:
         if self.hold_ends_ms is not None and now_ms >= self.hold_ends_ms:
-            self.battery.steer(0)
-            self.close_record(now_ms, self.battery.delivered_joules())
+            self.steer(0)
+            self.close_record(now_ms, self.joules())
+        elif self.in_doubt:
+            self.steer(self.setpoint_w)
 
-    def close_record(self, now_ms: int, joules: float) -> None:
+    def close_record(self, now_ms: int, joules: float | None) -> None:
         if self.hold_ends_ms is None:
             return
         in_force_ms = now_ms - self.applied_ms
-        record = pb.DeliveryRecord(
+        metered = 0.0 if joules is None or self.applied_joules is None else joules - self.applied_joules
+        self.journal.save_record(pb.DeliveryRecord(
             epoch=self.applied[0], revision=self.applied[1], in_force_ms=in_force_ms,
-            delivered_w=round((joules - self.applied_joules) * 1000 / max(in_force_ms, 1)),
-            first_since_boot=self.first_since_boot)
-        self.db.execute("INSERT INTO records VALUES (?, ?, ?)", (*self.applied, record.SerializeToString()))
+            delivered_w=round(metered * 1000 / max(in_force_ms, 1)), first_since_boot=self.first_since_boot))
         self.setpoint_w, self.hold_ends_ms, self.first_since_boot = 0, None, False
+
+    def take_turn(self) -> bool:
+        """Called once in the shortest period. Says whether to report now."""
+        due, self.report_owed = self.report_owed or self.turn % self.turns_per_report == 0, False
+        self.turn += 1
+        return due
 
     def report(self, slot: int) -> pb.Report:
         now_ms = clock_ms()
         self.expire(now_ms)
-        oldest = self.db.execute("SELECT record FROM records ORDER BY epoch, revision LIMIT ?",
-                                 (MAX_RECORDS_PER_REPORT,))
         report = pb.Report(
             slot=slot, boot_id=self.boot_id, clock_ms=now_ms, epoch=self.applied[0], revision=self.applied[1],
             applied_age_ms=min(now_ms - self.applied_ms, 2**31 - 1) if self.applied[0] else 0,
             setpoint_w=self.setpoint_w, hold_left_ms=(self.hold_ends_ms or now_ms) - now_ms,
-            records=[pb.DeliveryRecord.FromString(row[0]) for row in oldest])
-        report.MergeFrom(self.battery.readings())
+            period_ms=self.turns_per_report * LEAST_PERIOD_MS, least_period_ms=LEAST_PERIOD_MS,
+            gap_left_ms=max(0, self.gap_ends_ms - now_ms),
+            records=itertools.islice(self.journal.records.values(), MAX_RECORDS_PER_REPORT))
+        with going_on("read the inverter"):
+            report.MergeFrom(self.battery.readings())
         return report
 
 
@@ -133,6 +265,7 @@ class Unit:
 
         def answered(_client: object, _data: object, _flags: object, code: object, terms: object) -> None:
             if client.is_connected():
+                client.subscribe(self.topic + "down")
                 self.hello(client)
             else:
                 warn(f"{address} refused the connection: {getattr(terms, 'ReasonString', code)}")
@@ -141,9 +274,13 @@ class Unit:
             if address in self.links:
                 warn(f"{address} closed the connection: {getattr(terms, 'ReasonString', 'it gave no reason')}")
 
+        def heard(_client: object, _data: object, message: mqtt.MQTTMessage) -> None:
+            with going_on("take a message"):
+                self.receive(pb.Downlink.FromString(message.payload))
+
         client.on_connect, client.on_disconnect = answered, ended
         client.on_connect_fail = lambda *_: warn(f"{address} cannot be reached, or its certificate is not trusted")
-        client.on_message = lambda _client, _data, message: self.receive(pb.Downlink.FromString(message.payload))
+        client.on_message = heard
         client.reconnect_delay_set(1, 2 + secrets.randbelow(3))
         host, port = address.rsplit(":", 1)
         client.connect_async(host, int(port), keepalive=15)
@@ -161,6 +298,8 @@ class Unit:
             if welcome.shards and welcome.layout_version >= self.layout.layout_version:
                 self.layout = welcome
             for admission in welcome.units:
+                if admission.unit != self.options.unit:  # a broker passes on what is for other units too
+                    continue
                 if admission.HasField("slot"):
                     if welcome.layout_version >= self.admitted_version:
                         self.slot, self.admitted_version = admission.slot, welcome.layout_version
@@ -173,7 +312,7 @@ class Unit:
                     self.agent.handle(batch.token, (batch.epoch, batch.revision), command)
             for receipt in message.receipts.receipts:
                 if receipt.slot == self.slot:
-                    self.agent.forget(receipt.epoch, receipt.revision)
+                    self.agent.journal.forget(receipt.epoch, receipt.revision)
 
     def keep_links(self, wanted: set[str]) -> None:
         for address in self.links.keys() - wanted:
@@ -186,15 +325,17 @@ class Unit:
         with self.lock:
             if self.slot is None or not self.layout.shards:
                 return False
-            shard = self.slot % len(self.layout.shards)
-            payload = pb.Reports(shard=shard, slots_version=self.admitted_version,
-                                 reports=[self.agent.report(self.slot)]).SerializeToString()
-        sent = [self.links[address].publish(self.topic + "reports", payload).rc == mqtt.MQTT_ERR_SUCCESS
-                for address in self.holders() if address in self.links and self.links[address].is_connected()]
-        return any(sent)
+            batch = pb.Reports(shard=self.slot % len(self.layout.shards), slots_version=self.admitted_version,
+                               reports=[self.agent.report(self.slot)] if self.agent.take_turn() else [])
+        up = [link for address, link in self.links.items() if address in self.holders() and link.is_connected()]
+        for link in up if batch.reports else []:
+            link.publish(self.topic + "reports", batch.SerializeToString())
+        return bool(up)
 
     def holders(self) -> set[str]:
         """Until it has a slot, any holder of the pool can give it one."""
+        if self.options.broker:
+            return {self.options.broker}
         with self.lock:
             shards = list(self.layout.shards)
             if shards and self.slot is not None:
@@ -209,14 +350,16 @@ class Unit:
             with self.lock:
                 self.agent.expire(clock_ms())
             if now_s >= report_at_s:
-                report_at_s = now_s + REPORT_PERIOD_S
+                report_at_s = now_s + LEAST_PERIOD_MS / 1000
                 if self.report():
-                    hello_at_s = now_s + LOST_AFTER_S
+                    # Behind a broker a unit cannot see its holders come and go, so it keeps saying Hello.
+                    hello_at_s = hello_at_s if self.options.broker else now_s + LOST_AFTER_S
                     self.keep_links(self.holders())
                 else:
-                    self.keep_links(self.holders() | set(self.options.nodes.split(",")))
+                    self.keep_links(self.holders() | set(self.options.nodes))
             if now_s >= hello_at_s:
-                hello_at_s = now_s + HELLO_PERIOD_S
+                hello_at_s = now_s + (HELLO_PERIOD_S if self.slot is None or not self.options.broker
+                                      else BROKER_HELLO_PERIOD_S)
                 for client in self.links.values():
                     if client.is_connected():
                         self.hello(client)
@@ -224,14 +367,25 @@ class Unit:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", required=True, help="host:port of any nodes, with commas between")
+    way = parser.add_mutually_exclusive_group(required=True)
+    way.add_argument("--nodes", type=lambda text: text.split(","), default=[],
+                     help="host:port of any nodes, with commas between")
+    way.add_argument("--broker", help="host:port of a broker that is bridged to the nodes")
     parser.add_argument("--pool", required=True)
     parser.add_argument("--unit", required=True)
     parser.add_argument("--journal", required=True, type=Path, help="a file that survives reboots")
     parser.add_argument("--limit-w", type=int, default=5_000)
+    parser.add_argument("--command-gap-ms", type=int, default=0, help="the least time between two new setpoints")
     parser.add_argument("--tls", type=Path, help="the unit's folder from `tidewell pki`")
     options = parser.parse_args()
-    Unit(Agent(Battery(options.limit_w), options.journal), options).run()
+    unit = Unit(Agent(Battery(options.limit_w), options.journal, options.command_gap_ms), options)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    try:
+        unit.run()
+    finally:
+        unit.lock.acquire()  # for good, so that no link applies another command
+        unit.agent.steer(0)
+        unit.agent.close_record(clock_ms(), unit.agent.joules())
 
 
 if __name__ == "__main__":
