@@ -43,6 +43,8 @@ class ArchitectureTest {
             entry("iec104", "protocol input web planner dispatch"),
             entry("dashboard", "protocol web planner dispatch"),
             entry("node", "protocol input web planner dispatch replication settlement catalog mqtt iec104 dashboard"),
+            // What runs beside a stock inverter.
+            entry("sunspec", "protocol input web agent"),
             // The proving ground.
             entry("scenario", "input"),
             entry("simulator", "protocol input web agent mqtt scenario"),

@@ -41,7 +41,7 @@ class ExampleAgentTest {
                         "--unit=garage",
                         "--journal={dir}/journal.db");
 
-        assertThat(output.toString()).contains("All 18 rules kept.");
+        assertThat(output.toString()).contains("All 19 rules kept.", "kept      pace");
         assertThat(status).isZero();
     }
 

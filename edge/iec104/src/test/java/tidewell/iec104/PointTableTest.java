@@ -71,7 +71,7 @@ class PointTableTest {
                         .map(asdu -> asdu.type() + " "
                                 + HexFormat.of().formatHex(asdu.objects().toByteArray())))
                 .containsExactly(
-                        "3 02000002", "11 0300001d0100", "13 0100000000803e00", "9 04000000c000", "11 050000ff7f01");
+                        "3 02000002", "11 030000680100", "13 0100000000803e00", "9 04000000c000", "11 050000ff7f01");
     }
 
     @Test

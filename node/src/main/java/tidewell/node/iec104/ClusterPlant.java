@@ -30,7 +30,8 @@ public final class ClusterPlant implements Plant {
 
     private record TargetReply(@Nullable LastTarget target) {}
 
-    private static final Calls.Kind<String, FeedReply> FEED = new Calls.Kind<>("conditions_feed", String.class, FeedReply.class);
+    private static final Calls.Kind<String, FeedReply> FEED =
+            new Calls.Kind<>("conditions_feed", String.class, FeedReply.class);
     private static final Calls.Kind<String, TargetReply> TARGET =
             new Calls.Kind<>("last_target", String.class, TargetReply.class);
 

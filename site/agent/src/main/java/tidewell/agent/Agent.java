@@ -60,7 +60,7 @@ public final class Agent {
                 .mapToLong(MemoryJournal::stampOf)
                 .max()
                 .orElse(Stamp.NONE);
-        this.inverter.steer(0);
+        this.inverter.steer(0, 0);
     }
 
     /** Checks a command and applies it, in one step. Its token and its receipt count even if it is refused. */
@@ -92,10 +92,10 @@ public final class Agent {
     public void expire(long nowMillis) {
         if (nowMillis >= holdEndsMillis) {
             // The inverter comes first: a journal that fails must not leave it running.
-            inverter.steer(0);
+            inverter.steer(0, 0);
             closeRecord(nowMillis, inverter.deliveredJoules(nowMillis));
         } else if (inverter.inDoubt()) {
-            inverter.steer(wattsInForce(nowMillis));
+            inverter.steer(wattsInForce(nowMillis), inForce() ? holdEndsMillis - nowMillis : 0);
         }
     }
 
@@ -186,8 +186,9 @@ public final class Agent {
     }
 
     private Outcome apply(long stamp, Command command, long nowMillis) {
+        long holdMillis = Math.min(Integer.toUnsignedLong(command.getHoldMs()), MAX_HOLD_MILLIS);
         // The inverter comes first: a slow write to the journal must not carry the setpoint past its deadline.
-        if (!inverter.steer(command.getSetpointW())) {
+        if (!inverter.steer(command.getSetpointW(), holdMillis)) {
             // Trying this setpoint again later could carry it past the fence.
             return Outcome.WRITE_FAILED;
         }
@@ -203,7 +204,7 @@ public final class Agent {
         appliedMillis = nowMillis;
         joulesWhenApplied = meterJoules;
         setpointWatts = command.getSetpointW();
-        holdEndsMillis = nowMillis + Math.min(Integer.toUnsignedLong(command.getHoldMs()), MAX_HOLD_MILLIS);
+        holdEndsMillis = nowMillis + holdMillis;
         return Outcome.APPLIED;
     }
 

@@ -22,9 +22,9 @@ final class GuardedInverter {
     }
 
     /** Says whether the write is known to have worked. */
-    boolean steer(int setpointWatts) {
+    boolean steer(int setpointWatts, long holdMillis) {
         try {
-            inverter.steer(setpointWatts);
+            inverter.steer(setpointWatts, holdMillis);
             inDoubt = false;
         } catch (RuntimeException e) {
             inDoubt = true;

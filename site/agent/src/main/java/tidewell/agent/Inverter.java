@@ -11,6 +11,11 @@ public interface Inverter {
     /** Follows this setpoint until the next call. Zero is the baseline. */
     void steer(int setpointWatts);
 
+    /** The agent calls this one. An inverter with a timer can then end the setpoint even if the agent dies. */
+    default void steer(int setpointWatts, long holdMillis) {
+        steer(setpointWatts);
+    }
+
     /** The meter's running total of delivery. Only differences are used, so it may start anywhere. */
     double deliveredJoules();
 

@@ -13,11 +13,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
 
@@ -122,6 +124,15 @@ public final class Credentials {
     /** For clients and servers alike. */
     public SSLContext sslContext() {
         return context;
+    }
+
+    /** For a client library that takes no context. These do not follow a {@link #refresh}. */
+    public KeyManagerFactory keyManagers() {
+        return keys.keyManagers();
+    }
+
+    public TrustManagerFactory trustManagers() {
+        return keys.trustManagers();
     }
 
     private static SSLParameters serverParameters() {

@@ -24,7 +24,13 @@ import javax.net.ssl.TrustManagerFactory;
 import tidewell.input.InputException;
 
 /** An identity's files at one moment, checked against each other. */
-record KeySet(X509Certificate own, List<X509Certificate> authorities, Set<BigInteger> revoked, SSLContext context) {
+record KeySet(
+        X509Certificate own,
+        List<X509Certificate> authorities,
+        Set<BigInteger> revoked,
+        SSLContext context,
+        KeyManagerFactory keyManagers,
+        TrustManagerFactory trustManagers) {
     static final String CERTIFICATE = "cert.pem";
     static final String KEY = "key.pem";
     static final String AUTHORITIES = "ca.pem";
@@ -81,7 +87,7 @@ record KeySet(X509Certificate own, List<X509Certificate> authorities, Set<BigInt
         keys.init(store, new char[0]);
         SSLContext context = SSLContext.getInstance("TLSv1.3");
         context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-        return new KeySet(own, authorities, revoked, context);
+        return new KeySet(own, authorities, revoked, context, keys, trust);
     }
 
     private static X509Certificate issuer(X509CRL list, List<X509Certificate> authorities)

@@ -1,0 +1,45 @@
+package tidewell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+import tidewell.simulator.conformance.ConformanceCommand;
+
+class SunSpecAgentTest {
+    @Test
+    void itKeepsEveryRuleOnAModbusServer() throws Exception {
+        Process inverter = new ProcessBuilder(
+                        "sh", "-c", "exec /usr/bin/python3 ../site/sunspec/src/test/python/inverter.py")
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            String port = inverter.inputReader().readLine();
+            assumeTrue(port != null, "needs Debian's python3-pymodbus and python3-serial-asyncio");
+            var output = new StringWriter();
+            int status = new CommandLine(new ConformanceCommand())
+                    .setOut(new PrintWriter(output))
+                    .execute(
+                            "--",
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            Main.class.getName(),
+                            "sunspec",
+                            "--inverter=127.0.0.1:" + port,
+                            "--nodes={node}",
+                            "--pool=p01",
+                            "--unit=garage",
+                            "--journal={dir}/journal");
+            assertThat(output.toString()).containsPattern("All \\d+ rules kept");
+            assertThat(status).isZero();
+        } finally {
+            inverter.destroy();
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package tidewell.sunspec;
+
+/** The points that are used, under their names in the SunSpec models. An offset counts from the model's id. */
+enum Point {
+    CONN_ST(701, 5, Type.UINT16),
+    W(701, 10, Type.INT16, 116),
+
+    W_MAX_RTG(702, 2, Type.UINT16, 45),
+    W_CHA_RTE_MAX_RTG(702, 10, Type.UINT16, 45),
+    W_DIS_CHA_RTE_MAX_RTG(702, 11, Type.UINT16, 45),
+    W_MAX(702, 26, Type.UINT16, 45),
+    W_CHA_RTE_MAX(702, 34, Type.UINT16, 45),
+    W_DIS_CHA_RTE_MAX(702, 35, Type.UINT16, 45),
+
+    W_SET_ENA(704, 22, Type.UINT16),
+    W_SET_MOD(704, 23, Type.UINT16),
+    W_SET(704, 24, Type.INT32, 55),
+    W_SET_PCT(704, 28, Type.INT16, 56),
+    W_SET_ENA_RVRT(704, 30, Type.UINT16),
+    W_SET_RVRT_TMS(704, 31, Type.UINT32),
+
+    SOC(713, 4, Type.UINT16, 8),
+
+    LOC_REM_CTL(715, 2, Type.UINT16);
+
+    static final int UNSCALED = 0;
+
+    /** Each has one value that means "not implemented". */
+    enum Type {
+        INT16(1, Short.MIN_VALUE),
+        UINT16(1, 0xFFFF),
+        INT32(2, Integer.MIN_VALUE),
+        UINT32(2, 0xFFFF_FFFFL);
+
+        final int registers;
+        final long absent;
+
+        Type(int registers, long absent) {
+            this.registers = registers;
+            this.absent = absent;
+        }
+
+        long decode(int[] block, int at) {
+            return switch (this) {
+                case INT16 -> (short) block[at];
+                case UINT16 -> block[at];
+                case INT32 -> block[at] << Short.SIZE | block[at + 1];
+                case UINT32 -> Integer.toUnsignedLong(block[at] << Short.SIZE | block[at + 1]);
+            };
+        }
+
+        /** What does not fit becomes the nearest that does. */
+        int[] encode(long value) {
+            long fitted = absent < 0 ? Math.clamp(value, absent + 1, -absent - 1) : Math.clamp(value, 0, absent - 1);
+            int low = (int) fitted & 0xFFFF;
+            return registers == 1 ? new int[] {low} : new int[] {(int) (fitted >> Short.SIZE) & 0xFFFF, low};
+        }
+    }
+
+    final int model;
+    final int offset;
+    final Type type;
+
+    /** Of its scale factor, a power of ten. */
+    final int scaleOffset;
+
+    Point(int model, int offset, Type type) {
+        this(model, offset, type, UNSCALED);
+    }
+
+    Point(int model, int offset, Type type, int scaleOffset) {
+        this.model = model;
+        this.offset = offset;
+        this.type = type;
+        this.scaleOffset = scaleOffset;
+    }
+
+    /** How many of the model's registers must be read to have it. */
+    int end() {
+        return Math.max(offset + type.registers, scaleOffset + 1);
+    }
+}

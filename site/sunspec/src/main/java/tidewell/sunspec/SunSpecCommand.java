@@ -1,0 +1,186 @@
+package tidewell.sunspec;
+
+import com.hivemq.client.mqtt.MqttClientSslConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tidewell.agent.Agent;
+import tidewell.agent.DataSheet;
+import tidewell.agent.DirectUnit;
+import tidewell.agent.FileJournal;
+import tidewell.input.FleetRow;
+import tidewell.input.InputException;
+import tidewell.input.Names;
+import tidewell.input.Subcommand;
+import tidewell.input.TextFiles;
+import tidewell.web.identity.Credentials;
+
+/** {@code tidewell sunspec}. */
+@Command(
+        name = "sunspec",
+        description = "Runs the site agent for a battery inverter that speaks SunSpec over Modbus TCP.",
+        showDefaultValues = true)
+public final class SunSpecCommand implements Subcommand, Callable<Integer> {
+    private static final int MODBUS_PORT = 502;
+    private static final int REPEAT_COMPLAINT_MILLIS = 60_000;
+    private static final int MAX_COMPLAINTS_KEPT = 100;
+    private static final Path UPTIME = Path.of("/proc/uptime");
+
+    @Option(
+            names = "--inverter",
+            required = true,
+            paramLabel = "HOST[:PORT]",
+            description = "Its Modbus TCP server. The usual port is 502.")
+    private String server = "";
+
+    @Option(names = "--modbus-id", description = "Its unit identifier there.")
+    private int modbusId = 1;
+
+    @Option(
+            names = "--nodes",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The MQTT addresses of any nodes.")
+    private List<String> nodes = List.of();
+
+    @Option(names = "--pool", required = true, description = "The unit's pool.")
+    private String pool = "";
+
+    @Option(names = "--unit", required = true, description = "Its enrolled name.")
+    private String unit = "";
+
+    @Option(names = "--journal", required = true, paramLabel = "FILE", description = "A file that survives reboots.")
+    private Path journal = Path.of("");
+
+    @Option(names = "--tls", paramLabel = "DIR", description = "The unit's folder from `tidewell pki`.")
+    private @Nullable Path tls;
+
+    @Option(names = "--timeout-ms", description = "How long the inverter may take to answer.")
+    private int timeoutMillis = 400;
+
+    @Option(names = "--settle-ms", description = "How long a released setpoint still shows on the meter.")
+    private int settleMillis = 5_000;
+
+    @Option(names = "--command-gap-ms", description = "The maker's least time between two new setpoints.")
+    private int commandGapMillis;
+
+    private final Map<String, Long> complainedMillis = new ConcurrentHashMap<>();
+    private final LongSupplier clockMillis =
+            Files.isReadable(UPTIME) ? SunSpecCommand::uptimeMillis : () -> System.nanoTime() / 1_000_000;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        checkOptions();
+        var caller = new NodeLinks.Caller(pool, unit, tls == null ? null : tlsOf(Credentials.load(tls)));
+        var inverter = new SunSpecInverter(
+                new ModbusTcp(address("--inverter", server, MODBUS_PORT), modbusId, timeoutMillis),
+                clockMillis,
+                settleMillis);
+        try {
+            awaitBaseline(inverter);
+        } catch (IOException unfit) {
+            throw new InputException("the inverter at " + server + " cannot be used: " + unfit.getMessage(), unfit);
+        }
+        var sheet = new DataSheet(Agent.REPORT_PERIOD_MILLIS, commandGapMillis, 0);
+        var site = new Site(
+                new DirectUnit(unit, sheet, inverter, openJournal(), clockMillis),
+                inverter,
+                caller,
+                nodes,
+                clockMillis,
+                this::complain);
+        Runtime.getRuntime().addShutdownHook(new Thread(site::close));
+        site.start(sheet.leastPeriodMillis());
+        LoggerFactory.getLogger(Site.class).info("{} is steering the inverter at {} for pool {}", unit, server, pool);
+        new CountDownLatch(1).await();
+        return 0;
+    }
+
+    /** A setpoint from before a restart must fade first. A unit that joined sooner would have to refuse its commands. */
+    private void awaitBaseline(SunSpecInverter inverter) throws IOException, InterruptedException {
+        inverter.poll();
+        long giveUpMillis = clockMillis.getAsLong() + settleMillis + Delivery.FRESH_MILLIS;
+        while (inverter.meterWatts().isEmpty()) {
+            if (clockMillis.getAsLong() > giveUpMillis) {
+                throw new IOException("it does not show its power (W of model 701)");
+            }
+            Thread.sleep(Agent.LOOK_PERIOD_MILLIS);
+            inverter.poll();
+        }
+    }
+
+    private void checkOptions() {
+        Names.poolProblem(pool).or(() -> Names.problem(unit)).ifPresent(problem -> {
+            throw new InputException(problem);
+        });
+        nodes.forEach(node -> address("--nodes", node, -1));
+        checkRange("--modbus-id", modbusId, 0, 255);
+        checkRange("--timeout-ms", timeoutMillis, 10, 2_000);
+        checkRange("--settle-ms", settleMillis, 0, 60_000);
+        checkRange("--command-gap-ms", commandGapMillis, 0, FleetRow.MAX_COMMAND_GAP_MILLIS);
+    }
+
+    private static void checkRange(String option, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw new InputException(option + " must be from " + min + " to " + max + ".");
+        }
+    }
+
+    private static InetSocketAddress address(String option, String text, int usualPort) {
+        try {
+            var uri = new URI("tcp://" + text);
+            return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort() < 0 ? usualPort : uri.getPort());
+        } catch (URISyntaxException | IllegalArgumentException _) {
+            throw new InputException(option + ": " + TextFiles.quote(text) + " is no address. Write it as host:port.");
+        }
+    }
+
+    private FileJournal openJournal() {
+        try {
+            return FileJournal.open(journal, FileJournal.DEFAULT_CAPACITY);
+        } catch (IOException problem) {
+            throw new InputException("the journal " + journal + " cannot be opened: " + problem, problem);
+        }
+    }
+
+    private static MqttClientSslConfig tlsOf(Credentials credentials) {
+        return MqttClientSslConfig.builder()
+                .keyManagerFactory(credentials.keyManagers())
+                .trustManagerFactory(credentials.trustManagers())
+                .protocols(List.of("TLSv1.3"))
+                .build();
+    }
+
+    /** Unlike {@link System#nanoTime}, this counts through a suspend. */
+    private static long uptimeMillis() {
+        try {
+            return Math.round(Double.parseDouble(Files.readString(UPTIME).split(" ", 2)[0]) * 1_000);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    /** A retry meets the same problem many times a minute, and the log may be on flash. */
+    private void complain(String problem) {
+        long nowMillis = clockMillis.getAsLong();
+        complainedMillis.values().removeIf(millis -> nowMillis - millis > REPEAT_COMPLAINT_MILLIS);
+        if (complainedMillis.size() < MAX_COMPLAINTS_KEPT && complainedMillis.putIfAbsent(problem, nowMillis) == null) {
+            LoggerFactory.getLogger(Site.class).warn(problem);
+        }
+    }
+}

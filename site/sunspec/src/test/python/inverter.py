@@ -1,0 +1,61 @@
+"""inverter.py [percent]: a 5 kW SunSpec battery inverter on pymodbus's server. It prints the port that it took.
+
+Its owner draws 300 W. Its meter is in tens of watts, and its setpoint in tenths. With `percent` it has no WSet.
+"""
+import asyncio
+import sys
+import time
+
+from pymodbus.datastore import ModbusSequentialDataBlock, ModbusServerContext, ModbusSlaveContext
+from pymodbus.server.async_io import ModbusTcpServer
+
+BASE, ABSENT, SIGNED_ABSENT, BASELINE_W, RATED_W = 40_000, 0xFFFF, 0x8000, 300, 5_000
+IN_PERCENT = sys.argv[1:] == ["percent"]
+
+# For each model: its length, and its registers by their offset from the model's id.
+MODELS: dict[int, tuple[int, dict[int, int]]] = {
+    1: (66, {}),
+    701: (153, {5: 1, 10: BASELINE_W // 10, 116: 1}),
+    702: (50, {2: RATED_W, 10: 4_000, 11: RATED_W, 45: 0}),
+    703: (17, {}),
+    704: (65, {22: 0, 23: 0, 24: 0, 25: 0, 28: 0, 30: 1, 31: 0, 32: 0,
+               55: SIGNED_ABSENT if IN_PERCENT else -1, 56: -2}),
+    713: (7, {4: 615, 8: -1}),
+}
+image, starts = [0x5375, 0x6E53], {}
+for model, (length, given) in MODELS.items():
+    starts[model] = BASE + len(image)
+    image += [model, length] + [given.get(offset, ABSENT) & 0xFFFF for offset in range(2, length + 2)]
+image += [0xFFFF, 0]
+registers = ModbusSequentialDataBlock(BASE, image)
+store = registers.setValues
+reverts_at_s = float("inf")
+
+
+def control(offset: int, count: int = 1) -> int:
+    words = registers.getValues(starts[704] + offset, count)
+    return int.from_bytes(b"".join(word.to_bytes(2, "big") for word in words), "big", signed=True)
+
+
+def written(address: int, values: list[int]) -> None:
+    global reverts_at_s
+    store(address, values)
+    reverts_at_s = time.monotonic() + (control(31, 2) or float("inf"))
+
+
+async def main() -> None:
+    registers.setValues = written
+    context = ModbusServerContext(slaves={1: ModbusSlaveContext(hr=registers, zero_mode=True)}, single=False)
+    server = ModbusTcpServer(context, address=("127.0.0.1", 0))
+    serving = asyncio.create_task(server.serve_forever())
+    await server.serving
+    print(server.server.sockets[0].getsockname()[1], flush=True)
+    while not serving.done():
+        await asyncio.sleep(0.05)
+        if time.monotonic() >= reverts_at_s:
+            store(starts[704] + 22, [control(30)])
+        asked_w = control(24, 2) / 10 if control(23) == 1 else control(28) / 10_000 * RATED_W
+        store(starts[701] + 10, [round((asked_w if control(22) == 1 else BASELINE_W) / 10) & 0xFFFF])
+
+
+asyncio.run(main())
