@@ -3,19 +3,22 @@ package tidewell.dispatch;
 import com.google.protobuf.ByteString;
 import tidewell.dispatch.wire.Relayed;
 import tidewell.protocol.unit.Reports;
+import tidewell.protocol.unit.Spread;
 
 /**
  * A client's message of reports, as this holder read it.
  *
  * @param empty it is only a cloud's heartbeat. Those are all alike, and each of them is news.
+ * @param sole the client sent it to no other holder
  */
-record Batch(int bucket, ByteString bytes, long fingerprint, boolean empty, long readMillis) {
+record Batch(int bucket, ByteString bytes, long fingerprint, boolean empty, boolean sole, long readMillis) {
     static Batch of(Reports reports, ByteString bytes, long readMillis) {
         return new Batch(
                 reports.getShard(),
                 bytes,
                 RecentBatches.fingerprint(bytes),
                 reports.getReportsCount() == 0,
+                reports.getSpread() == Spread.SPREAD_ONE_HOLDER,
                 readMillis);
     }
 

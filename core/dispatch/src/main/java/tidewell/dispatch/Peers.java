@@ -99,6 +99,11 @@ final class Peers {
         return heardWithin(node, SILENCE_MILLIS);
     }
 
+    /** Every holder counts, even one that has left the log for being dead. */
+    boolean allHeardWithin(int millis) {
+        return holdersByBucket.stream().flatMap(List::stream).allMatch(node -> heardWithin(node, millis));
+    }
+
     private boolean heardWithin(int node, int millis) {
         Heard last = heard.get(node);
         return node == world.node() || (last != null && world.nowMillis() - last.atMillis() < millis);

@@ -10,6 +10,7 @@ import tidewell.dispatch.wire.Summary;
 import tidewell.dispatch.wire.Verdicts;
 import tidewell.protocol.Shards;
 import tidewell.protocol.unit.Reports;
+import tidewell.protocol.unit.Spread;
 
 /** The way of reports through a replica: from its own links and from its peers, to its planner and to those peers. */
 final class Reception {
@@ -19,6 +20,7 @@ final class Reception {
     private final Clients clients;
     private final ReportFeed feed;
     private final Summaries summaries;
+    private final StandbyGrants standby = new StandbyGrants();
     private final Backlog ownBacklog = new Backlog();
     private final Map<Integer, Relays> relaysByPeer = new HashMap<>();
 
@@ -49,11 +51,15 @@ final class Reception {
             boolean whole = sure.getReportsCount() == claimed.get().getReportsCount();
             var batch = Batch.of(sure, whole ? payload : sure.toByteString(), readMillis);
             summaries.relay(batch);
+            if (sure.getSpread() != Spread.SPREAD_UNSTATED) {
+                standby.offered(link, world.nowMillis());
+            }
             feed.take(batch.fingerprint(), sure, readMillis);
         });
     }
 
     void closed(UnitLink link) {
+        standby.closed(link);
         List<Integer> slots = clients.closed(link);
         summaries.relayClosed(slots);
         linksClosed(slots);
@@ -67,6 +73,7 @@ final class Reception {
     }
 
     void tick(Optional<Verdicts> verdicts) {
+        standby.tick(peers, world.nowMillis());
         summaries.tick(verdicts, feed::has);
     }
 

@@ -78,7 +78,7 @@ final class Summaries {
             for (Batch batch : batches) {
                 // A fellow holder hears these units itself. The coordinator must, even if one of their links is down.
                 boolean owed = peer == leader || !peers.holds(peer, batch.bucket());
-                if (owed && !(mayKeep && offers.keep(batch, clock.getClockMs()))) {
+                if (batch.sole() || (owed && !(mayKeep && offers.keep(batch, clock.getClockMs())))) {
                     summary.addRelayed(batch.relayed(clock.getClockMs()));
                 }
             }

@@ -17,9 +17,11 @@ import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
+import tidewell.protocol.unit.Spread;
 
 class ReportsTest {
     private final Bench bench = new Bench();
@@ -96,6 +98,48 @@ class ReportsTest {
         second.report();
         bench.run(102);
         assertThat(bench.node(2).planner.heard).hasSize(1);
+    }
+
+    @Test
+    void aReportThatWentToOneHolderReachesEveryReplicaWithinATick() {
+        bench.elect(2);
+        report(0, first, Spread.SPREAD_ONE_HOLDER);
+        bench.run(102);
+        assertThat(bench.nodes).allMatch(node -> node.planner.heard.size() == 1);
+    }
+
+    @Test
+    void aUnitThatOffersMayGoQuietOnlyWhileEveryHolderIsSteady() {
+        report(1, second, Spread.SPREAD_EVERY_HOLDER);
+        bench.run(11_000);
+        report(1, second, Spread.SPREAD_UNSTATED);
+        assertThat(standbys(second)).isEmpty();
+        report(1, second, Spread.SPREAD_EVERY_HOLDER);
+        report(1, second, Spread.SPREAD_EVERY_HOLDER);
+        assertThat(standbys(second)).containsExactly(true);
+
+        bench.node(0).paused = true;
+        bench.run(360);
+        assertThat(standbys(second)).containsExactly(true, false);
+        bench.node(0).paused = false;
+        bench.run(9_000);
+        report(1, second, Spread.SPREAD_EVERY_HOLDER);
+        assertThat(standbys(second)).containsExactly(true, false);
+    }
+
+    private void report(int node, TestLink link, Spread spread) {
+        long nowMillis = bench.node(node).nowMillis();
+        var batch = Reports.newBuilder()
+                .setSpread(spread)
+                .addReports(Report.newBuilder().setBootId(7).setClockMs(nowMillis));
+        bench.node(node).replica.reports(link, batch.build().toByteString(), nowMillis);
+    }
+
+    private static List<Boolean> standbys(TestLink link) {
+        return link.sent.stream()
+                .filter(Downlink::hasStandby)
+                .map(message -> message.getStandby().getAllowed())
+                .toList();
     }
 
     private static int batchesReceived(Bench.Node node) {

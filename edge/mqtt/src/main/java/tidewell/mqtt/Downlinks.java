@@ -32,7 +32,7 @@ final class Downlinks {
                                 .setReceipts(whole.getReceipts().toBuilder()
                                         .clearReceipts()
                                         .addAllReceipts(half)));
-            case KIND_NOT_SET -> List.of();
+            case STANDBY, KIND_NOT_SET -> List.of();
         };
     }
 

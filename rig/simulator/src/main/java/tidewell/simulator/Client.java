@@ -63,6 +63,11 @@ public final class Client {
         return condition.hears;
     }
 
+    /** For a direct unit: runs this when the unit's answer to a message that arrives now would be at its socket. */
+    public void afterRoundTrip(Runnable answer) {
+        outboxes.values().forEach(outbox -> outbox.sites.getFirst().afterRoundTrip(answer));
+    }
+
     Outbox outbox(PoolSites pool) {
         return outboxes.computeIfAbsent(pool.name, _ -> new Outbox(this, pool, world));
     }

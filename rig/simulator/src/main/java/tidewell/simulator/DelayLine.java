@@ -19,15 +19,13 @@ final class DelayLine {
         return lastOutMicros;
     }
 
-    /** Draws the delay of a message that is not sent, so that later draws do not depend on which ones are. */
-    void skip() {
-        random.nextGaussian();
+    long drawMicros() {
+        return Math.round(medianMicros * Math.exp(SIGMA * random.nextGaussian()));
     }
 
     /** When a message that goes in at this time comes out. */
     long pass(long inMicros) {
-        long delayMicros = Math.round(medianMicros * Math.exp(SIGMA * random.nextGaussian()));
-        lastOutMicros = Math.max(lastOutMicros, inMicros + delayMicros);
+        lastOutMicros = Math.max(lastOutMicros, inMicros + drawMicros());
         return lastOutMicros;
     }
 }

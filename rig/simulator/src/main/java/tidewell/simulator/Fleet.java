@@ -99,7 +99,7 @@ public final class Fleet {
                     }
                 }
             }
-            case KIND_NOT_SET -> {}
+            case STANDBY, KIND_NOT_SET -> {}
         }
     }
 

@@ -193,6 +193,14 @@ final class Site implements Timeline.Subject {
         }
     }
 
+    /** Nothing comes of it if the unit does not hear. */
+    void afterRoundTrip(Runnable answer) {
+        if (condition.hears) {
+            long delaysMicros = condition.downDelayMicros + condition.upDelayMicros;
+            world.timeline().at(down.pass(nowMicros() + delaysMicros) + down.drawMicros(), this, answer);
+        }
+    }
+
     /** An old command is handed to the unit itself, whatever the state of its link. */
     void replay(History.Arrival arrival, Command command) {
         log(arrival, condition.tripped ? Optional.empty() : handle(arrival, command));
@@ -237,7 +245,8 @@ final class Site implements Timeline.Subject {
         instruments.sample();
         long clockMillis = clock.millisAt(nowMicros());
         if (!agent.takeTurn(clockMillis)) {
-            up.skip();
+            // Later draws must not depend on which reports are sent.
+            var _ = up.drawMicros();
             return;
         }
         Report report = agent.report(slot, clockMillis);

@@ -19,7 +19,7 @@ import tidewell.protocol.unit.Welcome;
  *
  * <p>Send {@link #hello} on every new connection, and each second until there are {@link #holders}. Keep a connection
  * to each holder, call {@link #report} once in the unit's shortest period, publish any result to them all, and pass on whatever they send. Call {@link #tick}
- * every 20 ms or so, from a thread that the network cannot block.
+ * every 20 ms or so, from a thread that the network cannot block. {@link StandbyLinks} saves most of the reports to all but one holder.
  */
 public final class DirectUnit {
     private static final int NO_SLOT = -1;
@@ -75,7 +75,7 @@ public final class DirectUnit {
                     }
                 }
             }
-            case KIND_NOT_SET -> {}
+            case STANDBY, KIND_NOT_SET -> {}
         }
     }
 

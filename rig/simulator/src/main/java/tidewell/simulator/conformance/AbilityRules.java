@@ -4,8 +4,12 @@ import static tidewell.simulator.conformance.Finding.require;
 
 import java.util.List;
 import tidewell.agent.Agent;
+import tidewell.agent.StandbyLinks;
 import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Report;
+import tidewell.protocol.unit.Spread;
+import tidewell.protocol.unit.Standby;
 
 /** The rules that bind only an agent whose reports declare the ability. */
 final class AbilityRules {
@@ -83,6 +87,47 @@ final class AbilityRules {
         require(
                 Probe.periodMillis(probe.nextReport()) == leastMillis,
                 "a pace of 0 did not bring back its shortest period");
+    }
+
+    static void standby(Probe probe) throws InterruptedException {
+        if (probe.nodes.last().spread() == Spread.SPREAD_UNSTATED) {
+            throw Finding.skipped("it states no spread, so it always reports to every holder");
+        }
+        LinkRules.awaitBothHolders(probe);
+        int second = probe.nodes.holders().getLast();
+        try {
+            allow(probe, probe.firstHolder(), true);
+            require(!sparesSecond(probe), "it left out a holder that had not allowed it");
+            allow(probe, second, true);
+            var _ = sparesSecond(probe);
+            require(
+                    probe.awaitAt(second, StandbyLinks.STANDBY_PERIOD_MILLIS + probe.answerMillis(), _ -> true)
+                            .isPresent(),
+                    "it sent its second holder nothing for over 10 s");
+            allow(probe, second, false);
+            require(!sparesSecond(probe), "it left out a holder that no longer allowed it");
+        } finally {
+            probe.nodes.holders().forEach(holder -> allow(probe, holder, false));
+        }
+    }
+
+    private static void allow(Probe probe, int holder, boolean allowed) {
+        probe.nodes.send(
+                holder, Downlink.newBuilder().setStandby(Standby.newBuilder().setAllowed(allowed)));
+    }
+
+    /** Whether its next report goes to the first holder alone, which it must then say. */
+    private static boolean sparesSecond(Probe probe) throws InterruptedException {
+        Report report = probe.settledReport();
+        Thread.sleep(SLACK_MILLIS);
+        List<StandIn.Heard> copies = probe.nodes.heard().stream()
+                .filter(heard -> heard.report().equals(report))
+                .toList();
+        boolean alone = copies.size() == 1;
+        require(
+                !alone || copies.getFirst().spread() == Spread.SPREAD_ONE_HOLDER,
+                "it did not say that a report went to one holder alone");
+        return alone;
     }
 
     static void gap(Probe probe) throws InterruptedException {

@@ -95,7 +95,7 @@ final class LinkRules {
                 "it did not move to the holders in the Welcome of the highest layout_version");
     }
 
-    private static void awaitBothHolders(Probe probe) throws InterruptedException {
+    static void awaitBothHolders(Probe probe) throws InterruptedException {
         if (probe.awaitAt(probe.nodes.holders().getLast(), probe.reconnectMillis(), _ -> true)
                 .isEmpty()) {
             throw Finding.untested("it does not report to its second holder");

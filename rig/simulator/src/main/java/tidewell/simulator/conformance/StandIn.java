@@ -16,6 +16,7 @@ import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
+import tidewell.protocol.unit.Spread;
 
 /** Three nodes, as one unit sees them. It admits the first unit that says Hello, and remembers its reports. */
 final class StandIn {
@@ -30,7 +31,7 @@ final class StandIn {
 
     private static final long POLL_MILLIS = 100;
 
-    record Heard(int node, long atMillis, int shard, long slotsVersion, Report report) {}
+    record Heard(int node, long atMillis, int shard, long slotsVersion, Spread spread, Report report) {}
 
     private final List<Heard> heard = new ArrayList<>();
     private final Map<Integer, Consumer<Downlink>> downlinks = new HashMap<>();
@@ -72,7 +73,8 @@ final class StandIn {
                 complain("it reported for slot " + report.getSlot() + ", but was given slot " + SLOT);
             } else if (heard.size() < MAX_HEARD) {
                 downlinks.put(node, downlink);
-                heard.add(new Heard(node, nowMillis(), reports.getShard(), reports.getSlotsVersion(), report));
+                heard.add(new Heard(
+                        node, nowMillis(), reports.getShard(), reports.getSlotsVersion(), reports.getSpread(), report));
             }
         }
         notifyAll();

@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import tidewell.agent.StandbyLinks;
 import tidewell.input.Address;
+import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Reports;
 import tidewell.simulator.Client;
@@ -51,6 +53,7 @@ final class ClientLinks {
     private final Client client;
     private final Map<String, Standing> standings = new LinkedHashMap<>(2);
     private final Map<LinkKey, Link> links = new HashMap<>(4);
+    private final StandbyLinks<Address> standby = new StandbyLinks<>();
     private boolean online = true;
     private boolean rerouteDue = true;
 
@@ -87,14 +90,37 @@ final class ClientLinks {
     }
 
     void send(String pool, Reports reports) {
+        List<Address> holders = all.route(pool).holders().get(reports.getShard());
+        if (client.isCloud() || holders.isEmpty()) {
+            publish(pool, reports, holders);
+        } else {
+            var posting = standby.post(reports, holders, Inbox.nowMicros() / 1000);
+            publish(pool, posting.reports(), posting.links());
+        }
+    }
+
+    /** A direct unit notes which of its links are alive, and whether they may be quiet. */
+    void heard(String pool, Address node, Downlink message, long arrivedMicros) {
+        Runnable note = () -> standby.heard(node, message, arrivedMicros / 1000)
+                .ifPresent(reports -> publish(pool, reports, List.of(node)));
+        if (message.hasStandby()) {
+            client.afterRoundTrip(note);
+        } else if (client.hears()) {
+            note.run();
+        }
+    }
+
+    void closed(Address node) {
+        standby.closed(node);
+    }
+
+    private void publish(String pool, Reports reports, List<Address> holders) {
         Standing standing = standings.get(pool);
-        Route route = all.route(pool);
         if (standing != null) {
             byte[] payload = reports.toByteArray();
-            List<Address> holders = route.holders().get(reports.getShard());
             for (Link link : standing.holders) {
                 if (holders.contains(link.address)) {
-                    link.publish(route.reportsTopic(), payload);
+                    link.publish(all.route(pool).reportsTopic(), payload);
                 }
             }
         }

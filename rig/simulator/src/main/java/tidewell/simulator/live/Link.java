@@ -74,6 +74,7 @@ final class Link implements Connection.Listener {
         }
         connection = null;
         up = false;
+        links.closed(client, address);
     }
 
     @Override

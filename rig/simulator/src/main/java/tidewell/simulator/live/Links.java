@@ -96,6 +96,10 @@ final class Links implements Network {
         of(client).connect(Inbox.nowMicros());
     }
 
+    void closed(Client client, Address node) {
+        of(client).closed(node);
+    }
+
     boolean isCut(Address node) {
         return !cut.isEmpty() && cut.contains(node);
     }
@@ -123,6 +127,9 @@ final class Links implements Network {
         }
         try {
             Downlink message = Downlink.parseFrom(payload);
+            if (!client.isCloud()) {
+                of(client).heard(pool, node, message, arrivedMicros);
+            }
             if (!message.hasWelcome()) {
                 fleet.receive(pool, message, arrivedMicros);
             } else if (client.hears()) {

@@ -17,6 +17,7 @@ import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Commands;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
+import tidewell.protocol.unit.Spread;
 import tidewell.simulator.conformance.Examination.Result;
 import tidewell.simulator.conformance.Examination.Verdict;
 
@@ -51,6 +52,20 @@ class ConformanceTest {
             hearing("pace", "did not bring back", (_, command) -> command.setPaceMs(1_500)),
             saying("gap", "a new setpoint within its gap", report -> report.setGapLeftMs(1)),
             saying("reports", "its period is 2000", report -> report.setPeriodMs(2_000)),
+            new Flaw(
+                    "standby",
+                    "no longer allowed",
+                    unit -> unit.hearing = message -> {
+                        if (message.hasStandby()) {
+                            message.getStandbyBuilder().setAllowed(true);
+                        }
+                    }),
+            new Flaw(
+                    "standby",
+                    "one holder alone",
+                    unit -> unit.marking = reports -> reports.toBuilder()
+                            .setSpread(Spread.SPREAD_EVERY_HOLDER)
+                            .build()),
             saying("records", "three records", Report.Builder::clearRecords),
             hearing("receipts", "in a command that it refused", (_, command) -> command.clearStoredEpoch()),
             saying("backlog", "oldest 64", report -> {

@@ -25,6 +25,7 @@ import tidewell.agent.DataSheet;
 import tidewell.agent.DirectUnit;
 import tidewell.agent.FileJournal;
 import tidewell.agent.Inverter;
+import tidewell.agent.StandbyLinks;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
@@ -35,6 +36,7 @@ final class JavaUnit implements Subject, Inverter {
     Consumer<Report.Builder> saying = _ -> {};
     Consumer<Reports.Builder> batching = _ -> {};
     UnaryOperator<List<String>> choosing = holders -> holders;
+    UnaryOperator<Reports> marking = reports -> reports;
     long reportPeriodMillis = Agent.REPORT_PERIOD_MILLIS;
     DataSheet sheet = DataSheet.PLAIN;
     boolean keepsJournal = true;
@@ -42,6 +44,7 @@ final class JavaUnit implements Subject, Inverter {
 
     private final Path journal;
     private final Map<String, Mqtt5AsyncClient> links = new HashMap<>();
+    private final StandbyLinks<Mqtt5AsyncClient> standby = new StandbyLinks<>();
     private @Nullable ScheduledExecutorService thread;
     private int watts;
     private double joules;
@@ -140,7 +143,9 @@ final class JavaUnit implements Subject, Inverter {
             unit.report().map(Reports::toBuilder).ifPresent(reports -> {
                 saying.accept(reports.getReportsBuilder(0));
                 batching.accept(reports);
-                up.forEach(link -> publish(link, "reports", reports.build()));
+                var posting = standby.post(reports.build(), up, StandIn.nowMillis());
+                Reports sent = marking.apply(posting.reports());
+                posting.links().forEach(link -> publish(link, "reports", sent));
             });
         }
     }
@@ -150,7 +155,7 @@ final class JavaUnit implements Subject, Inverter {
                 .serverHost(address.substring(0, address.indexOf(':')))
                 .serverPort(Integer.parseInt(address.substring(address.indexOf(':') + 1)))
                 .buildAsync();
-        link.publishes(MqttGlobalPublishFilter.ALL, message -> hear(unit, message.getPayloadAsBytes()), running);
+        link.publishes(MqttGlobalPublishFilter.ALL, message -> hear(unit, link, message.getPayloadAsBytes()), running);
         link.connect()
                 .thenRun(() -> publish(link, "hello", unit.hello()))
                 .exceptionally(_ -> null)
@@ -158,11 +163,13 @@ final class JavaUnit implements Subject, Inverter {
         return link;
     }
 
-    private void hear(DirectUnit unit, byte[] payload) {
+    private void hear(DirectUnit unit, Mqtt5AsyncClient link, byte[] payload) {
         try {
             Downlink.Builder message = Downlink.parseFrom(payload).toBuilder();
             hearing.accept(message);
             unit.receive(message.build());
+            standby.heard(link, message.build(), StandIn.nowMillis())
+                    .ifPresent(again -> publish(link, "reports", again));
         } catch (InvalidProtocolBufferException problem) {
             throw new UncheckedIOException(problem);
         }
