@@ -35,6 +35,13 @@ class MembershipTest {
         cluster.close();
     }
 
+    private boolean hasTwoVoters(int node) throws Exception {
+        return TestCluster.json(cluster.get(node, "/v1/status"))
+                .path("pools")
+                .valueStream()
+                .allMatch(pool -> pool.path("voters").size() == 2);
+    }
+
     private int nodes(int asked, List<String> options, String... words) {
         var arguments = Stream.of(List.of(words), options, List.of("--node=" + cluster.address(asked)))
                 .flatMap(List::stream);
@@ -80,6 +87,33 @@ class MembershipTest {
         assertThat(cluster.accepted(3, "up", 2, 13)).isGreaterThan(epoch);
         assertThat(TestCluster.json(cluster.get(3, "/v1/nodes")).findValuesAsString("id"))
                 .containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void withOneNodeDeadASecondRestartsAndIfTheThirdThenDiesForGoodAWordIsEnough() throws Exception {
+        long epoch = cluster.accepted(0, "up", 1, 12.5);
+        cluster.stop(0);
+        Eventually.holds("the dead node is off the roster", () -> hasTwoVoters(1) && hasTwoVoters(2));
+        // These commit after the change of roster, so that has too.
+        cluster.accepted(1, "offtake", 1, 0);
+        cluster.accepted(1, "up", 2, 12);
+        cluster.stop(1);
+        cluster.start(1);
+        assertThat(cluster.accepted(1, "up", 3, 13)).isGreaterThan(epoch);
+
+        cluster.stop(2);
+        cluster.start(0);
+        Eventually.holds(
+                "the status says what to do",
+                () -> cluster.get(1, "/v1/status")
+                        .body()
+                        .contains("cannot take a returned replica back into its pools without node 2"));
+        Eventually.holds("the word is taken for both pools", () -> {
+            cluster.send(1, "POST", "/v1/nodes/1/vouch", "application/json", "{}");
+            return !cluster.get(1, "/v1/status").body().contains("cannot take");
+        });
+
+        assertThat(cluster.accepted(0, "up", 4, 14)).isGreaterThan(epoch + 1);
     }
 
     @Test

@@ -109,7 +109,10 @@ public final class Catalog implements AutoCloseable {
 
     /** See {@link RaftLog#disconnected}. */
     public void disconnected(int node) {
-        onLoop(() -> withReplica(own -> own.log().disconnected(node)));
+        onLoop(() -> {
+            withReplica(own -> own.log().disconnected(node));
+            follower.disconnected(node);
+        });
     }
 
     /** See {@link RaftLog#vouch}. */

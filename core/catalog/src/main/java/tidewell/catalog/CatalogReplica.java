@@ -151,6 +151,11 @@ final class CatalogReplica implements AutoCloseable {
     }
 
     private void serve(ByteString request, Consumer<Outcome> done) {
+        if (log.leads() && ledMillis() < Census.FRESH_MILLIS && !allHeard()) {
+            // A new leader would take the nodes that have not found it yet for silent.
+            loop.schedule(() -> serve(request, done), STEWARD_GAP_MILLIS);
+            return;
+        }
         // A deposed leader would call a request unchanged, or refuse it, by an outdated catalog.
         log.whenCurrent(current -> {
             if (!current) {
@@ -186,9 +191,17 @@ final class CatalogReplica implements AutoCloseable {
         post.send(order.from(), Envelope.newBuilder().setHandOver(handOver));
     }
 
+    private boolean allHeard() {
+        var census = census();
+        return state.contents().directory().nodeRows().stream().allMatch(node -> census.heard(node.getId()));
+    }
+
+    private long ledMillis() {
+        return log.term() == stewardTerm ? clock.nowMillis() - leadingSinceMillis : 0;
+    }
+
     private Census census() {
-        long ledMillis = log.term() == stewardTerm ? clock.nowMillis() - leadingSinceMillis : 0;
-        return attendance.census(state.contents().directory(), log.members(), ledMillis);
+        return attendance.census(state.contents().directory(), log.members(), ledMillis());
     }
 
     /**

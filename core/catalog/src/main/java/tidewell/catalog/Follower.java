@@ -79,6 +79,12 @@ final class Follower {
         }
     }
 
+    void disconnected(int node) {
+        if (node == leader) {
+            follow(ReplicatedLog.NOBODY);
+        }
+    }
+
     void receive(int from, News news) {
         bystanders.heard(from);
         learn(news.getDelta());

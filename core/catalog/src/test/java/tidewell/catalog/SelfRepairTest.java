@@ -69,6 +69,20 @@ class SelfRepairTest {
     }
 
     @Test
+    void aNewLeaderCallsNoNodeSilentThatHasOnlyNotFoundItYet() {
+        var cluster = cluster(7, List.of());
+        int dead = cluster.leader();
+        cluster.kill(dead);
+        cluster.node(1).catalog.disconnected(dead);
+        cluster.node(2).catalog.disconnected(dead);
+        cluster.node(3).catalog.disconnected(dead);
+
+        var survey = cluster.insist(1, CatalogRequest.newBuilder().setSurvey(true));
+
+        assertThat(survey.getNodesList()).allMatch(node -> node.getHeard() || node.getId() == dead);
+    }
+
+    @Test
     void absencesThatEndMoveNothingHoweverManyThereAre() {
         var cluster = cluster(4, List.of());
         var before = cluster.directory().poolRows();

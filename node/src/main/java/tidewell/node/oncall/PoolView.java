@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.PoolStatus;
 import tidewell.input.Words;
@@ -24,6 +25,7 @@ import tidewell.replication.ReplicaStatus;
  * @param conditions each {@link Condition} that holds, worst first
  * @param phase starting, asking (the restart rule), catching_up or current
  * @param waitingFor the nodes whose answer the restart rule still needs
+ * @param voters a dead replica is none until it is back. A node of 0.3.0 does not say.
  * @param whole the replica holds every sealed segment
  */
 public record PoolView(
@@ -34,6 +36,7 @@ public record PoolView(
         List<String> conditions,
         String phase,
         List<Integer> waitingFor,
+        @Nullable List<Integer> voters,
         boolean whole,
         long enrolmentVersion,
         int units,
@@ -118,6 +121,7 @@ public record PoolView(
                         .toList(),
                 log.map(it -> Words.of(it.phase())).orElse("starting"),
                 log.map(ReplicaStatus::waitingFor).orElse(List.of()),
+                log.map(ReplicaStatus::voters).orElse(List.of()),
                 seen.filter(Sighting::whole).isPresent(),
                 status.map(PoolStatus::enrolmentVersion).orElse(0L),
                 figures.units(),

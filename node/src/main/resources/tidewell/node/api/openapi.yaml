@@ -993,6 +993,7 @@ components:
           items: {enum: [no_coordinator, short, unconfirmed, operator_silent, uncovered, idle, normal]}
         phase: {enum: [starting, asking, catching_up, current]}
         waiting_for: {type: array, items: {type: integer}, description: "Those it must hear from after a restart."}
+        voters: {type: array, items: {type: integer}, description: "A dead replica is none until it is back."}
         whole: {type: boolean, description: "It holds every sealed segment."}
         enrolment_version: {type: integer, format: int64}
         units: {type: integer}

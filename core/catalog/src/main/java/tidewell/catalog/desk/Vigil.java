@@ -45,8 +45,8 @@ final class Vigil {
     NodeJson.Listing survey() {
         var listing = ask(client -> client.get("/v1/nodes", NodeJson.Listing.class));
         addresses = listing.nodes().stream()
-                .filter(NodeJson::heard)
-                .sorted(Comparator.comparing(node -> !node.state().equals("active")))
+                .sorted(Comparator.<NodeJson, Boolean>comparing(node -> !node.heard())
+                        .thenComparing(node -> !node.state().equals("active")))
                 .map(NodeJson::httpAddress)
                 .toList();
         return listing;
