@@ -123,18 +123,22 @@ final class Diagnosis {
                     view.pool()));
         }
         if (view.is(Condition.UNCOVERED)) {
-            found.add(lackOfCover(view.up().covered() ? view.down() : view.up(), view.pool()));
+            found.add(lackOfCover(view));
         }
     }
 
-    private static Finding lackOfCover(PoolView.Direction way, String pool) {
-        if (way.firmKw() >= way.soldKw() && way.inTimeKw() < way.soldKw()) {
+    private static Finding lackOfCover(PoolView view) {
+        String pool = view.pool();
+        PoolView.Direction way = view.up().covered() ? view.down() : view.up();
+        double targetKw = view.up().covered() ? -view.targetKw() : view.targetKw();
+        boolean powerSuffices = way.firmKw() >= Math.max(way.soldKw(), targetKw);
+        if (powerSuffices && way.inTimeKw() < way.soldKw()) {
             return Finding.warning(
                     "the units are too slow to reach what is sold by the deadline",
                     "Sell no more than in_time_kw, enrol quicker units, or agree a longer deadline.",
                     pool);
         }
-        if (way.firmKw() >= way.soldKw() && way.lastingKw() < way.firmKw()) {
+        if (powerSuffices && way.lastingKw() < way.firmKw()) {
             return Finding.warning(
                     "the charge would not hold what is sold for " + Figures.COVER_MINUTES + " minutes",
                     "Trade energy now: rebalance_kw says how much.",

@@ -50,7 +50,6 @@ public final class TroubleRoute {
     }
 
     private Response list(Request request) throws InterruptedException {
-        request.allowQueryKeys(List.of("offset", "limit"));
         String name = request.path("pool");
         Placement pool = catalog.directory()
                 .pool(name)

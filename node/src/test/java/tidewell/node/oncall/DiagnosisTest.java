@@ -84,6 +84,9 @@ class DiagnosisTest {
                 .doesNotContain("CRITICAL", "covers");
         view.put("up", way(900, 100, 900));
         assertThat(screen(0, 1, 2)).contains("the charge would not hold what is sold for 45 minutes");
+        view.put("target_kw", 901);
+        assertThat(screen(0, 1, 2)).contains("the reserve would not cover");
+        view.put("target_kw", 500);
         view.put("up", way(900, 900, 100));
         assertThat(screen(0, 1, 2)).contains("too slow");
         view.put("conditions", List.of("short"));
