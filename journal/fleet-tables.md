@@ -44,3 +44,16 @@ so such a cell is refused. Short rows between the quotes still pass unseen.
 
 **`#N/A` was enrolled as an owner**, and would have been paid for every unit whose lookup had failed. Such names are refused, except in Tidewell's own
 lists, since a backup that has one must restore.
+
+## Headings that nearly match, and wrong units
+
+`Owner name` and `Status` were ignored like any other column, which enrolled an active unit that nobody owned.
+
+| Option | Verdict |
+| --- | --- |
+| Read them as meant | `Status` may be an order's, and would suspend a fleet. |
+| Refuse every unknown column | Real tables have addresses and notes. |
+| **Refuse a lookalike of a missing column, and name the rest in a warning** | No list of synonyms is complete, so the warning covers what it misses. |
+
+A wrong unit moves a battery's duration a thousandfold: real ones of 0.25 to 12 hours become at most 43 s, or at least 250 hours. The limits
+are 60 s and 200 hours. With all three ratings wrong the duration is right, so size alone gets a warning.
