@@ -28,7 +28,7 @@ final class Census {
     private double deliveredWatts;
     private double baselineWatts;
 
-    private static final class Side {
+    private final class Side {
         private final int sign;
         private final Reserve now;
         private final Reserve quarterHour;
@@ -46,12 +46,15 @@ final class Census {
             fourHours = new Reserve(makers);
         }
 
-        void add(TrackedUnit unit, double dropoutChance, double deadlineSeconds) {
+        void add(TrackedUnit unit, double dropoutChance) {
             double watts = unit.dependableWatts(sign);
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
             Response response = unit.response;
-            double movingSeconds = deadlineSeconds - unit.link.latencySeconds() - response.deadSeconds();
+            double movingSeconds = deadlineSeconds
+                    - unit.link.latencySeconds()
+                    - response.deadSeconds()
+                    - unit.wakeSeconds(nowSeconds);
             inTimeWatts += watts > 0 && movingSeconds > 0
                     ? Response.approach(0, watts, movingSeconds, response.tauSeconds(), response.rampWattsPerSecond())
                     : 0;
@@ -141,8 +144,8 @@ final class Census {
             outOfReach++;
         } else {
             double chance = unit.link.trusted(nowSeconds) ? DROPOUT_CHANCE : PROBATION_DROPOUT_CHANCE;
-            up.add(unit, chance, deadlineSeconds);
-            down.add(unit, chance, deadlineSeconds);
+            up.add(unit, chance);
+            down.add(unit, chance);
         }
     }
 }
