@@ -46,6 +46,16 @@ final class Attempt {
         return nowMillis - arrivedMillis >= PATIENCE_MILLIS;
     }
 
+    /** The first try may yet take effect, so no refusal of the second can be passed on as one. */
+    Attempt secondTry() {
+        return new Attempt(
+                offer,
+                arrivedMillis,
+                transitMillis,
+                answer -> answer(
+                        answer instanceof Answer.Refused refused ? new Answer.Unknown(refused.reason()) : answer));
+    }
+
     void answer(Answer answer) {
         if (!answered) {
             answered = true;

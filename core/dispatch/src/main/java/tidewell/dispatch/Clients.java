@@ -52,6 +52,9 @@ final class Clients {
     private final ClockPairs clocks = new ClockPairs();
     private final Map<UnitLink, Client> clients = new LinkedHashMap<>();
     private @Nullable Client[] clientBySlot = new Client[0];
+    /** For each unit, the lowest stamp that is still worth sending: none that it has, or that a later one replaces. */
+    private long[] wantedFrom = {};
+
     private Layout layout = new Layout(0, List.of());
     private long announcedBase;
 
@@ -62,6 +65,7 @@ final class Clients {
 
     void enrolled(List<Unit> changed) {
         clocks.grow(state.roster().size());
+        wantedFrom = Arrays.copyOf(wantedFrom, state.roster().size());
         clientBySlot = Arrays.copyOf(clientBySlot, state.roster().size());
         for (Unit unit : changed) {
             Client client = clientBySlot[unit.getSlot()];
@@ -122,6 +126,10 @@ final class Clients {
                 client.slots.add(slot);
             }
             clocks.add(slot, report.getBootId(), report.getClockMs(), readMillis);
+            long appliedStamp = Stamp.of(report.getEpoch(), report.getRevision());
+            if (appliedStamp == wantedFrom[slot]) {
+                wantedFrom[slot]++;
+            }
             if (needsReceipt(report)) {
                 long stored = state.storedThrough(slot);
                 receipts.addReceipts(Receipt.newBuilder()
@@ -180,9 +188,14 @@ final class Clients {
     /** Sends a committed revision to the units linked here. {@code echoMillis} must be this process's own reading. */
     void command(long token, Allocation allocation, long echoMillis, int windowMillis, long sendByMillis) {
         Setpoints setpoints = allocation.getSetpoints();
+        long stamp = Stamp.of(allocation.getEpoch(), allocation.getRevision());
         List<Client> addressed = new ArrayList<>();
         for (int i = 0; i < setpoints.getSlotsCount(); i++) {
             int slot = setpoints.getSlots(i);
+            if (stamp < wantedFrom[slot]) {
+                continue;
+            }
+            wantedFrom[slot] = stamp;
             Client client = clientBySlot[slot];
             long applyByMillis = clocks.applyByMillis(slot, echoMillis, windowMillis);
             if (client == null || applyByMillis == ClockPairs.EXPIRED) {

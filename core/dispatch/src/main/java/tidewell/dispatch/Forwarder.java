@@ -1,9 +1,11 @@
 package tidewell.dispatch;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tidewell.dispatch.wire.Forward;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.dispatch.wire.Reply;
@@ -67,17 +69,36 @@ final class Forwarder {
         }
     }
 
-    /** Gives up on targets whose answer is overdue, or that went to another node than {@code coordinator}. */
-    void expire(int coordinator) {
-        long nowMillis = world.nowMillis();
-        var lost = forwarded.values().stream()
-                .filter(waiting -> waiting.coordinator() != coordinator
-                        || waiting.attempt().waitedTooLong(nowMillis))
+    boolean isIdle() {
+        return forwarded.isEmpty();
+    }
+
+    /** Gives up on targets whose answer is overdue. */
+    void expire() {
+        remove(waiting -> waiting.attempt().waitedTooLong(world.nowMillis())).forEach(Forwarder::giveUp);
+    }
+
+    void abandon() {
+        remove(_ -> true).forEach(Forwarder::giveUp);
+    }
+
+    /** Takes back the targets that went to another node than this one, so that they can be offered again. */
+    List<Attempt> recall(int coordinator) {
+        return remove(waiting -> waiting.coordinator() != coordinator).stream()
+                .map(waiting -> waiting.attempt().secondTry())
                 .toList();
-        forwarded.values().removeAll(lost);
-        lost.forEach(waiting -> waiting.attempt()
+    }
+
+    private List<Forwarded> remove(Predicate<Forwarded> which) {
+        List<Forwarded> removed = forwarded.values().stream().filter(which).toList();
+        forwarded.values().removeAll(removed);
+        return removed;
+    }
+
+    private static void giveUp(Forwarded waiting) {
+        waiting.attempt()
                 .answer(new Answer.Unknown(
-                        "node " + waiting.coordinator() + " was given the target and has not answered")));
+                        "node " + waiting.coordinator() + " was given the target and has not answered"));
     }
 
     private static Reply.Builder encode(Answer answer) {

@@ -35,6 +35,8 @@ import tidewell.protocol.unit.Report;
  * it coordinates too. It has no socket, thread or clock of its own, and every call is on the pool's loop.
  */
 public final class PoolReplica implements StateMachine {
+    private static final int FORWARDED_CHECKED_MILLIS = 20;
+
     /** The planner walks all units for its figures, so those who ask within this time share them. */
     private static final int FIGURES_EVERY_MILLIS = 950;
 
@@ -70,6 +72,7 @@ public final class PoolReplica implements StateMachine {
     private @Nullable Running running;
     private @Nullable Figures figures;
     private long figuresMillis;
+    private boolean watchingForwarded;
 
     /** For a pool that has one log. */
     public PoolReplica(Surroundings world, Planner planner, Ledger ledger) {
@@ -126,7 +129,7 @@ public final class PoolReplica implements StateMachine {
         }
         running = null;
         acceptance.review(false);
-        forwarder.expire(ReplicatedLog.NOBODY);
+        forwarder.abandon();
     }
 
     // ---- From the catalog ----
@@ -162,13 +165,39 @@ public final class PoolReplica implements StateMachine {
 
     public void offer(Offer offer, Consumer<Answer> reply) {
         ticks.active();
-        var attempt = new Attempt(offer, world.nowMillis(), 0, reply);
+        route(new Attempt(offer, world.nowMillis(), 0, reply));
+    }
+
+    private void route(Attempt attempt) {
         int leader = running == null ? ReplicatedLog.NOBODY : running.log().leader();
         if (running != null && leader != world.node() && running.peers().inReach(leader)) {
             forwarder.forward(attempt, leader, running.peers().echoOf(leader));
+            watchForwarded();
         } else {
             coordinate(attempt);
         }
+    }
+
+    /** A target whose coordinator is lost goes to the successor at once, without waiting for the operator's retry. */
+    private void watchForwarded() {
+        if (!watchingForwarded && !forwarder.isIdle()) {
+            watchingForwarded = true;
+            world.loop().schedule(this::checkForwarded, FORWARDED_CHECKED_MILLIS);
+        }
+    }
+
+    private void checkForwarded() {
+        watchingForwarded = false;
+        forwarder.expire();
+        if (running != null) {
+            int leader = running.log().leader();
+            if (leader == world.node() ? running.log().leads() : leader != ReplicatedLog.NOBODY) {
+                forwarder.recall(leader).forEach(this::route);
+            } else if (!running.peers().majorityInReach()) {
+                forwarder.abandon();
+            }
+        }
+        watchForwarded();
     }
 
     private void coordinate(Attempt attempt) {
@@ -451,7 +480,6 @@ public final class PoolReplica implements StateMachine {
             acceptance.review(leading);
         }
         reception.tick(leading ? Optional.of(judge.verdicts(nowMillis)) : Optional.empty());
-        forwarder.expire(leader);
         leadership.tick(wanted, nowMillis);
         if (led && peers.inReach(leader)) {
             tutor.ask(leader, nowMillis);

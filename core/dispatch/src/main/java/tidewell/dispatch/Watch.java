@@ -63,7 +63,7 @@ final class Watch {
     }
 
     void appended(Allocation allocation, long nowMillis) {
-        dropSettledBacklog(allocation);
+        dropSettled(allocation);
         long epoch = allocation.getEpoch();
         if (allocation.getRevision() > 0) {
             return;
@@ -86,13 +86,10 @@ final class Watch {
         }
     }
 
-    /** A replica that catches up gets old targets that it cannot date. Later entries say what became of them. */
-    private void dropSettledBacklog(Allocation later) {
+    /** A replica that catches up gets targets near their deadline or past it. Later entries say which are settled. */
+    private void dropSettled(Allocation later) {
         if (later.getOpenEpochsCount() < MAX_LOGGED_OPEN) {
-            watched.headMap(later.getEpoch())
-                    .values()
-                    .removeIf(target ->
-                            !target.due.isDated() && !later.getOpenEpochsList().contains(target.first.getEpoch()));
+            watched.headMap(later.getEpoch(), later.getRevision() > 0).keySet().retainAll(later.getOpenEpochsList());
         }
     }
 

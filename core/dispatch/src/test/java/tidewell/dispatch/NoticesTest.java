@@ -68,6 +68,21 @@ class NoticesTest {
         assertThat(bench.node(0).notices).extracting(Notice::getEpoch).containsExactly(1L);
     }
 
+    @Test
+    void aReplicaThatCatchesUpAtATargetsLastCallSeesThatItIsSettled() {
+        bench.node(1).planner.outlook = new Outlook.Open();
+        bench.node(1).cutOff = true;
+        bench.answer(0, 1, 50_000);
+        bench.run(2_000);
+        bench.answer(0, 2, 50_000);
+        bench.run(1_700);
+        bench.node(0).paused = true;
+        bench.node(1).cutOff = false;
+        bench.run(300);
+
+        assertThat(bench.node(1).notices).isEmpty();
+    }
+
     private void stall(long millis) {
         bench.nodes.forEach(node -> node.paused = true);
         bench.run(millis);

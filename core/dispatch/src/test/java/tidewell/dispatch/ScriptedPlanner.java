@@ -31,6 +31,8 @@ final class ScriptedPlanner implements Planner {
     float[] known = {0, 0};
     int cloudsHeard;
     int fenceMillis;
+    int slot;
+    int revisionsDue;
     long heldWatts;
     long shortWatts;
     private long targetWatts;
@@ -77,13 +79,18 @@ final class ScriptedPlanner implements Planner {
     @Override
     public Plan plan(long nowMillis) {
         long watts = targetWatts - heldWatts - shortWatts;
-        var setpoints = Setpoints.newBuilder().addSlots(0).addWatts((int) watts).addHoldMs(5_000);
+        var setpoints =
+                Setpoints.newBuilder().addSlots(slot).addWatts((int) watts).addHoldMs(5_000);
         return new Plan(setpoints.setFenceMs(fenceMillis).build(), watts, heldWatts, shortWatts);
     }
 
     @Override
     public Optional<Plan> revise(long nowMillis) {
-        return Optional.empty();
+        if (revisionsDue == 0) {
+            return Optional.empty();
+        }
+        revisionsDue--;
+        return Optional.of(plan(nowMillis));
     }
 
     @Override

@@ -31,9 +31,18 @@ final class TestLink implements UnitLink {
 
     /** Reports with records for revision 0 of these epochs. */
     TestLink report(long... epochs) {
-        var report = Report.newBuilder().setBootId(bootId).setClockMs(UNIT_ORIGIN_MILLIS + bench.time.nowMillis());
+        var report = Report.newBuilder();
         Arrays.stream(epochs)
                 .forEach(epoch -> report.addRecords(DeliveryRecord.newBuilder().setEpoch(epoch)));
+        return send(report);
+    }
+
+    void reportApplied(long epoch, int revision) {
+        send(Report.newBuilder().setEpoch(epoch).setRevision(revision));
+    }
+
+    private TestLink send(Report.Builder report) {
+        report.setBootId(bootId).setClockMs(UNIT_ORIGIN_MILLIS + bench.time.nowMillis());
         node.replica.reports(
                 this, Reports.newBuilder().addReports(report).build().toByteString(), node.nowMillis());
         return this;

@@ -12,8 +12,8 @@ import tidewell.protocol.ReplicatedLog;
 /** Raft, reduced to its delays: an entry takes a sync and a round trip to commit, and a lost leader an election. */
 final class IdealLog {
     private static final int LONGEST_SYNC_MILLIS = 30;
-    private static final int SHORTEST_ELECTION_MILLIS = 600;
-    private static final int LONGEST_ELECTION_MILLIS = 950;
+    private static final int SHORTEST_ELECTION_MILLIS = 200;
+    private static final int LONGEST_ELECTION_MILLIS = 420;
     private static final long NEVER = Long.MAX_VALUE;
 
     private static final class Stored {

@@ -1,5 +1,6 @@
 package tidewell.lab;
 
+import java.util.BitSet;
 import java.util.function.Supplier;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
@@ -28,6 +29,7 @@ final class Trial implements History {
     private final PoolSettings settings;
     private final VirtualTime time = new VirtualTime(1_800_000_000_000_000L);
     private final long startMillis;
+    private final BitSet answered = new BitSet();
     private final Recording recording;
     private final Cluster cluster;
     private final Sockets sockets;
@@ -87,22 +89,20 @@ final class Trial implements History {
         time.execute(() -> fleet.receive(settings.getName(), message, nowMillis() * 1000));
     }
 
-    /** The operator tries again until the next target is due. */
+    /** The operator tries again, without waiting for an answer, until one is "accepted" or the next target is due. */
     private void offer(int target) {
         long ageMillis = nowMillis() - pool.dueMillis(target);
-        if (ageMillis >= settings.getPeriodMs()) {
+        if (ageMillis >= settings.getPeriodMs() || answered.get(target)) {
             return;
         }
-        Runnable retry = () -> time.schedule(() -> offer(target), RETRY_MILLIS);
+        time.schedule(() -> offer(target), RETRY_MILLIS);
         if (coordinator().isRunning()) {
             long watts = Math.round(pool.targets().get(target).kw() * 1000);
             coordinator().replica.offer(new Offer(target + 1, watts, ageMillis), answer -> {
-                if (!(answer instanceof Answer.Accepted)) {
-                    retry.run();
+                if (answer instanceof Answer.Accepted) {
+                    answered.set(target);
                 }
             });
-        } else {
-            retry.run();
         }
     }
 

@@ -104,6 +104,7 @@ public final class UnitLink {
         offsetSeconds = offset;
         reportSeconds = madeSeconds;
         heardSeconds = atSeconds;
+        delays.reportCame(ageSeconds());
         closed = false;
         if (wasAway) {
             startProbation();
