@@ -12,6 +12,9 @@ import tidewell.planner.estimate.TrackedUnit;
 
 /** Names the worst trouble of each unit that has one, and lists those units. */
 final class Diagnosis {
+    /** A meter that reads less high than this is within the error of the meters in homes. */
+    private static final double NAMED_GAIN = 1.04;
+
     private final Map<Trouble, List<TrackedUnit>> byTrouble = new EnumMap<>(Trouble.class);
     private final double listenedSeconds;
 
@@ -48,7 +51,7 @@ final class Diagnosis {
         if (unit.link.isDeaf()) {
             return Trouble.COMMANDS_LOST;
         }
-        if (unit.metersHigh()) {
+        if (unit.response.leastGain() > NAMED_GAIN) {
             return Trouble.METER_HIGH;
         }
         return unit.charge.isStuck() ? Trouble.CHARGE_STALE : null;

@@ -34,7 +34,7 @@ final class PredictivePlanner implements Planner {
     private static final double LONGEST_STALL_SECONDS = 0.7;
 
     /** A proof reads every unit, and good news can wait this long for the next. */
-    private static final double OUTLOOK_PROOF_SECONDS = 0.65;
+    private static final double OUTLOOK_PROOF_SECONDS = 0.85;
 
     /** An outlook before the last call may rest on a survey this old. */
     private static final double OUTLOOK_SURVEY_SECONDS = 0.55;

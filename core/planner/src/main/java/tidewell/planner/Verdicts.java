@@ -92,6 +92,11 @@ public final class Verdicts {
         if (toGo * gapWatts > target.bandWatts) {
             return new Outlook.Shortfall(Math.round(gapWatts), "the units will not get there by the deadline");
         }
+        // The forecast of a last step into the band is no more to be trusted than those that went before.
+        double nowGapWatts = target.watts - sums.forecastWatts().getFirst();
+        if (toGo * nowGapWatts > target.bandWatts && toGo * gapWatts > target.bandWatts / 2) {
+            return new Outlook.Shortfall(Math.round(nowGapWatts), "the meters show that the units have not got there");
+        }
         double doubtWatts = belowWatts > aboveWatts ? belowWatts : -aboveWatts;
         return new Outlook.Unconfirmed(
                 Math.round(Double.isFinite(doubtWatts) ? doubtWatts : target.watts),

@@ -25,6 +25,9 @@ public final class Delivery {
     /** Ringing dies away in about so many times the unit's lag. */
     private static final double RINGING_LAGS = 3;
 
+    /** No response is so slow that nothing happens for this long. A slow one could otherwise explain any failure. */
+    private static final double LONGEST_STILL_SECONDS = 3.5;
+
     private final TrackedUnit unit;
 
     // At the anchor: the best guess, and the bounds that the meter can vouch for.
@@ -38,6 +41,10 @@ public final class Delivery {
 
     /** The largest recent move, fading as ringing would. */
     private float swingWatts;
+
+    // Since when, and where, it has stood short of its goal.
+    private double stillSeconds = Double.POSITIVE_INFINITY;
+    private float stillWatts;
 
     private float steadySeconds;
     private float surpriseWatts;
@@ -93,6 +100,7 @@ public final class Delivery {
             double fromSeconds = seconds;
             steadySeconds = setpointWatts == 0 ? 0 : steadySeconds + (float) (atSeconds - fromSeconds);
             fadeSwing(atSeconds - fromSeconds);
+            stillSeconds = Double.POSITIVE_INFINITY;
             seconds = atSeconds;
             believe(setpointWatts == 0 ? 0 : reading);
             surpriseWatts = lostWatts = 0;
@@ -142,8 +150,10 @@ public final class Delivery {
     }
 
     private void fadeSwing(double seconds) {
-        swingWatts *= (float)
-                Decay.after(seconds / (RINGING_LAGS * (unit.response.deadSeconds() + unit.response.tauSeconds())));
+        swingWatts *= swingWatts < 1
+                ? 0
+                : (float) Decay.after(
+                        seconds / (RINGING_LAGS * (unit.response.deadSeconds() + unit.response.tauSeconds())));
     }
 
     /** Leaves the trajectory followed to its end. */
@@ -178,6 +188,9 @@ public final class Delivery {
         int step = trajectory.schedule.stepAt(seconds - response.deadSeconds());
         double goalWatts = trajectory.goalWatts(step, response.gain());
         int sign = goalWatts > 0 ? 1 : -1;
+        if (unit.register.isSpanAssumed()) {
+            weighSpan(reading, trajectory);
+        }
         surpriseWatts = (float) (reading - expected.watts());
         surpriseVariance = (float) Math.pow(expected.deviationWatts(), 2);
         if (stalled) {
@@ -186,11 +199,14 @@ public final class Delivery {
         }
         // A unit that is still at its ceiling needs no benefit of the doubt.
         boolean capped = sign * goalWatts >= unit.meter.shownWatts(sign);
-        double doubtWatts = NOISE_DEVIATIONS * noiseWatts + (capped ? 0 : SWING_SHARE * swingWatts);
+        double doubtWatts =
+                NOISE_DEVIATIONS * noiseWatts + unit.register.stepWatts() + (capped ? 0 : SWING_SHARE * swingWatts);
+        boolean below = unit.meter.looksShort(reading, expected.watts(), goalWatts)
+                && response.leastWatts(trajectory, sign) - sign * reading > doubtWatts;
+        boolean still = standsStill(reading, goalWatts);
         if (!freed
                 && sign * trajectory.schedule.watts(step) > 0
-                && (capped ? surpriseWatts * sign < -doubtWatts : unit.meter.looksShort(reading, expected, goalWatts))
-                && response.leastWatts(trajectory, sign) - sign * reading > doubtWatts) {
+                && (below || (still && seconds > stillSeconds + LONGEST_STILL_SECONDS))) {
             unit.meter.fellShort(sign, reading, unit.link.reportSeconds());
             lostWatts = Meter.mayCountKilowatts(reading, expected.watts()) ? 0 : -surpriseWatts;
             believe(reading);
@@ -198,8 +214,8 @@ public final class Delivery {
             allow(expected.watts());
             return 0;
         }
-        // A reading at a ceiling, or just through one, shows the ceiling and not the response.
-        if (!freed && !capped) {
+        // A reading under a ceiling, or just through one, may show the ceiling and not the response.
+        if (!freed && !unit.meter.hasCeiling(sign) && !(still && seconds > stillSeconds + LONGEST_STILL_SECONDS / 3)) {
             response.learn(expected, reading);
         }
         boolean atRest = Math.abs(expected.watts()) < noiseWatts && trajectory.schedule.watts(step) == 0;
@@ -216,6 +232,35 @@ public final class Delivery {
         // What was off in the middle of the span has partly settled by its end.
         believe(trajectory.endWatts() + offWatts * response.tauSeconds() / (response.tauSeconds() + spanSeconds / 2));
         return offWatts;
+    }
+
+    /** No mean of even an instant response shows nearly the whole of a move that came late in its span. */
+    private void weighSpan(int reading, Trajectory trajectory) {
+        double meanWatts = unit.response.followAtOnce(trajectory);
+        double leftWatts = trajectory.endWatts() - meanWatts;
+        double movedWatts = trajectory.endWatts() - trajectory.startWatts();
+        boolean telling = Math.abs(movedWatts) > 3 * NOISE_DEVIATIONS * unit.response.noiseWatts()
+                && Math.abs(trajectory.turnedWatts(0)) < 1;
+        if (telling && leftWatts / movedWatts > 0.4) {
+            unit.kind.cameSooner(Math.abs(reading - trajectory.endWatts()) < Math.abs(movedWatts) / 10);
+        }
+    }
+
+    /** Whether the unit is well short of its goal, and no nearer than when that was first seen. */
+    private boolean standsStill(int reading, double goalWatts) {
+        double nearWatts = NOISE_DEVIATIONS * unit.response.noiseWatts() + unit.register.stepWatts();
+        double sign = Math.signum(goalWatts);
+        if (sign * (goalWatts - reading) < 3 * nearWatts
+                || unit.stalls.untilSeconds() > seconds - LONGEST_STILL_SECONDS) {
+            stillSeconds = Double.POSITIVE_INFINITY;
+            return false;
+        }
+        if (stillSeconds > seconds || Math.abs(reading - stillWatts) > nearWatts) {
+            stillSeconds = seconds;
+            stillWatts = reading;
+            return false;
+        }
+        return true;
     }
 
     private boolean isPlausible(Report report) {

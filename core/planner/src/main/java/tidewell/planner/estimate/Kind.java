@@ -13,16 +13,21 @@ public final class Kind {
     private static final int COMMERCIAL_WATTS = 25_000;
     private static final int LAG_CLASS_MILLIS = 600;
     private static final int MOST_SPARE_RETESTS = 32;
+    private static final double TELLING_SOONER_SHARE = 0.12;
     private static final double SMOOTHING = 0.02;
 
     /** Its place among the maker's kinds. */
     public final int number;
 
     final ResponsePrior response = new ResponsePrior();
-    final Threshold minWatts = new Threshold(Stalls.MOST_MIN_WATTS, Stalls::likelyMinWatts);
-    final Threshold restSeconds = new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds);
-    final Threshold wakeSeconds = new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds);
+    final Threshold minWatts = new Threshold(Stalls.MOST_MIN_WATTS, Stalls::likelyMinWatts, this::stallsChanged);
+    final Threshold restSeconds =
+            new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds, this::stallsChanged);
+    final Threshold wakeSeconds =
+            new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds, this::stallsChanged);
 
+    private int stallsVersion;
+    private double soonerShare;
     private int spareRetests;
     private double spanSeconds;
     private double roundingVariance;
@@ -48,6 +53,15 @@ public final class Kind {
         return spanSeconds;
     }
 
+    private void stallsChanged() {
+        stallsVersion++;
+    }
+
+    /** It changes whenever one of the thresholds does. */
+    int stallsVersion() {
+        return stallsVersion;
+    }
+
     /** A unit has passed its ceiling in a retest. Whatever held it back may have let go of others too. */
     void retestPassed() {
         spareRetests = Math.min(spareRetests + 2, MOST_SPARE_RETESTS);
@@ -58,6 +72,16 @@ public final class Kind {
         boolean spare = spareRetests > 0;
         spareRetests -= spare ? 1 : 0;
         return spare;
+    }
+
+    /** A reading on the move, from a register that was assumed to average, came sooner than any mean could or not. */
+    void cameSooner(boolean sooner) {
+        soonerShare += SMOOTHING * ((sooner ? 1 : 0) - soonerShare);
+    }
+
+    /** Whether its undated registers hold an instant's value, and not a mean. */
+    boolean holdsSamples() {
+        return soonerShare > TELLING_SOONER_SHARE;
     }
 
     /** How much its dead time differs from one command to the next. */

@@ -8,7 +8,6 @@ public final class Meter {
     /** Differences below this share of nameplate are never held against a unit. */
     static final double SLACK = 0.015;
 
-    private static final double SHORT_DEVIATIONS = 4.5;
     private static final double WILD_SHARE = 0.1;
     private static final double FIRST_RETEST_SECONDS = 8;
     private static final double LONGEST_RETEST_SECONDS = 32;
@@ -110,14 +109,10 @@ public final class Meter {
         return true;
     }
 
-    /** Whether the reading is further from its goal than the doubt in its prediction explains. */
-    boolean looksShort(double watts, Response.Prediction expected, double goalWatts) {
+    /** Whether the reading is further from both its prediction and its goal than is ever held against a unit. */
+    boolean looksShort(double watts, double expectedWatts, double goalWatts) {
         int sign = goalWatts > 0 ? 1 : -1;
-        double slackWatts = SLACK * nameplateWatts;
-        return sign * (goalWatts - watts) > slackWatts
-                && sign * expected.watts() > slackWatts
-                && sign * (expected.watts() - watts)
-                        > Math.max(slackWatts, SHORT_DEVIATIONS * expected.deviationWatts());
+        return Math.min(sign * goalWatts, sign * expectedWatts) - Math.max(0, sign * watts) > SLACK * nameplateWatts;
     }
 
     /** A battery that has stopped reads noise around zero, and only by chance a thousandth of what was expected. */
@@ -153,6 +148,10 @@ public final class Meter {
     /** The same, and what a retest may ask beyond it. */
     double ceilingWatts(int sign) {
         return shownWatts(sign) + retestWatts;
+    }
+
+    boolean hasCeiling(int sign) {
+        return shownWatts(sign) < NO_CEILING;
     }
 
     public boolean hasCeiling() {

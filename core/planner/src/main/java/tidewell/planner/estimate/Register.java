@@ -43,8 +43,8 @@ final class Register {
     private static final double LONGEST_REFRESH_SECONDS = 10;
     private static final double FIRST_REFRESH_SECONDS = 3;
 
-    /** An undated register may hold a sample or a mean. Half the span is the least wrong. */
-    private static final double UNDATED_SPAN_SHARE = 0.5;
+    /** A meter with a lag is a register. If its refreshes cannot be seen between reports, this is the commonest. */
+    private static final double USUAL_REFRESH_SECONDS = 1;
 
     /** A meter's steps are no larger than this many times the usual noise, which is 6% of nameplate. */
     private static final int COARSEST_NOISES = 20;
@@ -57,6 +57,7 @@ final class Register {
 
     private int watts;
     private int changes;
+    private boolean dated;
 
     /** The greatest common divisor of its changes. */
     private int stepWatts;
@@ -87,7 +88,19 @@ final class Register {
             usedSeconds = atSeconds;
             return News.MISSING;
         }
-        boolean dated = report.hasMeterAgeMs();
+        dated = report.hasMeterAgeMs();
+        if (!dated
+                && spanSeconds == 0
+                && report.getDeliveredW() != watts
+                && showsNoise()
+                && !isSlowerThan(link.periodSeconds())
+                && atSeconds < changedSeconds + 1.5 * link.periodSeconds()) {
+            // The short way for a meter that is always current.
+            watts = report.getDeliveredW();
+            refreshSeconds = (float) link.periodSeconds();
+            usedSeconds = changedSeconds = atSeconds;
+            return News.FRESH;
+        }
         double ageSeconds = Integer.toUnsignedLong(report.getMeterAgeMs()) * 1e-3;
         boolean changed = report.getDeliveredW() != watts
                 || changes == 0
@@ -98,7 +111,7 @@ final class Register {
         if (dated) {
             takeSpan(report, kind);
         } else if (changed) {
-            learnRefresh(atSeconds - changedSeconds, link.periodSeconds());
+            learnRefresh(atSeconds - changedSeconds, link.periodSeconds(), kind);
         }
         watchForLife(report, atSeconds);
         if (changed) {
@@ -114,7 +127,7 @@ final class Register {
         if (!changed && telling && showsNoise()) {
             return atSeconds > changedSeconds + LATE_BEATS * beatSeconds ? News.LATE : News.NONE;
         }
-        double shownSeconds = shownSeconds(atSeconds, dated, link.periodSeconds());
+        double shownSeconds = shownSeconds(atSeconds, link.periodSeconds());
         if (!changed && shownSeconds < usedSeconds + Math.max(LOOK_SECONDS, refreshSeconds / 2)) {
             return News.NONE;
         }
@@ -153,7 +166,7 @@ final class Register {
     }
 
     /** A meter without noise may skip any number of refreshes, so only its shortest gaps tell. */
-    private void learnRefresh(double gapSeconds, double periodSeconds) {
+    private void learnRefresh(double gapSeconds, double periodSeconds, Kind kind) {
         if (showsNoise()) {
             double nearSeconds = Math.clamp(gapSeconds, refreshSeconds / 2, 2 * refreshSeconds);
             refreshSeconds = (float) Math.min(0.75 * refreshSeconds + 0.25 * nearSeconds, LONGEST_REFRESH_SECONDS);
@@ -161,7 +174,12 @@ final class Register {
             // The first gap began at the first report, and not at a change.
             refreshSeconds = (float) Math.clamp(gapSeconds, LOOK_SECONDS, refreshSeconds);
         }
-        spanSeconds = changes > 2 && isSlowerThan(periodSeconds) ? (float) (UNDATED_SPAN_SHARE * refreshSeconds) : 0;
+        if (changes > 2 && isSlowerThan(periodSeconds)) {
+            spanSeconds = kind.holdsSamples() ? 0 : refreshSeconds;
+        } else {
+            spanSeconds =
+                    lagSeconds > 0 && periodSeconds > USUAL_REFRESH_SECONDS / 1.6 ? (float) USUAL_REFRESH_SECONDS : 0;
+        }
     }
 
     private boolean isSlowerThan(double periodSeconds) {
@@ -192,9 +210,9 @@ final class Register {
     }
 
     /** When the register was last refreshed. */
-    private double shownSeconds(double atSeconds, boolean dated, double periodSeconds) {
+    private double shownSeconds(double atSeconds, double periodSeconds) {
         if (dated ? refreshSeconds == 0 : changes > 2 && !isSlowerThan(periodSeconds)) {
-            return atSeconds;
+            return atSeconds - spanSeconds / 2;
         }
         double waitedSeconds = dated ? LOOK_SECONDS / 2 : changes > 2 ? periodSeconds / 2 : 0;
         double refreshes = Math.floor((atSeconds - changedSeconds - LOOK_SECONDS) / refreshSeconds);
@@ -209,6 +227,11 @@ final class Register {
     /** The length of that time. */
     double spanSeconds() {
         return spanSeconds;
+    }
+
+    /** Whether it is only assumed to show means, since its agent does not say. */
+    boolean isSpanAssumed() {
+        return !dated && spanSeconds > 0;
     }
 
     /** Whether its readings are older than the reports that bring them. */

@@ -13,6 +13,8 @@ public final class Response {
     static final double MOST_GAIN = 1.3;
     private static final double LEAST_GAIN = 0.3;
 
+    private static final double SHORTEST_TAU_SECONDS = 0.05;
+
     private static final int DEAD = 0;
     private static final int LOG_TAU = 1;
     private static final int LOG_RAMP = 2;
@@ -33,6 +35,14 @@ public final class Response {
     /** A unit is not held to fall short while a response this many deviations slower would explain its reading. */
     private static final double SLOW_DEVIATIONS = 2.75;
 
+    /** A lesson costs nine predictions, so a unit that is timed as well as this takes one from only some readings. */
+    private static final double WELL_TIMED_SECONDS = 0.12;
+
+    private static final int READINGS_PER_LESSON = 4;
+
+    /** About the share of a move by which the prediction of such a unit is off. */
+    private static final double UNTAUGHT_ERROR = 0.05;
+
     private final Kind kind;
     private final float nameplateWatts;
     private final float[] covariance = new float[TERMS * TERMS];
@@ -41,6 +51,7 @@ public final class Response {
     private float tauSeconds = 0.35f;
     private float rampWattsPerSecond;
     private float gain = 0.99f;
+    private byte movingReadings;
 
     // These follow from the rest, and are kept because a steady unit's reports read them far more often than they
     // change.
@@ -55,6 +66,7 @@ public final class Response {
         private final double[] pull = new double[TERMS];
         private boolean moving;
         private boolean timed;
+        private boolean teaches;
         private double variance;
         private double watts;
 
@@ -105,6 +117,11 @@ public final class Response {
         return followOff(trajectory, SLOW_DEVIATIONS);
     }
 
+    /** The same, if power followed each setpoint at once. */
+    double followAtOnce(Trajectory trajectory) {
+        return trajectory.follow(0, SHORTEST_TAU_SECONDS, Float.MAX_VALUE, gain);
+    }
+
     /** The least in the direction of the sign, whether it proves slow on the way up or quick on the way down. */
     double leastWatts(Trajectory trajectory, int sign) {
         return Math.min(sign * followOff(trajectory, -SLOW_DEVIATIONS), sign * followSlowly(trajectory));
@@ -150,7 +167,7 @@ public final class Response {
 
     private void move(double dead, double logTau, double logRamp) {
         deadSeconds = (float) Math.clamp(deadSeconds + dead, 0, 4);
-        tauSeconds = (float) Math.clamp(tauSeconds * Math.exp(logTau), 0.05, 8);
+        tauSeconds = (float) Math.clamp(tauSeconds * Math.exp(logTau), SHORTEST_TAU_SECONDS, 8);
         rampWattsPerSecond =
                 (float) Math.clamp(rampWattsPerSecond * Math.exp(logRamp), 0.02 * nameplateWatts, 6 * nameplateWatts);
     }
@@ -162,6 +179,7 @@ public final class Response {
 
     /** Slopes are secants over one deviation either way, since a tangent is flat wherever the guess has settled. */
     void predict(Trajectory trajectory, double swingWatts, Prediction out) {
+        followKind();
         out.watts = follow(trajectory);
         double noiseWatts = noiseWatts();
         out.timed = false;
@@ -169,7 +187,11 @@ public final class Response {
         double misfitWatts = swingWatts * kind.response.misfitShare();
         out.variance = 1.5 * noiseWatts * noiseWatts + movedWatts * movedWatts + misfitWatts * misfitWatts;
         out.moving = trajectory.moves(deadSeconds, deadDoubtSeconds, gain, TELLING_MOVE * nameplateWatts);
-        if (out.moving) {
+        out.teaches =
+                !out.moving || deadDoubtSeconds > WELL_TIMED_SECONDS || ++movingReadings % READINGS_PER_LESSON == 0;
+        if (!out.teaches) {
+            out.variance += Math.pow(UNTAUGHT_ERROR * swingWatts, 2);
+        } else if (out.moving) {
             weighAllTerms(trajectory, out);
         } else {
             weighGain(trajectory, out);
@@ -215,6 +237,9 @@ public final class Response {
     }
 
     void learn(Prediction prediction, double meteredWatts) {
+        if (!prediction.teaches) {
+            return;
+        }
         double errorWatts = meteredWatts - prediction.watts;
         double variance = Math.max(prediction.variance, errorWatts * errorWatts * (1 / (SURPRISE * SURPRISE)));
         double[] pull = prediction.pull;
@@ -336,7 +361,7 @@ public final class Response {
     }
 
     /** The gain is hardly less than this. */
-    double leastGain() {
+    public double leastGain() {
         return leastGain;
     }
 

@@ -22,9 +22,10 @@ final class ResponsePrior {
     /** Readings cannot tell the two apart, so one figure is learned for both. */
     private static final double MISFIT_PER_JITTER_SECOND = 0.3;
 
+    private static final double MOST_MISFIT_SHARE = 0.25;
     private static final double JITTER_LEARNING = 0.015;
     private static final double LEAST_JITTER_SECONDS = 0.01;
-    private static final double MOST_JITTER_SECONDS = 0.6;
+    private static final double MOST_JITTER_SECONDS = 1.5;
 
     private final double[] covariance = new double[TERMS * TERMS];
     private final double[] unpublished = new double[TERMS];
@@ -119,7 +120,7 @@ final class ResponsePrior {
 
     /** The share of a move by which power is off any first-order response, as it is when an inverter rings. */
     double misfitShare() {
-        return MISFIT_PER_JITTER_SECOND * jitterSeconds;
+        return Math.min(MOST_MISFIT_SHARE, MISFIT_PER_JITTER_SECOND * jitterSeconds);
     }
 
     /** How much the dead time differs from one command to the next, as it does with an inverter's cycle. */

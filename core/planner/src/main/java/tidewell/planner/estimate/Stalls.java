@@ -5,7 +5,7 @@ package tidewell.planner.estimate;
  * of sign, and under its minimum power. Nobody states these, so they are learned from the readings that show a stall.
  */
 final class Stalls {
-    /** A unit that stays at zero beyond these is not following. */
+    /** A unit that stays at zero beyond these is not following, and shows nothing of its hardware. */
     static final double MOST_MIN_WATTS = 1_200;
 
     static final double LONGEST_PAUSE_SECONDS = 40;
@@ -14,6 +14,9 @@ final class Stalls {
     private static final double SLEEP_SECONDS = 60;
 
     private static final double IDLE_WATTS = 20;
+
+    /** A shorter stall is put down to a slow unit. */
+    private static final double UNANSWERED_SECONDS = 3;
 
     /** A meter shows a start about this much after it. */
     private static final double SHOWS_SECONDS = 0.3;
@@ -28,9 +31,15 @@ final class Stalls {
         REVERSING
     }
 
-    private final Threshold.Bounds minWatts;
-    private final Threshold.Bounds restSeconds;
-    private final Threshold.Bounds wakeSeconds;
+    private final Threshold.Bounds minimum;
+    private final Threshold.Bounds rest;
+    private final Threshold.Bounds wake;
+
+    // Their values, which every report needs, and the version of the kind's that they rest on.
+    private float minWatts;
+    private float restSeconds;
+    private float wakeSeconds;
+    private int version;
 
     private Pause pause = Pause.NONE;
 
@@ -43,13 +52,14 @@ final class Stalls {
     private int heading;
 
     private int side;
+    private boolean hasMoved;
     private double zeroSeconds;
     private double busySeconds = Double.NEGATIVE_INFINITY;
 
     Stalls(Kind kind) {
-        minWatts = kind.minWatts.new Bounds();
-        restSeconds = kind.restSeconds.new Bounds();
-        wakeSeconds = kind.wakeSeconds.new Bounds();
+        minimum = kind.minWatts.new Bounds();
+        rest = kind.restSeconds.new Bounds();
+        wake = kind.wakeSeconds.new Bounds();
     }
 
     /** A guess at a minimum that is known only to be above this. */
@@ -60,6 +70,19 @@ final class Stalls {
     /** The same for a pause. The news of it may be 8 s old, and a plan looks 4 s ahead. */
     static double likelyPauseSeconds(double leastSeconds) {
         return leastSeconds + Math.min(12, 1 + 4 * leastSeconds);
+    }
+
+    void followKind(Kind kind) {
+        if (version != kind.stallsVersion()) {
+            version = kind.stallsVersion();
+            takeValues();
+        }
+    }
+
+    private void takeValues() {
+        minWatts = (float) Math.min(minimum.value(), MOST_MIN_WATTS);
+        restSeconds = (float) rest.value();
+        wakeSeconds = (float) wake.value();
     }
 
     /** From a time on the unit is asked for this total power, and it will then have about that. */
@@ -91,9 +114,9 @@ final class Stalls {
         overSeconds = Double.POSITIVE_INFINITY;
     }
 
-    /** The unit is believed to have had this total power, give or take some. */
-    void had(double totalWatts, double doubtWatts, double atSeconds) {
-        if (Math.abs(totalWatts) >= IDLE_WATTS + doubtWatts) {
+    /** The unit is believed to have had this total power. */
+    void had(double totalWatts, double atSeconds) {
+        if (Math.abs(totalWatts) >= IDLE_WATTS) {
             busySeconds = atSeconds;
         }
     }
@@ -103,7 +126,7 @@ final class Stalls {
     }
 
     private Threshold.Bounds length() {
-        return pause == Pause.WAKING ? wakeSeconds : restSeconds;
+        return pause == Pause.WAKING ? wake : rest;
     }
 
     /** When the newest pause ends, on the schedule. */
@@ -111,7 +134,8 @@ final class Stalls {
         if (pause == Pause.NONE) {
             return Double.NEGATIVE_INFINITY;
         }
-        double untilSeconds = Math.min(overSeconds, originSeconds + Math.min(length().value(), LONGEST_PAUSE_SECONDS));
+        double untilSeconds =
+                Math.min(overSeconds, originSeconds + (pause == Pause.WAKING ? wakeSeconds : restSeconds));
         return untilSeconds > fromSeconds ? untilSeconds : Double.NEGATIVE_INFINITY;
     }
 
@@ -139,6 +163,7 @@ final class Stalls {
         double setpointWatts = trajectory.schedule.watts(step);
         double askedWatts = Math.abs(baselineWatts + response.gain() * setpointWatts);
         double nearWatts = 3 * response.noiseWatts();
+        hasMoved |= setpointWatts != 0 && Math.min(Math.abs(watts), Math.abs(watts + baselineWatts)) > 2 * nearWatts;
         boolean stalled = false;
         boolean mayRest = pause == Pause.REVERSING && onScheduleSeconds < originSeconds + UNSEEN_REST_SECONDS;
         if (setpointWatts != 0 && !mayRest && askedWatts < MOST_MIN_WATTS && askedWatts > 2 * nearWatts) {
@@ -158,7 +183,8 @@ final class Stalls {
         if (totalWatts > nearWatts) {
             if (Math.abs(totalWatts - askedWatts) < nearWatts
                     && Math.abs(watts - trajectory.startWatts()) < nearWatts) {
-                minWatts.isBelow(askedWatts);
+                minimum.isBelow(askedWatts);
+                takeValues();
             }
             return false;
         }
@@ -167,11 +193,12 @@ final class Stalls {
                 && Math.abs(Math.abs(trajectory.startWatts() + baselineWatts) - askedWatts) < askedWatts / 2;
         trajectory.minimum(baselineWatts, 0);
         boolean stalled = !fell
-                && !minWatts.rulesOut(askedWatts)
+                && !minimum.rulesOut(askedWatts)
                 && Math.abs(response.followSlowly(trajectory) + baselineWatts) > 2 * nearWatts
                 && Math.abs(response.follow(trajectory) + baselineWatts) > 2 * nearWatts;
         if (stalled) {
-            minWatts.isAbove(askedWatts);
+            minimum.isAbove(askedWatts);
+            takeValues();
         }
         trajectory.minimum(baselineWatts, minWatts());
         return stalled;
@@ -180,15 +207,16 @@ final class Stalls {
     private boolean readPause(
             Trajectory trajectory, Response response, double baselineWatts, double watts, double onScheduleSeconds) {
         double pausedSeconds = onScheduleSeconds - originSeconds - SHOWS_SECONDS;
-        if (onScheduleSeconds > overSeconds || pausedSeconds > LONGEST_PAUSE_SECONDS) {
+        if (onScheduleSeconds > overSeconds) {
             pause = onScheduleSeconds > untilSeconds() + SHOWS_SECONDS ? Pause.NONE : pause;
             return false;
         }
         trajectory.pause(fromSeconds, Double.POSITIVE_INFINITY);
         double pausedWatts = response.follow(trajectory);
         double nearWatts = 3 * response.noiseWatts() + Math.abs(pausedWatts + baselineWatts) / 4;
-        if (side * (watts - pausedWatts) > nearWatts && side * (watts + baselineWatts) > nearWatts) {
-            length().isBelow(pausedSeconds);
+        if (side * (watts - pausedWatts) > nearWatts && side * (watts + baselineWatts) > 1.5 * nearWatts) {
+            length().isBelow(pausedSeconds > LONGEST_PAUSE_SECONDS ? 0 : pausedSeconds);
+            takeValues();
             overSeconds = onScheduleSeconds;
             return false;
         }
@@ -200,6 +228,7 @@ final class Stalls {
         boolean stalled = side * (response.followSlowly(trajectory) - pausedWatts) > 2 * nearWatts;
         if (stalled) {
             length().isAbove(pausedSeconds);
+            takeValues();
         }
         return stalled
                 || pause == Pause.WAKING
@@ -207,23 +236,23 @@ final class Stalls {
     }
 
     double minWatts() {
-        return Math.min(minWatts.value(), MOST_MIN_WATTS);
+        return minWatts;
     }
 
     double restSeconds() {
-        return restSeconds.value();
+        return restSeconds;
     }
 
     /** How much later than usual a command that is applied at this time takes effect. */
     double delaySeconds(double atSeconds) {
         double untilSeconds = untilSeconds();
-        return untilSeconds > atSeconds ? untilSeconds - atSeconds : isAsleep(atSeconds) ? wakeSeconds.value() : 0;
+        return untilSeconds > atSeconds ? untilSeconds - atSeconds : isAsleep(atSeconds) ? wakeSeconds : 0;
     }
 
-    /** For how long it has been asked in vain, if it has never been seen to get going from such a stall. */
-    double unansweredSeconds() {
-        return Math.max(
-                wakeSeconds.isBounded() ? 0 : wakeSeconds.least(), restSeconds.isBounded() ? 0 : restSeconds.least());
+    /** It has been asked in vain, and neither it nor its kind has been seen to get going from such a stall. */
+    boolean isUnanswered() {
+        return Math.max(wake.unexplained(), rest.unexplained()) > UNANSWERED_SECONDS
+                || (minimum.unexplained() > 0 && !hasMoved);
     }
 
     double touch() {

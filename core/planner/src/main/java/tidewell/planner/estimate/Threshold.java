@@ -13,14 +13,16 @@ final class Threshold {
     private static final int QUORUM = 3;
 
     private final double binSize;
+    private final Runnable changed;
     private final DoubleUnaryOperator reach;
     private final int[] above = new int[BINS];
     private final int[] below = new int[BINS];
     private double value;
-    private boolean outdated;
+    private boolean bounded;
 
     /** With only a bound from below, the value is taken to be {@code reach} of that. */
-    Threshold(double most, DoubleUnaryOperator reach) {
+    Threshold(double most, DoubleUnaryOperator reach, Runnable changed) {
+        this.changed = changed;
         this.reach = reach;
         binSize = most / (BINS - 1);
     }
@@ -49,7 +51,9 @@ final class Threshold {
             least = (float) newLeast;
             most = (float) newMost;
             vote(1);
-            outdated |= aboveBin != bin(least) || belowBin != bin(most);
+            if (aboveBin != bin(least) || belowBin != bin(most)) {
+                count();
+            }
         }
 
         private void vote(int votes) {
@@ -59,20 +63,21 @@ final class Threshold {
 
         /** The kind's value, unless this unit has shown otherwise. */
         double value() {
-            double common = Threshold.this.value();
+            double common = value;
             return common >= least && common <= most ? common : between(least, most);
         }
 
         /** Whether neither the unit nor its kind can have a value as high as this. */
         boolean rulesOut(double bound) {
-            return most < bound && Threshold.this.value() < bound;
+            return most < bound && value < bound;
         }
 
-        double least() {
-            return least;
+        /** The bound from below, if nothing that this unit or its kind has shown explains it. Otherwise 0. */
+        double unexplained() {
+            return isBounded() || (least <= value && bounded) ? 0 : least;
         }
 
-        boolean isBounded() {
+        private boolean isBounded() {
             return most < Float.POSITIVE_INFINITY;
         }
     }
@@ -85,25 +90,26 @@ final class Threshold {
         return least == 0 ? 0 : Math.min((least + most) / 2, reach.applyAsDouble(least));
     }
 
-    private double value() {
-        if (outdated) {
-            outdated = false;
-            int best = 0;
-            int gained = 0;
-            int mostGained = QUORUM - 1;
-            for (int bin = 0; bin < BINS; bin++) {
-                gained += above[bin] - below[bin];
-                if (gained > mostGained) {
-                    mostGained = gained;
-                    best = bin + 1;
-                }
+    private void count() {
+        int best = 0;
+        int gained = 0;
+        int mostGained = QUORUM - 1;
+        for (int bin = 0; bin < BINS; bin++) {
+            gained += above[bin] - below[bin];
+            if (gained > mostGained) {
+                mostGained = gained;
+                best = bin + 1;
             }
-            int next = best;
-            while (next < BINS && below[next] == 0) {
-                next++;
-            }
-            value = between(best * binSize, next < BINS ? next * binSize : Double.POSITIVE_INFINITY);
         }
-        return value;
+        int next = best;
+        while (next < BINS && below[next] == 0) {
+            next++;
+        }
+        bounded = next < BINS;
+        double counted = between(best * binSize, bounded ? next * binSize : Double.POSITIVE_INFINITY);
+        if (counted != value) {
+            value = counted;
+            changed.run();
+        }
     }
 }

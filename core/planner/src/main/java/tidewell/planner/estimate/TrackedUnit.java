@@ -12,8 +12,7 @@ public final class TrackedUnit {
     /** No data sheet makes a meter later than this. */
     private static final double LONGEST_LAG_SECONDS = 10;
 
-    /** A unit that has stayed at zero for this long, and was never seen to wake, has shown no power. */
-    private static final double UNANSWERED_SECONDS = 3;
+    private static final int REPORTS_PER_FOLLOWING = 4;
 
     public final int slot;
     public final Maker maker;
@@ -34,6 +33,8 @@ public final class TrackedUnit {
     private boolean withdrawn;
     private Register.News news = Register.News.NONE;
     private float meterError;
+    private byte reports;
+    private boolean shared;
 
     /** Delivery at the newest report, and what a limit that fell with that report took off it. */
     private float watts;
@@ -113,12 +114,17 @@ public final class TrackedUnit {
         if (rebooted) {
             identity.bootChanged(link.bootId(), report.getBootId(), heardSeconds);
         }
+        shared = (shared || rebooted) && identity.isShared(heardSeconds);
         double fromSeconds = link.reportSeconds();
         if (!link.heard(report, heardSeconds)) {
             delivery.broke(link.reportSeconds());
         }
         maker.unitHeard(link);
-        response.followKind();
+        stalls.followKind(kind);
+        // The mean of a kind moves often at first, and following it touches memory that most reports leave alone.
+        if (++reports % REPORTS_PER_FOLLOWING == 0 || link.periodSeconds() > 1) {
+            response.followKind();
+        }
         news = register.read(report, link, kind);
         boolean unbroken = delivery.isUnbroken();
         double readingSeconds = register.readingSeconds();
@@ -166,7 +172,7 @@ public final class TrackedUnit {
             // The next readings are still from before the cut.
             delivery.broke(link.reportSeconds());
         }
-        if (commands.newestWatts(link.reportSeconds()) == 0) {
+        if (report.getSetpointW() == 0 && commands.newestWatts(link.reportSeconds()) == 0) {
             double baselineWatts = charge.baselineWatts();
             stalls.asked(baselineWatts, false, baselineWatts + watts, link.reportSeconds(), response);
         }
@@ -183,10 +189,10 @@ public final class TrackedUnit {
             trajectory.span(watts, fromSeconds, link.reportSeconds());
             watts = (float) response.follow(trajectory);
         }
-        stalls.had(
-                delivery.watts() + charge.baselineWatts(),
-                commands.newestWatts(fromSeconds) == 0 ? 0 : 3 * response.noiseWatts(),
-                fromSeconds);
+        // At rest the baseline is all there is. Otherwise the meter's noise must not pass for a sign of life.
+        double totalWatts = Math.abs(delivery.watts() + charge.baselineWatts());
+        boolean atRest = Math.abs(delivery.watts()) < 5 * response.noiseWatts();
+        stalls.had(atRest ? charge.baselineWatts() : Math.max(0, totalWatts - 3 * response.noiseWatts()), fromSeconds);
         commands.forgetBefore(fromSeconds - response.deadSeconds() - Delivery.MEMORY_SECONDS);
     }
 
@@ -244,7 +250,7 @@ public final class TrackedUnit {
 
     /** It has been asked in vain for a while, which may be a sleep that has not yet been seen to end. */
     public boolean isUnanswered() {
-        return stalls.unansweredSeconds() > UNANSWERED_SECONDS;
+        return stalls.isUnanswered();
     }
 
     public boolean isAnswering(double listenedSeconds) {
@@ -253,10 +259,7 @@ public final class TrackedUnit {
 
     /** It may answer, but is given no load. */
     public boolean isSetAside() {
-        return !isActive()
-                || withdrawn
-                || meter.health() != Meter.Health.SOUND
-                || identity.isShared(link.reportSeconds());
+        return !isActive() || withdrawn || meter.health() != Meter.Health.SOUND || shared;
     }
 
     public boolean isActive() {
@@ -298,6 +301,11 @@ public final class TrackedUnit {
     /** What a limit that fell with the newest report took off delivery. */
     public double cutWatts() {
         return cutWatts;
+    }
+
+    /** Whether it reports an instant reading as often as any unit may. */
+    public boolean isPrompt() {
+        return staleSeconds() < 1.5 * UnitLink.REPORT_PERIOD_SECONDS;
     }
 
     /** How long a change of power takes to show in the reports, at most. */

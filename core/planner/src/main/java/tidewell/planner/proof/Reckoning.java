@@ -118,6 +118,11 @@ final class Reckoning {
         double sinceSeconds = delivery.seconds() - unit.response.deadSeconds();
         double mostWatts = Math.max(delivery.watts(), unit.commands.furthestWatts(1, sinceSeconds));
         double leastWatts = Math.min(delivery.watts(), -unit.commands.furthestWatts(-1, sinceSeconds));
+        if (unit.isPrompt() && delivery.seconds() == link.reportSeconds()) {
+            // Its next reading is so near that it costs little to count it as anything until then.
+            boundFrom(delivery.seconds(), leastWatts, mostWatts);
+            return;
+        }
         double loadWatts = Math.max(mostWatts, -leastWatts);
         boolean steady = unit.isSteady(ticks.newest() * Ticks.SECONDS);
         if (loadWatts == 0 && steady && unit.cutWatts() == 0) {

@@ -60,7 +60,7 @@ class ResponseTest {
         assertThat(lesson(learned)).isEqualTo(known);
         assertThat(pupil)
                 .usingRecursiveComparison()
-                .ignoringFields("kind", "followed", "deadDoubtSeconds")
+                .ignoringFields("kind", "followed", "movingReadings", "deadDoubtSeconds")
                 .isEqualTo(learned);
     }
 
