@@ -91,7 +91,7 @@ public final class ArchiveFigures {
     }
 
     /** The energy in a pool's statement. */
-    record Stated(VirtualPool.Truth delivered, VirtualPool.Truth estimated) {}
+    record Stated(VirtualPool.Truth delivered, VirtualPool.Truth metered) {}
 
     static Stated stated(Chain chain) throws IOException {
         var out = new ByteArrayOutputStream();
@@ -100,7 +100,7 @@ public final class ArchiveFigures {
                 out.toString(UTF_8).lines().map(line -> line.split(",", -1)).toList();
         return new Stated(
                 new VirtualPool.Truth(sum(lines, "delivered_up_kwh"), sum(lines, "delivered_down_kwh")),
-                new VirtualPool.Truth(sum(lines, "estimated_up_kwh"), sum(lines, "estimated_down_kwh")));
+                new VirtualPool.Truth(sum(lines, "metered_up_kwh"), sum(lines, "metered_down_kwh")));
     }
 
     private static double sum(List<String[]> lines, String column) {

@@ -18,29 +18,37 @@ class StatedEnergyTest {
     @TempDir
     Path archive;
 
-    @Test
-    void theMeteredEnergyIsWithinHalfAPercentOfTheTruth() throws IOException {
-        VirtualPool.Truth truth = run("duration_s: 900");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "shape: smooth",
+                "shape: sharp",
+                "hardware: real, shape: sharp",
+                "columns: {sim_report_ms: 5000}, period_s: 4, deadline_s: 30, shape: sharp"
+            })
+    void theEnergyThatIsPaidIsWithinHalfAPercentOfTheTruth(String keys) throws IOException {
+        VirtualPool.Truth truth = run("duration_s: 300, " + keys);
+        VirtualPool.Truth paid = stated().delivered();
 
-        VirtualPool.Truth metered = stated().delivered();
         assertThat(truth.upKwh()).isPositive();
-        assertThat(metered.upKwh()).isCloseTo(truth.upKwh(), withinPercentage(0.5));
-        assertThat(metered.downKwh()).isCloseTo(truth.downKwh(), withinPercentage(0.5));
+        assertThat(paid.upKwh()).isCloseTo(truth.upKwh(), withinPercentage(0.5));
+        assertThat(paid.downKwh()).isCloseTo(truth.downKwh(), withinPercentage(0.5));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"events: [{at_s: 10, do: flap, units: {share: 1}, every_s: 14}]", "shape: sharp"})
-    void theEstimateMakesUpForHoldsThatRunOutAndForReversals(String trouble) throws IOException {
-        VirtualPool.Truth truth = run("duration_s: 300, " + trouble);
-
+    /** Every link is down for half of the time, so a tenth of the energy is in no record. */
+    @Test
+    void whatFollowsHoldsThatRunOutIsPaid() throws IOException {
+        VirtualPool.Truth truth =
+                run("duration_s: 300, events: [{at_s: 10, do: flap, units: {share: 1}, every_s: 14}]");
         ArchiveFigures.Stated stated = stated();
-        double missingKwh = truth.upKwh()
-                - stated.delivered().upKwh()
-                + truth.downKwh()
-                - stated.delivered().downKwh();
-        assertThat(missingKwh).isGreaterThan(0.01 * (truth.upKwh() + truth.downKwh()));
-        assertThat(stated.estimated().upKwh() + stated.estimated().downKwh())
-                .isCloseTo(missingKwh, withinPercentage(20));
+        double missingKwh = total(truth) - total(stated.metered());
+
+        assertThat(missingKwh).isGreaterThan(0.01 * total(truth));
+        assertThat(total(stated.delivered()) - total(stated.metered())).isCloseTo(missingKwh, withinPercentage(20));
+    }
+
+    private static double total(VirtualPool.Truth energy) {
+        return energy.upKwh() + energy.downKwh();
     }
 
     private VirtualPool.Truth run(String keys) {

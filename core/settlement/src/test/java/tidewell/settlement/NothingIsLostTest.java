@@ -144,6 +144,25 @@ class NothingIsLostTest {
     }
 
     @Test
+    void aRestartTakesOverTheTracedLinksAndStillMissesNoFile() throws IOException {
+        var replicas = new Replicas(root, SHORT);
+        var pool = new FlakyPool(replicas, 10, 1);
+        pool.run(100);
+        replicas.sealAll();
+        Files.delete(replicas.folder(1).file(2));
+        replicas.cutOff.add(1);
+        replicas.restart(1);
+        replicas.pass(1_000);
+        assertThat(replicas.ledger(1).whole()).isFalse();
+        assertThat(replicas.view(1).link(1)).isEqualTo(replicas.view(0).link(1));
+
+        replicas.cutOff.clear();
+        replicas.pass(3_000);
+        assertThat(replicas.ledger(1).whole()).isTrue();
+        expectRows(replicas, 1, Selection.ALL, pool, row -> true);
+    }
+
+    @Test
     void retentionGivesUpOldRowsButKeepsTheChain() throws IOException {
         var replicas = new Replicas(root, SHORT, Duration.ofMinutes(5));
         var pool = new FlakyPool(replicas, 10, 1);

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +52,7 @@ class StatementTest {
         String byEpoch = "select %s, epoch, sum(%s) as energy from %s group by all".formatted(quarter, energy, parquet);
         String byRow = "select %s, owner, %s as energy from %s".formatted(quarter, energy, parquet);
         String sums = "round(sum(greatest(energy, 0)) / 3.6e9, 6), round(sum(greatest(-energy, 0)) / 3.6e9, 6)";
-        String stated = "delivered_up_kwh, delivered_down_kwh from '%s' where commands > 0 order by all";
+        String stated = "metered_up_kwh, metered_down_kwh from '%s' where commands > 0 order by all";
 
         assertThat(sql("select quarter, " + sums + " from (" + byEpoch + ") group by all order by all"))
                 .hasSize(2)
@@ -211,7 +212,7 @@ class StatementTest {
         assertThat(lines.get(first + 1)).startsWith("p01," + (first + 1) + "," + after + figures);
         assertThat(Files.readAllLines(issued.resolve("owners.csv")).get(1))
                 .isEqualTo("p01," + first + "," + before
-                        + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0");
+                        + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0");
     }
 
     @Test
@@ -236,7 +237,7 @@ class StatementTest {
             report(replicas, 1, 90_000);
             assertThat(desk.run(issue).text()).contains("correction-1");
 
-            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0\n");
+            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0\n");
             assertThat(issues.resolve("statement/owners.csv")).hasContent(first);
             assertThat(issues.resolve("correction-1/owners.csv")).content().contains(",u0,0.055556,0,0.05,0,2,0,");
             String asOf =
@@ -252,6 +253,40 @@ class StatementTest {
                     root.resolve("again.csv"));
             assertThat(root.resolve("again.csv")).hasContent(first);
         }
+    }
+
+    @Test
+    void oneCommandGivesAMonthWithEachOwnersShareAndSaysWhatIsUnfinished() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        Unit unit = Unit.newBuilder().setOwner("Ash, \"A\"").build();
+        for (int epoch = 1; epoch <= 4; epoch++) {
+            replicas.time.setWall(
+                    Replicas.START_MICROS + epoch * Duration.ofDays(1).toNanos() / 1_000);
+            enrol(
+                    replicas,
+                    (epoch < 4 ? unit : Owners.handOver(unit, "Birch", 0, replicas.time.wallMicros())).toBuilder());
+            command(replicas, epoch);
+            report(replicas, epoch, 90_000);
+        }
+        try (var desk = new Desk(replicas)) {
+            desk.run("backup", root.resolve("backup"));
+        }
+        String said = Desk.offline("statement", "--month=2027-01", "--archive", root.resolve("backup"), "--out", root)
+                .text();
+
+        assertThat(said.lines())
+                .hasSize(20)
+                .filteredOn(line -> line.contains("Unfinished"))
+                .hasSize(2);
+        assertThat(root.resolve("p01/2027-01-18_UTC/statement/unfinished.txt")).doesNotExist();
+        assertThat(root.resolve("p01/2027-01-19_UTC/statement/unfinished.txt")).exists();
+        Path month = root.resolve("p01/2027-01_UTC/statement");
+        assertThat(month.resolve("unfinished.txt")).exists();
+        assertThat(sql("select owner, delivered_up_kwh, energy_share from '" + month.resolve("owners.csv") + "'"))
+                .containsExactly("Ash, \"A\" 0.15 0.75 ", "Birch 0.05 0.25 ");
+        assertThat(sql("select count(*), round(sum(delivered_up_kwh), 6) from '" + month.resolve("statement.csv")
+                        + "'"))
+                .containsExactly("19 0.2 ");
     }
 
     private static void enrol(Replicas replicas, String owner) {

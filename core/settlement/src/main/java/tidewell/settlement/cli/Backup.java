@@ -25,14 +25,10 @@ record Backup(SegmentFolder folder, Link head, List<ShardHead> shardHeads, List<
     /** By pool name. */
     static List<Backup> readAll(Path root) throws IOException {
         var pools = new ArrayList<Backup>();
-        if (Files.isDirectory(root)) {
-            try (var paths = Files.list(root)) {
-                for (Path pool : paths.filter(Files::isDirectory).sorted().toList()) {
-                    String name = pool.getFileName().toString();
-                    if (Shards.poolOf(name).equals(name)) {
-                        pools.add(read(pool));
-                    }
-                }
+        for (SegmentFolder folder : SegmentFolder.allIn(root)) {
+            String name = folder.path().getFileName().toString();
+            if (Shards.poolOf(name).equals(name)) {
+                pools.add(read(folder.path()));
             }
         }
         if (pools.isEmpty()) {

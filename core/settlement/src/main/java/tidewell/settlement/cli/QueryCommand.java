@@ -21,6 +21,9 @@ public final class QueryCommand implements Subcommand, Callable<Integer> {
                     "epoch, commands, parquet, unreported, impossible, revisions, notices, unmatched, statement or owners.")
     private Document document;
 
+    @Option(names = "--pool", required = true, paramLabel = "NAME", description = "The pool.")
+    private String pool;
+
     @Mixin
     private SourceOptions source;
 
@@ -46,7 +49,9 @@ public final class QueryCommand implements Subcommand, Callable<Integer> {
     public Integer call() throws IOException {
         Question question =
                 period.question().with("unit", unit).with("owner", owner).with("as_of", asOf);
-        Outputs.file(out, stream -> source.write(document, question, stream));
+        try (RecordSource records = source.open()) {
+            Outputs.file(out, stream -> records.write(RemotePool.checked(pool), document, question, stream));
+        }
         return 0;
     }
 }

@@ -1,12 +1,19 @@
 package tidewell.settlement.cli;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -14,23 +21,34 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tidewell.input.InputException;
 import tidewell.input.Subcommand;
-import tidewell.settlement.Document;
 import tidewell.settlement.Question;
+import tidewell.settlement.query.Parallel;
+import tidewell.settlement.query.Times;
 import tidewell.settlement.statement.Quarters;
 
-/** {@code tidewell statement}. What has been issued is never rewritten. */
+/** {@code tidewell statement}. */
 @Command(
         name = "statement",
-        description = "Issue a day's statements, or a numbered correction if late evidence has changed them.")
+        description =
+                "Issue the statements of a day or a month, or numbered corrections if late evidence has changed them.")
 public final class StatementCommand implements Subcommand, Callable<Integer> {
-    private static final List<Document> DOCUMENTS = List.of(Document.STATEMENT, Document.OWNERS);
-    private static final String BASIS = "as-of.txt";
+    /** The records of a day's last commands come within this. */
+    private static final Duration LAST_RECORDS = Duration.ofSeconds(30);
+
+    @Option(names = "--pool", split = ",", paramLabel = "NAME", description = "The pools (default: all).")
+    private List<String> pools = new ArrayList<>();
 
     @Mixin
     private SourceOptions source;
 
-    @Option(names = "--day", required = true, paramLabel = "DATE", description = "The local day, such as 2027-03-28.")
-    private String day;
+    @Option(names = "--day", paramLabel = "DATE", description = "The local day, such as 2027-03-28.")
+    private @Nullable String day;
+
+    @Option(
+            names = "--month",
+            paramLabel = "MONTH",
+            description = "Every day of this month so far, such as 2027-03, and their sums.")
+    private @Nullable String month;
 
     @Option(
             names = "--zone",
@@ -47,65 +65,73 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Question question = Question.EVERYTHING.with("day", day).with("zone", zone);
-        Quarters quarters = question.day();
-        Path issues = out.resolve(source.pool())
-                .resolve(quarters.day() + "_" + quarters.zone().getId().replaceAll("[/:]", "-"));
-        int number = 0;
-        while (Files.exists(issue(issues, number))) {
-            number++;
+        List<Quarters> days = days();
+        try (RecordSource records = source.open()) {
+            List<String> names = pools.isEmpty()
+                    ? records.pools()
+                    : pools.stream().map(RemotePool::checked).toList();
+            if (names.isEmpty()) {
+                throw new InputException("there is no pool with a record here: check --node or --archive");
+            }
+            List<RecordSource.Basis> bases = Parallel.map(names, records::seal);
+            for (int i = 0; i < names.size(); i++) {
+                issue(records, names.get(i), bases.get(i), days);
+            }
         }
-        Path latest = issue(issues, Math.max(0, number - 1));
-        long asOf = source.seal();
-        if (number > 0 && asOf < basis(latest)) {
-            throw new InputException(latest + " rests on " + basis(latest) + " segments, and this source has only "
-                    + asOf + ": read a newer one");
-        }
-        boolean issued =
-                Outputs.newFolder(issue(issues, number), folder -> write(question.with("as_of", asOf), folder, latest));
-        spec.commandLine()
-                .getOut()
-                .println(
-                        issued ? "Issued " + issue(issues, number) + "." : "Nothing has changed since " + latest + ".");
         return 0;
     }
 
-    private boolean write(Question question, Path folder, Path latest) throws IOException {
-        boolean changed = !Files.exists(latest);
-        for (Document document : DOCUMENTS) {
-            Path file = folder.resolve(document.path());
-            Outputs.file(file, stream -> source.write(document, question, stream));
-            changed = changed || !sameFigures(latest.resolve(document.path()), file);
+    private List<Quarters> days() {
+        if ((day == null) == (month == null)) {
+            throw new InputException("give either --day, such as 2027-03-28, or --month, such as 2027-03");
         }
-        String basis = question.text("as_of").orElseThrow() + "\n";
-        Outputs.file(folder.resolve(BASIS), stream -> stream.write(basis.getBytes(US_ASCII)));
-        return changed;
-    }
-
-    /** Columns that a newer release has added at the end are no reason for a correction. */
-    private static boolean sameFigures(Path issued, Path fresh) throws IOException {
-        try (var old = Files.newBufferedReader(issued);
-                var now = Files.newBufferedReader(fresh)) {
-            for (String line = old.readLine(); line != null; line = old.readLine()) {
-                String other = now.readLine();
-                if (other == null || !(other + ",").startsWith(line + ",")) {
-                    return false;
-                }
-            }
-            return now.readLine() == null;
+        if (month == null) {
+            return List.of(question(day).day());
         }
-    }
-
-    private static long basis(Path issue) throws IOException {
         try {
-            return Long.parseLong(Files.readString(issue.resolve(BASIS)).strip());
-        } catch (NumberFormatException problem) {
-            throw new InputException(
-                    issue.resolve(BASIS) + " must hold the number of a segment: put it back as it was issued", problem);
+            LocalDate first = YearMonth.parse(month).atDay(1);
+            return first.datesUntil(first.plusMonths(1))
+                    .map(date -> question(date).day())
+                    .toList();
+        } catch (DateTimeParseException problem) {
+            throw new InputException("month is '" + month + "': give one such as 2027-03", problem);
         }
     }
 
-    private static Path issue(Path issues, int number) {
-        return issues.resolve(number == 0 ? "statement" : "correction-" + number);
+    private Question question(@Nullable Object date) {
+        return Question.EVERYTHING.with("day", date).with("zone", zone);
+    }
+
+    private void issue(RecordSource records, String pool, RecordSource.Basis basis, List<Quarters> days)
+            throws IOException {
+        var issued = new TreeMap<LocalDate, Path>();
+        for (Quarters each : days) {
+            if (month == null || Times.instant(each.fromMicros()).isBefore(basis.completeUntil())) {
+                Question question = question(each.day()).with("as_of", basis.segments());
+                var issues = Issues.of(out, pool, each.day(), each.zone());
+                issue(issues, basis, each, (table, stream) -> records.write(pool, table, question, stream));
+                issued.put(each.day(), issues.latest());
+            }
+        }
+        if (month != null) {
+            issue(
+                    Issues.of(out, pool, month, days.getLast().zone()),
+                    basis,
+                    days.getLast(),
+                    new MonthTotals(pool, issued)::write);
+        }
+    }
+
+    private void issue(Issues issues, RecordSource.Basis basis, Quarters lastDay, Issues.Tables tables)
+            throws IOException {
+        Instant end = Times.instant(lastDay.toMicros());
+        Optional<String> unfinished = Optional.of("Unfinished: the period ends at " + end + ", and the record at "
+                        + basis.completeUntil().truncatedTo(ChronoUnit.SECONDS) + ". Run this again later.")
+                .filter(_ -> basis.completeUntil().isBefore(end.plus(LAST_RECORDS)));
+        String outcome = issues.issue(basis.segments(), unfinished, tables) ? "Issued " : "Nothing has changed since ";
+        spec.commandLine()
+                .getOut()
+                .println(outcome + issues.latest() + "."
+                        + unfinished.map(" "::concat).orElse(""));
     }
 }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import tidewell.settlement.ledger.LedgerView;
-import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.segment.DamageException;
 import tidewell.web.HttpException;
 
@@ -28,20 +27,19 @@ final class Readers {
     }
 
     interface Answer {
-        void write(LedgerView view, OutputStream out) throws IOException;
+        void write(OutputStream out) throws IOException, InterruptedException;
     }
 
     private final Semaphore places = new Semaphore(MAX_OPEN, true);
     private final Semaphore turns = new Semaphore(MAX_AT_WORK, true);
 
-    /** The view is taken when the query's turn comes, so those that wait hold no memory. */
-    void run(PoolLedger ledger, OutputStream client, Answer answer) throws IOException, InterruptedException {
+    void run(OutputStream client, Answer answer) throws IOException, InterruptedException {
         enter(places);
         try {
             enter(turns);
             try {
                 var out = new BufferedOutputStream(betweenTurns(client), BYTES_PER_TURN);
-                read(LedgerCalls.view(ledger), view -> answer.write(view, out));
+                answer.write(out);
                 out.flush();
             } finally {
                 turns.release();

@@ -100,17 +100,20 @@ public final class SettlementRoutes {
             }
             var question = new Question(parameters);
             boolean withOwners = request.identity().readsAllPools();
+            // The view is taken when the query's turn comes, so those that wait hold no memory.
             return Response.stream(
                     contentType,
-                    client -> readers.run(ledger, client, (view, out) -> {
-                        var record = new LiveRecord(logs, view);
-                        try {
-                            answer.write(new Asked(record, question, withOwners), out);
-                        } catch (DamageException damage) {
-                            record.report(damage);
-                            throw damage;
-                        }
-                    }));
+                    client -> readers.run(
+                            client,
+                            out -> Readers.read(LedgerCalls.view(ledger), view -> {
+                                var record = new LiveRecord(logs, view);
+                                try {
+                                    answer.write(new Asked(record, question, withOwners), out);
+                                } catch (DamageException damage) {
+                                    record.report(damage);
+                                    throw damage;
+                                }
+                            })));
         });
     }
 

@@ -30,6 +30,7 @@ public final class Slice {
     private final Names names;
     private final Block block;
     private final int firstSlot;
+    private final int blocksInLog;
     private final boolean withOwners;
     /** By unit, and by row. Nearly always both are empty. */
     private final Map<Integer, List<FormerOwner>> formerOwners = new HashMap<>();
@@ -45,6 +46,7 @@ public final class Slice {
         this.names = segment.names(index);
         this.block = segment.block(index);
         this.firstSlot = index * Block.MAX_UNITS;
+        this.blocksInLog = segment.blocks();
         this.withOwners = withOwners && !segment.withholdsOwners();
         names.getHandoversList()
                 .forEach(handover -> formerOwners.put(handover.getUnit(), handover.getFormerOwnersList()));
@@ -79,6 +81,11 @@ public final class Slice {
     public long token(int row) {
         Revision revision = revisions.all().get(block.revision()[row]);
         return contents.getSettings().hasShard() ? revision.getAllocation().getPoolToken() : revision.getToken();
+    }
+
+    /** To the next whole block. */
+    public int unitsInLog() {
+        return blocksInLog * Block.MAX_UNITS;
     }
 
     public int slot(int unit) {

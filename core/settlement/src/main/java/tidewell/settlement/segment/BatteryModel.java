@@ -4,7 +4,7 @@ package tidewell.settlement.segment;
  * How one battery follows its setpoints: a gain and a lag, learnt from record after record. It is part of the format
  * of stored rows, so its arithmetic must never change.
  */
-public final class BatteryModel {
+final class BatteryModel {
     private static final float FIRST_LAG_MILLIS = 550;
     private static final float MIN_LAG_MILLIS = 50;
     private static final float MAX_LAG_MILLIS = 10_000;
@@ -26,12 +26,12 @@ public final class BatteryModel {
     private float errorWatts;
 
     /** Forgets where the battery is, and keeps what was learnt. */
-    public void startAt(int setpointWatts) {
+    void startAt(int setpointWatts) {
         reachedWatts = (float) setpointWatts;
     }
 
     /** Moves the battery through a command, and gives the mean delivery that is expected of it. */
-    public int follow(int setpointWatts, int inForceMillis) {
+    int follow(int setpointWatts, int inForceMillis) {
         float setpoint = (float) setpointWatts;
         float spanMillis = (float) Math.max(1, inForceMillis);
         float lags = spanMillis / lagMillis;
@@ -43,19 +43,11 @@ public final class BatteryModel {
         return expectedWatts();
     }
 
-    /** Lets the battery fall toward its baseline for this long, and gives the watt-milliseconds that it delivers. */
-    public float runOn(float millis) {
-        float owed = owedAfter(millis / lagMillis);
-        float wattMillis = gain * reachedWatts * (1 - owed) * lagMillis;
-        reachedWatts *= owed;
-        return wattMillis;
-    }
-
     /**
      * Takes the record of the last command. It is least squares for each parameter alone, with every record weighed
      * by its expected error. The unit had {@code earlierCommands} before it.
      */
-    public void learn(int deliveredWatts, int earlierCommands) {
+    void learn(int deliveredWatts, int earlierCommands) {
         float inverse = 1 / errorWatts;
         float miss = ((float) deliveredWatts - (float) expectedWatts()) * inverse;
         float byGain = meanWatts * inverse;

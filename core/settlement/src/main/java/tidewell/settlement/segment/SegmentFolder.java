@@ -5,6 +5,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.regex.Pattern;
@@ -15,6 +16,19 @@ import tidewell.protocol.Shards;
 /** One pool's segment files. A file appears whole and synced, or not at all. */
 public record SegmentFolder(Path path) {
     private static final Pattern NAME = Pattern.compile("0[0-9]{9}\\.segment");
+
+    /** The folders in a folder, by name. */
+    public static List<SegmentFolder> allIn(Path root) throws IOException {
+        if (!Files.isDirectory(root)) {
+            return List.of();
+        }
+        try (var paths = Files.list(root)) {
+            return paths.filter(Files::isDirectory)
+                    .sorted()
+                    .map(SegmentFolder::new)
+                    .toList();
+        }
+    }
 
     public static String fileName(long number) {
         return String.format(Locale.ROOT, "%010d.segment", number);

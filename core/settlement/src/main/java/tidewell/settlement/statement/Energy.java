@@ -15,22 +15,8 @@ final class Energy {
     }
 
     void add(long wattMillis) {
-        change(0, wattMillis);
-    }
-
-    /** Adds the second energy and takes away the first, each in its own direction. */
-    void change(long fromWattMillis, long toWattMillis) {
-        upWattMillis += Math.max(toWattMillis, 0) - Math.max(fromWattMillis, 0);
-        downWattMillis -= Math.min(toWattMillis, 0) - Math.min(fromWattMillis, 0);
-    }
-
-    void addBothWays(long wattMillis) {
-        upWattMillis += wattMillis;
-        downWattMillis += wattMillis;
-    }
-
-    long smaller() {
-        return Math.min(upWattMillis, downWattMillis);
+        upWattMillis += Math.max(wattMillis, 0);
+        downWattMillis -= Math.min(wattMillis, 0);
     }
 
     void write(TableWriter table) {

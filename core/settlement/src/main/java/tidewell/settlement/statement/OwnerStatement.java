@@ -2,11 +2,12 @@ package tidewell.settlement.statement;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import tidewell.input.InputException;
 import tidewell.input.TableWriter;
 import tidewell.protocol.Pools;
@@ -22,13 +23,13 @@ import tidewell.settlement.segment.Block;
 public final class OwnerStatement {
     private static final String HEADER = "pool,quarter,start,owner,requested_up_kwh,requested_down_kwh,"
             + "delivered_up_kwh,delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record,"
-            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt";
+            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,metered_up_kwh,metered_down_kwh";
 
     /** Times are summed over the owner's units. */
     private static final class Account {
         final Energy requested = new Energy();
         final Energy delivered = new Energy();
-        final Energy estimated = new Energy();
+        final Energy metered = new Energy();
         long requestedMillis;
         long inBandMillis;
         double shortWattMillis;
@@ -39,6 +40,7 @@ public final class OwnerStatement {
     }
 
     private final Map<String, Account> accounts = new HashMap<>();
+    private final FleetPower fleet = new FleetPower((_, _) -> {});
     private final Optional<String> onlyOwner;
 
     private OwnerStatement(Optional<String> onlyOwner) {
@@ -49,11 +51,13 @@ public final class OwnerStatement {
     public static void write(Scanner scanner, Quarters quarters, Optional<String> onlyOwner, OutputStream out)
             throws IOException {
         TableWriter table = TableWriter.to(out, HEADER);
+        var statement = new OwnerStatement(onlyOwner);
         for (int quarter = 0; quarter < quarters.count(); quarter++) {
             long fromMicros = quarters.fromMicros() + quarter * Quarters.MICROS;
             Scan scan = scanner.scan(Selection.period(fromMicros, fromMicros + Quarters.MICROS));
-            var statement = new OwnerStatement(onlyOwner);
+            statement.accounts.clear();
             scan.slices(part -> statement.begin(part, part.selected()));
+            statement.fleet.finish();
             String label = quarters.label(quarter);
             for (var entry : new TreeMap<>(statement.accounts).entrySet()) {
                 if (entry.getValue().commands > 0) {
@@ -76,8 +80,11 @@ public final class OwnerStatement {
         table.number(Energy.kwh(account.shortWattMillis))
                 .whole(account.commands)
                 .whole(account.withoutRecord);
-        account.estimated.write(table);
-        table.whole(account.impossible).whole(account.timeInDoubt).endRow();
+        // As in the pool's statement.
+        new Energy().write(table);
+        table.whole(account.impossible).whole(account.timeInDoubt);
+        account.metered.write(table);
+        table.endRow();
     }
 
     private Scan.Visitor<Slice> begin(Part part, boolean[] selected) throws IOException {
@@ -91,30 +98,30 @@ public final class OwnerStatement {
                 Pools.bandWatts(settings, 0) / Math.max(1, part.segment().units()));
         return slice -> {
             slice.dropImpossible();
-            for (int index = 0; index < slice.block().units(); index++) {
-                int unit = index;
-                IntFunction<Optional<Account>> accountOf = row ->
-                        selected[slice.block().revision()[row]] ? account(slice.owner(unit, row)) : Optional.empty();
-                boolean wanted = false;
+            var wanted = new BitSet();
+            for (int unit = 0; unit < slice.block().units(); unit++) {
                 for (int row = slice.block().starts()[unit]; row < slice.block().starts()[unit + 1]; row++) {
-                    Optional<Account> account = accountOf.apply(row);
+                    Optional<Account> account = account(slice, unit, row, selected);
                     if (account.isPresent()) {
                         add(account.get(), slice, unit, row, band);
-                        wanted = true;
+                        wanted.set(unit);
                     }
                 }
-                if (wanted) {
-                    RunOn.estimate(
-                            slice,
-                            unit,
-                            (row, wattMillis) ->
-                                    accountOf.apply(row).ifPresent(account -> account.estimated.add(wattMillis)));
-                }
             }
+            fleet.add(
+                    slice,
+                    unit -> wanted.get(unit) && fleet.concernsAFall(slice, unit),
+                    (unit, row) -> account(slice, unit, row, selected)
+                            .<LongConsumer>map(account -> account.delivered::add)
+                            .orElse(_ -> {}));
         };
     }
 
-    private Optional<Account> account(String owner) {
+    private Optional<Account> account(Slice slice, int unit, int row, boolean[] selected) {
+        if (!selected[slice.block().revision()[row]]) {
+            return Optional.empty();
+        }
+        String owner = slice.owner(unit, row);
         return onlyOwner.isEmpty() || onlyOwner.get().equals(owner)
                 ? Optional.of(accounts.computeIfAbsent(owner, _ -> new Account()))
                 : Optional.empty();
@@ -146,6 +153,7 @@ public final class OwnerStatement {
         Corridor corridor = band.between(block.setpointWatts()[Math.max(first, row - 1)], block.setpointWatts()[row]);
         account.requested.add(block.setpointWatts()[row] * millis);
         account.delivered.add(watts * millis);
+        account.metered.add(watts * millis);
         account.requestedMillis += millis;
         account.inBandMillis += corridor.contains(watts) ? millis : 0;
         account.shortWattMillis += corridor.shortWatts(watts) * (double) millis;

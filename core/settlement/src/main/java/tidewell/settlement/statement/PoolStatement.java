@@ -21,12 +21,13 @@ public final class PoolStatement {
             + "delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record,"
             + "pjm_accuracy,pjm_delay,pjm_precision,pjm_score,"
             + "de_in_channel_s,de_accepted_up_kwh,de_accepted_down_kwh,de_lacking_up_kwh,de_lacking_down_kwh,"
-            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,sold_up_kw,sold_down_kw";
+            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,sold_up_kw,sold_down_kw,metered_up_kwh,metered_down_kwh";
     private static final long SECOND_MICROS = 1_000_000;
     private static final int PRODUCT_HOURS = 4;
     private static final double SCORE_DECIMALS = 1e4;
 
     private final PoolDay day;
+    private final PowerCurve power;
     private final List<Energy> requested;
     /** The rest are by second. */
     private final double[] meanWatts;
@@ -41,6 +42,7 @@ public final class PoolStatement {
 
     private PoolStatement(PoolDay day, PowerCurve power) {
         this.day = day;
+        this.power = power;
         requested = Stream.generate(Energy::new).limit(day.quarters).toList();
         meanWatts = power.wattsBySecond();
         targetWatts = new double[day.seconds()];
@@ -100,7 +102,8 @@ public final class PoolStatement {
             int quarter = ofDay + PoolDay.MARGIN_QUARTERS;
             table.text(pool).whole(ofDay + 1L).text(quarters.label(ofDay));
             requested.get(quarter).write(table);
-            day.delivered.get(quarter).write(table);
+            power.energy(quarter * Quarters.SECONDS, (quarter + 1) * Quarters.SECONDS)
+                    .write(table);
             table.whole(requestedSeconds(quarter).count());
             table.whole(requestedSeconds(quarter)
                     .filter(t -> corridor(t).contains(meanWatts[t]))
@@ -118,10 +121,12 @@ public final class PoolStatement {
                 table.number(Energy.kwh(
                         1e6 * (double) seconds(quarter).mapToLong(t -> kw[t]).sum()));
             }
-            day.estimated.get(quarter).write(table);
+            // Programs add these to the delivery, which now includes what they held.
+            new Energy().write(table);
             table.whole(day.impossible[quarter]).whole(day.timeInDoubt[quarter]);
             writeMeanKw(quarter, Award::upWatts, table);
             writeMeanKw(quarter, Award::downWatts, table);
+            day.metered.get(quarter).write(table);
             table.endRow();
         }
         table.flush();

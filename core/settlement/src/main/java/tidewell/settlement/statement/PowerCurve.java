@@ -2,91 +2,60 @@ package tidewell.settlement.statement;
 
 import java.util.Arrays;
 
-/** A pool's power by tenths of a second, from each record's mean. What a unit did within one command is not known. */
+/** A pool's power by tenths of a second. Energy is signed by it, since units that pull against each other deliver nothing. */
 final class PowerCurve {
     static final int TICKS_PER_SECOND = 10;
-    static final long TICK_MICROS = 100_000;
 
-    /** A record that ends this near to the unit's next command was ended by it, and the rest is network delay. */
-    private static final int HANDOVER_TICKS = 5;
+    private static final int TICK_MILLIS = 100;
 
-    /** Takes each unit's records in order. */
-    static final class Builder {
-        /** By tick: the change of the pool's power. */
-        private final long[] stepWatts;
-        /** By slot: when its last record ended, and its power. */
-        private int[] endTick = {};
+    /** Sums the units' changes of power. Whole numbers cancel exactly, however long the day. */
+    static final class Builder implements UnitPower.Sink {
+        private final long fromMillis;
+        /** By tick, in hundredths of a milliwatt, so that a change within a tick is shared exactly with the next. */
+        private final long[] changes;
 
-        private int[] lastWatts = {};
-        private String log = "";
-
-        Builder(int seconds) {
-            stepWatts = new long[seconds * TICKS_PER_SECOND + 1];
+        Builder(long fromMillis, int seconds) {
+            this.fromMillis = fromMillis;
+            changes = new long[seconds * TICKS_PER_SECOND + 2];
         }
 
-        /** Each log has slots of its own. */
-        void beginLog(String name) {
-            if (!name.equals(log)) {
-                log = name;
-                endTick = new int[0];
-                lastWatts = new int[0];
-            }
-        }
-
-        void grow(int slots) {
-            if (endTick.length < slots) {
-                endTick = Arrays.copyOf(endTick, slots);
-                lastWatts = Arrays.copyOf(lastWatts, slots);
-            }
-        }
-
-        void add(int slot, int startTick, int watts, long millis) {
-            if (endTick[slot] + HANDOVER_TICKS >= startTick) {
-                stepWatts[endTick[slot]] += lastWatts[slot];
-                stepWatts[startTick] -= lastWatts[slot];
-            }
-            long ticks = (millis * 1_000 + TICK_MICROS / 2) / TICK_MICROS;
-            endTick[slot] = (int) Math.min(stepWatts.length - 1, startTick + ticks);
-            lastWatts[slot] = watts;
-            stepWatts[startTick] += watts;
-            stepWatts[endTick[slot]] -= watts;
+        @Override
+        public void change(long atMillis, long milliwatts) {
+            int millis = Math.clamp(atMillis - fromMillis, 0, (changes.length - 2) * TICK_MILLIS);
+            int lateMillis = millis % TICK_MILLIS;
+            changes[millis / TICK_MILLIS] += milliwatts * (TICK_MILLIS - lateMillis);
+            changes[millis / TICK_MILLIS + 1] += milliwatts * lateMillis;
         }
 
         PowerCurve build() {
-            long[] watts = Arrays.copyOf(stepWatts, stepWatts.length - 1);
-            for (int tick = 1; tick < watts.length; tick++) {
-                watts[tick] += watts[tick - 1];
+            double[] watts = new double[changes.length - 2];
+            long level = 0;
+            for (int tick = 0; tick < watts.length; tick++) {
+                level += changes[tick];
+                watts[tick] = (double) level / TICK_MILLIS / 1_000;
             }
             return new PowerCurve(watts);
         }
     }
 
-    private final long[] watts;
+    private final double[] watts;
 
-    private PowerCurve(long[] watts) {
+    private PowerCurve(double[] watts) {
         this.watts = watts;
-    }
-
-    /** For a time from the curve's start. One outside the curve gives its first or last tick. */
-    int tickAt(long micros) {
-        return Math.clamp(micros / TICK_MICROS, 0, watts.length - 1);
     }
 
     double[] wattsBySecond() {
         double[] means = new double[watts.length / TICKS_PER_SECOND];
         for (int tick = 0; tick < watts.length; tick++) {
-            means[tick / TICKS_PER_SECOND] += (double) watts[tick] / TICKS_PER_SECOND;
+            means[tick / TICKS_PER_SECOND] += watts[tick] / TICKS_PER_SECOND;
         }
         return means;
     }
 
-    double meanWatts(int fromTick, int toTick) {
-        return Arrays.stream(watts, fromTick, toTick).average().orElse(0);
-    }
-
-    Energy energy(int fromTick, int toTick) {
+    Energy energy(int fromSecond, int toSecond) {
         var energy = new Energy();
-        Arrays.stream(watts, fromTick, toTick).forEach(level -> energy.add(level * TICK_MICROS / 1_000));
+        Arrays.stream(watts, fromSecond * TICKS_PER_SECOND, toSecond * TICKS_PER_SECOND)
+                .forEach(level -> energy.add(Math.round(level * TICK_MILLIS)));
         return energy;
     }
 }

@@ -1,0 +1,92 @@
+package tidewell.settlement.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+import tidewell.input.InputException;
+import tidewell.settlement.Document;
+
+/** One period's statement and its numbered corrections, each in a folder. What has been issued is never rewritten. */
+record Issues(Path folder) {
+    static final List<Document> TABLES = List.of(Document.STATEMENT, Document.OWNERS);
+
+    private static final String BASIS = "as-of.txt";
+    private static final String UNFINISHED = "unfinished.txt";
+
+    interface Tables {
+        void write(Document table, OutputStream out) throws IOException;
+    }
+
+    static Issues of(Path root, String pool, Object period, ZoneId zone) {
+        return new Issues(root.resolve(pool).resolve(period + "_" + zone.getId().replaceAll("[/:]", "-")));
+    }
+
+    /** The first, if there is none yet. */
+    Path latest() {
+        return numbered(Math.max(0, count() - 1));
+    }
+
+    /** Says whether anything had changed. {@code unfinished} says why the period is not over, if it is not. */
+    boolean issue(long asOf, Optional<String> unfinished, Tables tables) throws IOException {
+        Path latest = latest();
+        boolean first = count() == 0;
+        if (!first && asOf < basis(latest)) {
+            throw new InputException(latest + " rests on " + basis(latest) + " segments, and this source has only "
+                    + asOf + ": read a newer one");
+        }
+        return Outputs.newFolder(numbered(count()), next -> {
+            boolean changed = first || (Files.exists(latest.resolve(UNFINISHED)) && unfinished.isEmpty());
+            for (Document table : TABLES) {
+                Path file = next.resolve(table.path());
+                Outputs.file(file, out -> tables.write(table, out));
+                changed = changed || !sameFigures(latest.resolve(table.path()), file);
+            }
+            Outputs.file(next.resolve(BASIS), out -> out.write((asOf + "\n").getBytes(UTF_8)));
+            if (unfinished.isPresent()) {
+                Outputs.file(next.resolve(UNFINISHED), out -> out.write((unfinished.get() + "\n").getBytes(UTF_8)));
+            }
+            return changed;
+        });
+    }
+
+    private int count() {
+        int count = 0;
+        while (Files.exists(numbered(count))) {
+            count++;
+        }
+        return count;
+    }
+
+    private Path numbered(int number) {
+        return folder.resolve(number == 0 ? "statement" : "correction-" + number);
+    }
+
+    /** Columns that a newer release has added at the end are no reason for a correction. */
+    private static boolean sameFigures(Path issued, Path fresh) throws IOException {
+        try (var old = Files.newBufferedReader(issued);
+                var now = Files.newBufferedReader(fresh)) {
+            for (String line = old.readLine(); line != null; line = old.readLine()) {
+                String other = now.readLine();
+                if (other == null || !(other + ",").startsWith(line + ",")) {
+                    return false;
+                }
+            }
+            return now.readLine() == null;
+        }
+    }
+
+    private static long basis(Path issue) throws IOException {
+        try {
+            return Long.parseLong(Files.readString(issue.resolve(BASIS)).strip());
+        } catch (NumberFormatException problem) {
+            throw new InputException(
+                    issue.resolve(BASIS) + " must hold the number of a segment: put it back as it was issued", problem);
+        }
+    }
+}

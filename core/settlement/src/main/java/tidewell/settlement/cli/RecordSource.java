@@ -1,0 +1,103 @@
+package tidewell.settlement.cli;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import tidewell.input.InputException;
+import tidewell.protocol.Shards;
+import tidewell.settlement.Document;
+import tidewell.settlement.Question;
+import tidewell.settlement.query.Times;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.SegmentFolder;
+import tidewell.web.HttpException;
+import tidewell.web.NodeClient;
+
+/** Where a command reads records: from a node, or from segments on this machine. */
+sealed interface RecordSource extends AutoCloseable {
+    /**
+     * @param segments the newest that is sealed
+     * @param completeUntil the record has all that was commanded before this
+     */
+    record Basis(long segments, Instant completeUntil) {}
+
+    List<String> pools() throws IOException;
+
+    /** A node first seals all that it has. */
+    Basis seal(String pool) throws IOException;
+
+    void write(String pool, Document document, Question question, OutputStream out) throws IOException;
+
+    @Override
+    default void close() {}
+
+    record Cluster(NodeClient client) implements RecordSource {
+        @Override
+        public List<String> pools() {
+            return ClusterCommand.pools(client).stream()
+                    .map(pool -> pool.path("pool").asString())
+                    .toList();
+        }
+
+        @Override
+        public Basis seal(String pool) throws IOException {
+            Instant asked = Instant.now();
+            return new Basis(new RemotePool(client, pool).seal().segments(), asked);
+        }
+
+        @Override
+        public void write(String pool, Document document, Question question, OutputStream out) throws IOException {
+            String path = document.path()
+                    .replace("{epoch}", document == Document.EPOCH ? Long.toString(question.epoch()) : "");
+            new RemotePool(client, pool).copy(path, question, out);
+        }
+
+        @Override
+        public void close() {
+            client.close();
+        }
+    }
+
+    record Folder(Path root) implements RecordSource {
+        @Override
+        public List<String> pools() throws IOException {
+            var pools = new ArrayList<String>();
+            for (SegmentFolder folder : SegmentFolder.allIn(root)) {
+                String name = folder.path().getFileName().toString();
+                if (Shards.poolOf(name).equals(name) && folder.highest() > 0) {
+                    pools.add(name);
+                }
+            }
+            return pools;
+        }
+
+        @Override
+        public Basis seal(String pool) throws IOException {
+            Link head = Chain.in(folder(pool)).head();
+            return new Basis(head.number(), Times.instant(head.lastMicros()));
+        }
+
+        @Override
+        public void write(String pool, Document document, Question question, OutputStream out) throws IOException {
+            try {
+                document.write(StoredRecord.open(folder(pool), question), question, out);
+            } catch (DamageException | HttpException problem) {
+                throw new InputException(root.resolve(pool) + ": " + problem.getMessage(), problem);
+            }
+        }
+
+        private SegmentFolder folder(String pool) {
+            if (!Files.isDirectory(root.resolve(pool))) {
+                throw new InputException(root + " has no folder " + pool
+                        + ": name a backup, or the archive folder of a node that replicates this pool");
+            }
+            return new SegmentFolder(root.resolve(pool));
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package tidewell.settlement.statement;
+
+import tidewell.settlement.query.Slice;
+import tidewell.settlement.segment.Block;
+
+/** Finds the {@link StepResponse} that best explains one unit's records, by least squares over a grid of lags and ramps. */
+final class ResponseFit {
+    private static final double SHORTEST_LAG_MILLIS = 90;
+    private static final double LAG_RATIO = 1.4;
+    private static final int LAGS = 14;
+    /** What a ramp limit may add to the lag of a change as large as the unit's first setpoints. */
+    private static final double[] RAMP_MILLIS = {0, 200, 500, 1_200, 2_500};
+
+    private static final int MODELS = LAGS * RAMP_MILLIS.length;
+    private static final double MAX_GAIN = 1.5;
+    private static final double SMALLEST_SIZE_WATTS = 1_000;
+
+    /** By model, weighed by time: its power squared, and times the metered power. Given up once the unit is known. */
+    private double[] modelSquares = new double[MODELS];
+
+    private double[] products = new double[MODELS];
+    private StepResponse response = StepResponse.USUAL;
+    private double sizeWatts;
+    private int changesWanted;
+
+    /** A record costs far more to fit than to read, so only a unit's first so many changes of setpoint are. */
+    ResponseFit(int changesWanted) {
+        this.changesWanted = changesWanted;
+    }
+
+    StepResponse response() {
+        return response;
+    }
+
+    boolean isSettled() {
+        return changesWanted <= 0;
+    }
+
+    /** Takes a unit's rows in one more segment. */
+    void learn(Slice slice, int unit) {
+        var history = new History(slice, unit, changesWanted);
+        if (history.changes == 0) {
+            return;
+        }
+        sizeWatts = sizeWatts > 0 ? sizeWatts : Math.max(SMALLEST_SIZE_WATTS, history.largestWatts);
+        for (int rung = 0; rung < MODELS; rung++) {
+            compare(history, rung);
+        }
+        response = best();
+        changesWanted -= history.changes;
+        if (isSettled()) {
+            modelSquares = new double[0];
+            products = modelSquares;
+        }
+    }
+
+    /** Where the unit was before its first record here is not known, so that one is left out. */
+    private void compare(History history, int rung) {
+        var model = model(1, rung, 0);
+        double settledWatts = history.firstWatts;
+        int settled = 0;
+        for (int record = 1; record < history.records; record++) {
+            double start = history.start[record];
+            double span = history.span[record];
+            while (settled < history.changes
+                    && history.changeAt[settled]
+                                    + model.delayMillis(StepResponse.PARTS - 1, history.changeWatts[settled])
+                            <= start) {
+                settledWatts += history.changeWatts[settled++];
+            }
+            double wattMillis = settledWatts * span;
+            for (int change = settled; change < history.changes && history.changeAt[change] < start + span; change++) {
+                for (int part = 0; part < StepResponse.PARTS; part++) {
+                    double millis = start
+                            + span
+                            - history.changeAt[change]
+                            - model.delayMillis(part, history.changeWatts[change]);
+                    wattMillis += history.changeWatts[change]
+                            / StepResponse.PARTS
+                            * (millis <= 0 ? 0 : millis < span ? millis : span);
+                }
+            }
+            modelSquares[rung] += wattMillis * wattMillis / span;
+            products[rung] += wattMillis * history.meanWatts[record];
+        }
+    }
+
+    /** The best rung, moved to the bottom of the parabola through it and its neighbours. */
+    private StepResponse best() {
+        int best = 0;
+        for (int rung = 1; rung < MODELS; rung++) {
+            best = miss(rung) < miss(best) ? rung : best;
+        }
+        if (miss(best) == 0) {
+            return response;
+        }
+        if (best % LAGS == 0 || best % LAGS == LAGS - 1) {
+            return model(gain(best), best, 0);
+        }
+        double shift = (miss(best - 1) - miss(best + 1)) / (2 * (miss(best - 1) - 2 * miss(best) + miss(best + 1)));
+        double otherGain = gain(shift < 0 ? best - 1 : best + 1);
+        return model(gain(best) + (otherGain - gain(best)) * Math.abs(shift), best, shift);
+    }
+
+    private StepResponse model(double gain, int rung, double shift) {
+        return new StepResponse(
+                gain,
+                SHORTEST_LAG_MILLIS * Math.pow(LAG_RATIO, rung % LAGS + shift),
+                RAMP_MILLIS[rung / LAGS] / sizeWatts);
+    }
+
+    private double gain(int rung) {
+        return modelSquares[rung] == 0 ? 1 : Math.clamp(products[rung] / modelSquares[rung], 0, MAX_GAIN);
+    }
+
+    /** The squared error, less a term that is the same for all lags. */
+    private double miss(int rung) {
+        return gain(rung) * (gain(rung) * modelSquares[rung] - 2 * products[rung]);
+    }
+
+    /** A unit's records in a segment, and the changes of setpoint that they show. Times are in milliseconds. */
+    private static final class History {
+        final double[] start;
+        final double[] span;
+        final double[] meanWatts;
+        final double[] changeAt;
+        final double[] changeWatts;
+        double firstWatts;
+        double largestWatts;
+        int records;
+        int changes;
+
+        History(Slice slice, int unit, int changesWanted) {
+            Block block = slice.block();
+            int rows = block.starts()[unit + 1] - block.starts()[unit];
+            start = new double[rows];
+            span = new double[rows];
+            meanWatts = new double[rows];
+            changeAt = new double[2 * rows];
+            changeWatts = new double[2 * rows];
+            long[] proposedMicros = slice.revisions().proposedMicros();
+            int setpoint = 0;
+            for (int row = block.starts()[unit]; row < block.starts()[unit + 1] && changes < changesWanted; row++) {
+                if (block.report()[row] == Block.NO_RECORD || block.inForceMillis()[row] == 0) {
+                    continue;
+                }
+                start[records] = (double) (proposedMicros[block.revision()[row]] - proposedMicros[0]) / 1_000;
+                span[records] = block.inForceMillis()[row];
+                meanWatts[records] = block.deliveredWatts()[row];
+                if (records == 0) {
+                    firstWatts = block.setpointWatts()[row];
+                } else {
+                    change(start[records], (double) block.setpointWatts()[row] - setpoint);
+                }
+                setpoint = block.setpointWatts()[row];
+                largestWatts = Math.max(largestWatts, Math.abs((double) setpoint));
+                if (block.ranOut(row)) {
+                    change(start[records] + span[records], -(double) setpoint);
+                    setpoint = 0;
+                }
+                records++;
+            }
+        }
+
+        private void change(double at, double watts) {
+            if (watts != 0) {
+                changeAt[changes] = at;
+                changeWatts[changes++] = watts;
+            }
+        }
+    }
+}
