@@ -13,7 +13,13 @@ class LogSeedsTest {
         Seeds seeds = Seeds.run("log", LogWorld::run, 200);
 
         List.of(Check.values()).forEach(seeds::assertKept);
-        List.of("entries", "elections", "reads", "reads refused", "looks with a voter removed")
+        List.of(
+                        "entries",
+                        "elections",
+                        "reads",
+                        "reads refused",
+                        "looks with a voter removed",
+                        "runs with one dead throughout")
                 .forEach(seeds::assertSaw);
     }
 

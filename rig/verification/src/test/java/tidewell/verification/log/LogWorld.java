@@ -1,8 +1,10 @@
 package tidewell.verification.log;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import tidewell.replication.RaftLog;
+import tidewell.replication.ReplicaStatus;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.NodeFaults;
@@ -14,6 +16,7 @@ public final class LogWorld {
     private static final long FAULTS_MILLIS = 20_000;
     private static final long RECOVERY_MILLIS = 30_000;
 
+    private static final long SETTLING_MILLIS = 2_000;
     private static final long REST_MILLIS = 17_000;
 
     private LogWorld() {}
@@ -51,21 +54,37 @@ public final class LogWorld {
                                 leader.log.voters().size() < cluster.wanted().size())
                         .ifPresent(_ -> counts.merge("looks with a voter removed", 1L, Long::sum)));
         var faults = new NodeFaults(cluster);
+        // An even number of voters keeps its dead.
+        boolean oneStaysDead = timeline.chance(0.3) && cluster.wanted().size() % 2 == 1;
+        if (oneStaysDead) {
+            timeline.run(SETTLING_MILLIS);
+            int dead = timeline.anyOf(cluster.wanted());
+            cluster.crash(dead);
+            faults.leaveAlone(dead);
+            timeline.run(SETTLING_MILLIS);
+        }
         faults.begin(timeline.spread(150, 2_000));
         timeline.run(FAULTS_MILLIS);
         faults.end();
 
         int before = cluster.chronicle.sequence().size();
+        if (oneStaysDead) {
+            boolean resumed =
+                    timeline.runUntil(() -> cluster.chronicle.sequence().size() > before, RECOVERY_MILLIS);
+            timeline.require(resumed, Check.RECOVERS, "not without the dead node: %s", statuses(cluster));
+            counts.put("runs with one dead throughout", 1L);
+            cluster.wanted().forEach(cluster::start);
+        }
         boolean recovered = timeline.runUntil(
                 () -> cluster.chronicle.sequence().size() > before && cluster.settled(), RECOVERY_MILLIS);
-        timeline.require(
-                recovered,
-                Check.RECOVERS,
-                "%s",
-                cluster.running().stream().map(replica -> replica.log.status()).toList());
+        timeline.require(recovered, Check.RECOVERS, "%s", statuses(cluster));
         counts.put("entries", (long) cluster.chronicle.sequence().size());
         counts.put("elections", (long) cluster.chronicle.elections());
         return new Run(seed, timeline, counts);
+    }
+
+    private static List<ReplicaStatus> statuses(Cluster<Scribe> cluster) {
+        return cluster.running().stream().map(replica -> replica.log.status()).toList();
     }
 
     private static void read(Cluster<Scribe> cluster, Cluster.Replica<Scribe> replica, Map<String, Long> counts) {

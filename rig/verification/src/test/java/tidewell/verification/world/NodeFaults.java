@@ -24,6 +24,7 @@ public final class NodeFaults {
     private final List<Runnable> undone = new ArrayList<>();
     private final Map<Integer, List<Map<String, ByteString>>> backups = new HashMap<>();
     private final Set<Integer> forgetful = new TreeSet<>();
+    private final Set<Integer> leftAlone = new TreeSet<>();
     private boolean over;
 
     /** Each run draws from its own part of the menu, so that rare mixes get whole runs to themselves. */
@@ -47,6 +48,11 @@ public final class NodeFaults {
                 this::move);
         all.stream().filter(_ -> timeline.chance(0.4)).forEach(menu::add);
         menu.add(timeline.anyOf(all));
+    }
+
+    /** No fault picks this node, so if it is down it stays down. */
+    public void leaveAlone(int node) {
+        leftAlone.add(node);
     }
 
     /** Starts faults, about {@code gapMillis} apart, until {@link #end}. */
@@ -195,7 +201,9 @@ public final class NodeFaults {
     }
 
     private List<Integer> nodes() {
-        return cluster.wanted();
+        return cluster.wanted().stream()
+                .filter(node -> !leftAlone.contains(node))
+                .toList();
     }
 
     /** Most often the leader. */
