@@ -287,3 +287,6 @@ loss-of-coordinators:
     - {at_s: 152.01, do: kill, node: 0, for_s: 6}
     - {at_s: 173.6, do: pause, node: 0, for_s: 6}
     - {at_s: 195.8, do: partition, node: 0, for_s: 6}
+slow-commits:
+  shape: sharp
+  events: [{at_s: 5, do: lag, node: [0, 1, 2], delay_ms: 100, for_s: 115}]

@@ -17,23 +17,27 @@ final class Allocator {
     private static final double ALLOCATED_BAND_SHARE = 0.98;
 
     /** How much more {@link Course#risk} is borne to spare the operator a notice. */
-    private static final double BEARABLE_RISK = 0.05;
+    private static final double BEARABLE_RISK = 0.15;
 
     /** What has been asked for this long is a base that slow units can carry. */
     private static final double LASTING_SECONDS = 25;
+
+    private static final double STILL_BANDS = 0.1;
 
     private final Survey survey;
     private final Targets targets;
     private final CommandDelays delays;
     private final Commands commands = new Commands();
     private final Split split;
-    private final Outreach outreach = new Outreach(commands);
+    private final Outreach outreach;
 
     private double soldWatts = 1;
 
     Allocator(Survey survey, Targets targets, CommandDelays delays) {
         this.survey = survey;
-        split = new Split(survey.table, commands, delays);
+        var holds = new Holds(survey.table, delays);
+        split = new Split(survey.table, commands, holds);
+        outreach = new Outreach(commands, holds);
         this.targets = targets;
         this.delays = delays;
     }
@@ -49,7 +53,7 @@ final class Allocator {
      */
     Plan first(Course course, boolean round) {
         Targets.Target target = targets.newest();
-        List<Lever> levers = levers(course, round);
+        List<Lever> levers = levers(course, true, round);
         Steering.Moves free = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
         double gain = meanGain(levers);
         double toTarget = (target.watts - survey.allocatedWatts()) / target.bandWatts * gain;
@@ -81,15 +85,20 @@ final class Allocator {
                         .sum();
         double keptShare = levelWatts == 0 ? 0 : Math.clamp(targets.newest().watts / levelWatts, 0, 1);
         double allocatedWatts = survey.allocatedWatts();
+        var readying = new Readying(survey, targets.newest(), 0);
         for (Tier tier : survey.tiers) {
-            allocatedWatts += keptShare == 0
-                    ? split.release(tier)
-                    : split.share(
-                            tier,
-                            (keptShare - 1) * tier.levelWatts,
-                            Split.Upkeep.RENEWALS,
-                            targets.newest().bandWatts,
-                            survey.nowSeconds());
+            if (keptShare == 0) {
+                allocatedWatts += split.release(tier, survey.nowSeconds());
+            } else if (tier.count > 0) {
+                allocatedWatts += split.share(
+                                tier,
+                                (keptShare - 1) * tier.levelWatts,
+                                Split.Upkeep.RENEWALS,
+                                readying,
+                                targets.newest().bandWatts,
+                                survey.nowSeconds())
+                        .setpointWatts();
+            }
         }
         return account(allocatedWatts);
     }
@@ -102,13 +111,18 @@ final class Allocator {
                 .sum();
     }
 
-    private List<Lever> levers(Course course, boolean round) {
+    private List<Lever> levers(Course course, boolean first, boolean round) {
         List<Tier> movable = Arrays.stream(survey.tiers)
                 .filter(tier -> tier.swingWatts() > 0)
                 .toList();
         double lastingShare = targets.lastingWatts(survey.nowSeconds() - LASTING_SECONDS) / soldWatts;
         return Lever.of(
-                movable, course, targets.newest(), new Duties(movable, targets.newest().watts, lastingShare), round);
+                movable,
+                course,
+                targets,
+                new Duties(movable, targets.newest().watts, lastingShare, true),
+                first,
+                round);
     }
 
     /** Adds to the move of the quickest tier that has room, and says whether there was one. */
@@ -124,8 +138,12 @@ final class Allocator {
 
     /** A later split of the same target. Unless units are to be renewed anyway, a small one is left out. */
     Optional<Plan> correction(Course course, boolean round, boolean renewing) {
-        List<Lever> levers = levers(course, round);
+        List<Lever> levers = levers(course, false, round);
         Steering.Moves moves = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+        if (!course.needsSteering()
+                && Arrays.stream(moves.bands()).map(Math::abs).sum() < STILL_BANDS) {
+            Arrays.fill(moves.bands(), 0);
+        }
         return renewing || Math.abs(moves.sum()) >= LEAST_CORRECTION
                 ? Optional.of(account(share(levers, moves.bands(), round ? Split.Upkeep.ROUND : Split.Upkeep.RENEWALS)))
                 : Optional.empty();
@@ -133,14 +151,26 @@ final class Allocator {
 
     /** Returns the sum of the setpoints that will then be in force on answering units. */
     private double share(List<Lever> levers, double[] moves, Split.Upkeep upkeep) {
-        double bandWatts = targets.newest().bandWatts;
+        Targets.Target target = targets.newest();
+        var readying = new Readying(survey, target, soldWatts);
         double allocatedWatts = survey.allocatedWatts();
-        int lever = 0;
-        for (Tier tier : survey.tiers) {
-            boolean steered = lever < moves.length && levers.get(lever).tier == tier;
-            double moveWatts = steered ? moves[lever++] * bandWatts : 0;
+        double leftWatts = 0;
+        int lever = moves.length - 1;
+        // The quickest free units come last, so that they take up what the hardware of the others did not allow.
+        for (Tier tier : Arrays.asList(survey.tiers).reversed()) {
+            boolean steered = lever >= 0 && levers.get(lever).tier == tier;
+            double moveWatts = steered ? moves[lever--] * target.bandWatts : 0;
             if (tier.count > 0) {
-                allocatedWatts += split.share(tier, moveWatts, upkeep, bandWatts, survey.nowSeconds());
+                boolean takesUp = lever < 0;
+                Split.Outcome outcome = split.share(
+                        tier,
+                        moveWatts + (takesUp ? leftWatts : 0),
+                        upkeep,
+                        readying,
+                        target.bandWatts,
+                        survey.nowSeconds());
+                leftWatts = outcome.leftWatts() + (takesUp ? 0 : leftWatts);
+                allocatedWatts += outcome.setpointWatts();
             }
         }
         return allocatedWatts;

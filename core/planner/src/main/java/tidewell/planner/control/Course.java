@@ -57,6 +57,9 @@ public final class Course {
     private static final double[] CLOSE_MOVE_SECONDS = {0, 0.3, 0.6, 1, 2};
 
     private static final double COMMITS_PER_MOVE = 2;
+    private static final double ABANDONED_SECONDS = 2.5;
+    private static final double ABANDONED_WEIGHT = 10;
+    private static final double ABANDONED_BANDS = 0.7;
 
     /** Power should come to {@code level}, moving in the direction of the sign, at some step up to the last. */
     private record Reach(Targets.Target target, int sign, double level, int lastStep, double weight) {}
@@ -184,6 +187,25 @@ public final class Course {
         for (Reach reach : reaches) {
             double gap = Math.max(0, gap(reach, path));
             cost += penalty(-reach.sign * gap, reach.weight, nearestStep(reach, path), slope, curvature);
+        }
+        return cost;
+    }
+
+    /** The cost of a path on which no revision follows for the length of a failover: what it overshoots. */
+    double abandonedCost(double[] path, double[] slope, double[] curvature) {
+        double cost = 0;
+        for (int step = 0; step <= STEPS; step++) {
+            slope[step] = curvature[step] = 0;
+            if (step * STEP_SECONDS <= ABANDONED_SECONDS && ABANDONED_WEIGHT > 0) {
+                double least = Math.min(low[step], bands(0)) - ABANDONED_BANDS;
+                double most = Math.max(high[step], bands(0)) + ABANDONED_BANDS;
+                cost += penalty(
+                        path[step] - Math.clamp(path[step], least, most),
+                        STEP_SECONDS * ABANDONED_WEIGHT,
+                        step,
+                        slope,
+                        curvature);
+            }
         }
         return cost;
     }

@@ -1,101 +1,115 @@
 package tidewell.planner.control;
 
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
- * Where each tier should come to rest. Quick units follow the target. Slow ones take their share of a high target that
- * has lasted, which frees quick power as reserve just when it is needed. Units on probation get only what is left over.
+ * Where each tier should come to rest. Load stays on the quick units that took it, since handing it on is wear. Slow
+ * units get what is too much for those, their share of a target that has lasted, and as much more as frees a reserve.
  */
 final class Duties {
-    /** A tier is slow if its lag is this many times that of the quickest third of the pool. */
-    private static final double SLOW_LAG = 2;
+    /** Beyond this share of their power, units keep the rest for the next move of the target. */
+    private static final double FOLLOWING_LOAD = 0.7;
+
+    /** Units on probation get only what the others cannot carry with this share of their power. */
+    private static final double TRUSTED_LOAD = 0.9;
 
     /** Slow units take a growing share as the lasting part of the target goes between these shares of sold power. */
     private static final double BASE_FROM = 0.6;
 
     private static final double BASE_TO = 0.85;
-    private static final double QUICK_LOAD = 0.7;
-    private static final double TRUSTED_LOAD = 0.9;
-
-    private enum Duty {
-        QUICK,
-        BASE,
-        LAST_RESORT
-    }
+    private static final double KEEPS_RESERVE = 1;
+    private static final double RESERVE_EXPONENT = 2;
 
     private final List<Tier> tiers;
     private final int sign;
-    private final double slowLagSeconds;
-    private final Fill quick;
-    private final Fill base;
-    private final Fill lastResort;
+    private final double[] loadWatts;
+    private final double reserveShare;
 
     /** {@code lastingShare} is the part of the sold power that has been asked without a break for a while. */
-    Duties(List<Tier> tiers, double targetWatts, double lastingShare) {
+    Duties(List<Tier> tiers, double targetWatts, double lastingShare, boolean keepsReserve) {
         this.tiers = tiers;
         sign = targetWatts > 0 ? 1 : -1;
-        slowLagSeconds = SLOW_LAG * quickLagSeconds(tiers);
-        double trustedWatts = usableWatts(Duty.QUICK) + usableWatts(Duty.BASE);
-        double watts = Math.min(Math.abs(targetWatts), TRUSTED_LOAD * trustedWatts);
-        double evenBaseWatts = Fill.of(watts, preferredWatts(Duty.QUICK) + preferredWatts(Duty.BASE), trustedWatts)
-                .watts(preferredWatts(Duty.BASE), usableWatts(Duty.BASE));
-        double baseWatts = Math.clamp(
-                watts - QUICK_LOAD * usableWatts(Duty.QUICK),
-                evenBaseWatts * Math.clamp((lastingShare - BASE_FROM) / (BASE_TO - BASE_FROM), 0, 1),
-                evenBaseWatts);
-        double leftWatts = Math.abs(targetWatts) - watts;
-        double lastResortWatts = Math.min(leftWatts, usableWatts(Duty.LAST_RESORT));
-        double beyondShare = (leftWatts - lastResortWatts) / Math.max(1, trustedWatts);
-        quick = fill(Duty.QUICK, watts - baseWatts + beyondShare * usableWatts(Duty.QUICK));
-        base = fill(Duty.BASE, baseWatts + beyondShare * usableWatts(Duty.BASE));
-        lastResort = fill(Duty.LAST_RESORT, lastResortWatts);
+        double watts = Math.abs(targetWatts);
+        double[] following = fill(watts, tier -> tiers.get(tier).pull(), FOLLOWING_LOAD);
+        double[] even = fill(watts, tier -> side(tier).preferredWatts + 1, 1);
+        double[] usual = blend(following, even, Math.clamp((lastingShare - BASE_FROM) / (BASE_TO - BASE_FROM), 0, 1));
+        var cover = new Cover(tiers, sign);
+        double[] safest = fill(
+                watts,
+                tier -> side(tier).usableWatts * (Math.pow(1 - cover.promptShare(tier), RESERVE_EXPONENT) + 1e-3),
+                1);
+        reserveShare = keepsReserve && KEEPS_RESERVE > 0
+                ? leastShareThatCovers(cover.uncoveredWatts(usual), cover.uncoveredWatts(safest))
+                : 0;
+        loadWatts = blend(usual, safest, reserveShare);
     }
 
-    /** The lag within which a third of these tiers' power answers. */
-    static double quickLagSeconds(List<Tier> tiers) {
-        double leftWatts = tiers.stream().mapToDouble(Tier::swingWatts).sum() / 3;
-        for (Tier tier : tiers.stream()
-                .sorted(Comparator.comparingDouble(Tier::lagSeconds))
-                .toList()) {
-            leftWatts -= tier.swingWatts();
-            if (leftWatts <= 0) {
-                return tier.lagSeconds();
+    /** Cover is linear in the loads, so each domain says how far to go from the usual loads to the safest. */
+    private static double leastShareThatCovers(double[] usualWatts, double[] safestWatts) {
+        return IntStream.range(0, usualWatts.length)
+                .filter(domain -> usualWatts[domain] > Math.max(0, safestWatts[domain]))
+                .mapToDouble(domain -> Math.min(1, usualWatts[domain] / (usualWatts[domain] - safestWatts[domain])))
+                .max()
+                .orElse(0);
+    }
+
+    private static double[] blend(double[] from, double[] to, double share) {
+        return IntStream.range(0, from.length)
+                .mapToDouble(tier -> from[tier] + share * (to[tier] - from[tier]))
+                .toArray();
+    }
+
+    /** Loads the tiers in layers, each in proportion to the weights: first what their energy favours, up to a share. */
+    private double[] fill(double watts, IntToDoubleFunction weight, double firstShare) {
+        double[] loads = new double[tiers.size()];
+        double leftWatts = watts;
+        leftWatts = pour(
+                leftWatts, loads, weight, tier -> Math.min(side(tier).preferredWatts, trustedWatts(tier) * firstShare));
+        leftWatts = pour(leftWatts, loads, weight, tier -> trustedWatts(tier) * Math.min(firstShare, TRUSTED_LOAD));
+        leftWatts = pour(leftWatts, loads, weight, tier -> trustedWatts(tier) * TRUSTED_LOAD);
+        leftWatts = pour(leftWatts, loads, weight, tier -> side(tier).usableWatts - trustedWatts(tier));
+        pour(leftWatts, loads, weight, tier -> side(tier).usableWatts);
+        assert Arrays.stream(loads).sum() <= watts + 1;
+        return loads;
+    }
+
+    /** Raises the loads toward their ceilings, and returns what did not fit. */
+    private static double pour(double watts, double[] loads, IntToDoubleFunction weight, IntToDoubleFunction ceiling) {
+        double leftWatts = watts;
+        for (int pass = 0; pass < loads.length && leftWatts > 1; pass++) {
+            int[] open = IntStream.range(0, loads.length)
+                    .filter(tier -> loads[tier] < ceiling.applyAsDouble(tier))
+                    .toArray();
+            double wattsPerWeight =
+                    leftWatts / Arrays.stream(open).mapToDouble(weight).sum();
+            for (int tier : open) {
+                double raised = Math.min(
+                        ceiling.applyAsDouble(tier), loads[tier] + wattsPerWeight * weight.applyAsDouble(tier));
+                leftWatts -= raised - loads[tier];
+                loads[tier] = raised;
             }
         }
-        return 0;
+        return leftWatts;
     }
 
-    double restingWatts(Tier tier) {
-        Fill fill = switch (duty(tier)) {
-            case QUICK -> quick;
-            case BASE -> base;
-            case LAST_RESORT -> lastResort;
-        };
-        return sign * fill.watts(tier.side(sign).preferredWatts, tier.side(sign).usableWatts);
+    private Tier.Side side(int tier) {
+        return tiers.get(tier).side(sign);
     }
 
-    private Duty duty(Tier tier) {
-        return !tier.trusted ? Duty.LAST_RESORT : tier.lagSeconds() > slowLagSeconds ? Duty.BASE : Duty.QUICK;
+    private double trustedWatts(int tier) {
+        return tiers.get(tier).kind == Tier.Kind.PROBATION ? 0 : side(tier).usableWatts;
     }
 
-    private Fill fill(Duty duty, double watts) {
-        return Fill.of(watts, preferredWatts(duty), usableWatts(duty));
+    /** By the tier's place in the list. */
+    double restingWatts(int tier) {
+        return sign * loadWatts[tier];
     }
 
-    private double usableWatts(Duty duty) {
-        return sum(duty, tier -> tier.side(sign).usableWatts);
-    }
-
-    private double preferredWatts(Duty duty) {
-        return sum(duty, tier -> tier.side(sign).preferredWatts);
-    }
-
-    private double sum(Duty duty, ToDoubleFunction<Tier> watts) {
-        return tiers.stream()
-                .filter(tier -> duty(tier) == duty)
-                .mapToDouble(watts)
-                .sum();
+    /** Whether load is being moved so that a failure domain's loss could be covered. */
+    boolean isBuildingReserve() {
+        return reserveShare > 0;
     }
 }

@@ -1,5 +1,6 @@
 package tidewell.planner.control;
 
+import tidewell.planner.estimate.CommandDelays;
 import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.estimate.Stagger;
 import tidewell.planner.estimate.UnitLink;
@@ -26,13 +27,19 @@ public final class Holds {
         assert ROUND_SECONDS + CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
     }
 
-    private Holds() {}
+    private final UnitTable table;
+    private final CommandDelays delays;
+
+    Holds(UnitTable table, CommandDelays delays) {
+        this.table = table;
+        this.delays = delays;
+    }
 
     /** The hold for a command that leaves now. It lasts past the unit's next turn in a later round. */
-    public static double seconds(int slot, double nowSeconds, double fenceSeconds) {
+    double seconds(int slot, double nowSeconds) {
         double phase = Stagger.phase(slot);
         double turns = (nowSeconds + ROUND_SECONDS) * (1 / CYCLE_SECONDS) - phase;
-        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS - nowSeconds + fenceSeconds;
+        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS - nowSeconds + delays.fenceSeconds();
     }
 
     /** When the command that renews this hold should leave. */

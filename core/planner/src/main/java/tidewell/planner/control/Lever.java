@@ -3,35 +3,23 @@ package tidewell.planner.control;
 import static tidewell.planner.control.Forecast.STEPS;
 import static tidewell.planner.control.Forecast.STEP_SECONDS;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A tier as steering sees it: one large battery, with a price on moving it. Power is in bands. */
 final class Lever {
     /** The price of moving the whole pool. A lower one overdrives more: less energy error, and more wear. */
-    private static final double EFFORT = 0.09;
-
-    /** The price of a move grows with the tier's lag to this power: a slow tail is hard to predict, and to cancel. */
-    private static final double LAG_EXPONENT = 2.7;
-
-    private static final double PROBATION_EFFORT = 100;
-
-    /** In one round a tier goes this share of the way to its fair level, but no further than so many bands. */
-    private static final double DRIFT_SHARE = 0.2;
-
-    private static final double DRIFT_BANDS = 0.6;
-
-    /** It sheds load this much faster, since what is left when the target has gone works against the other tiers. */
-    private static final double SHEDDING_HASTE = 1.5;
-
-    /** A tier that lags the quick ones by this much drifts half as fast. */
-    private static final double DRIFT_LAG_SECONDS = 0.25;
+    private static final double EFFORT = 0.2;
 
     /** The units of a tier start to move over about this long. */
     private static final double SPREAD_SECONDS = 0.2;
 
+    private static final double SPREAD_DEVIATIONS = 0;
+
     final Tier tier;
+    private final double firstMoveSeconds;
+    private final double bandWatts;
 
     private final double least;
     private final double most;
@@ -45,6 +33,9 @@ final class Lever {
 
     private Lever(Tier tier, double[] moveSeconds, double bandWatts, double effortWeight, double drift) {
         this.tier = tier;
+        this.bandWatts = bandWatts;
+        firstMoveSeconds = moveSeconds[0];
+        double spreadSeconds = Math.max(SPREAD_SECONDS, SPREAD_DEVIATIONS * tier.delayDeviationSeconds());
         this.effortWeight = effortWeight;
         least = -tier.down.roomWatts / bandWatts;
         most = Math.max(least, tier.up.roomWatts / bandWatts);
@@ -57,7 +48,7 @@ final class Lever {
             double startSeconds = moveSeconds[move] + tier.delaySeconds();
             Arrays.setAll(
                     arrived[move],
-                    step -> Math.clamp(0.5 + ((step - 0.5) * STEP_SECONDS - startSeconds) / SPREAD_SECONDS, 0, 1));
+                    step -> Math.clamp(0.5 + ((step - 0.5) * STEP_SECONDS - startSeconds) / spreadSeconds, 0, 1));
         }
         double[] still = new double[STEPS + 1];
         addResponse(new double[moveSeconds.length], 0, still);
@@ -65,24 +56,24 @@ final class Lever {
     }
 
     /** A lever for each of these tiers. In a round of renewals each also drifts toward where it should rest. */
-    static List<Lever> of(List<Tier> tiers, Course course, Targets.Target target, Duties duties, boolean round) {
-        double pull = tiers.stream().mapToDouble(Lever::pull).sum();
-        double quickLagSeconds = Duties.quickLagSeconds(tiers);
-        List<Lever> levers = new ArrayList<>();
-        for (Tier tier : tiers) {
-            double away = (duties.restingWatts(tier) - tier.levelWatts) / target.bandWatts;
-            // While a tier drifts, the sum of setpoints runs ahead of power by the drift over the tier's extra lag.
-            double most = DRIFT_BANDS / (1 + Math.max(0, tier.lagSeconds() - quickLagSeconds) / DRIFT_LAG_SECONDS);
-            most *= away * tier.levelWatts < 0 ? SHEDDING_HASTE : 1;
-            double drift = round ? Math.clamp(DRIFT_SHARE * away, -most, most) : 0;
-            levers.add(new Lever(tier, course.moveSeconds(), target.bandWatts, EFFORT * pull / pull(tier), drift));
-        }
-        return levers;
+    static List<Lever> of(
+            List<Tier> tiers, Course course, Targets targets, Duties duties, boolean first, boolean round) {
+        double bandWatts = targets.newest().bandWatts;
+        double pull = tiers.stream().mapToDouble(Tier::pull).sum();
+        double[] drifts = Drift.bands(tiers, targets, duties, first, round);
+        return IntStream.range(0, drifts.length)
+                .mapToObj(i -> new Lever(
+                        tiers.get(i),
+                        course.moveSeconds(),
+                        bandWatts,
+                        EFFORT * pull / tiers.get(i).pull(),
+                        drifts[i]))
+                .toList();
     }
 
-    /** A tier's claim on a move, against the others'. */
-    private static double pull(Tier tier) {
-        return tier.swingWatts() / Math.pow(tier.lagSeconds(), LAG_EXPONENT) / (tier.trusted ? 1 : PROBATION_EFFORT);
+    /** The same tier, if no move follows the first. */
+    Lever abandoned() {
+        return new Lever(tier, new double[] {firstMoveSeconds}, bandWatts, effortWeight, drift);
     }
 
     /** Adds to the path what these offsets, one for each move from {@code first} on, change in the tier's power. */

@@ -20,9 +20,11 @@ final class Outreach {
     private static final double MOVE_SHARE = 0.03;
 
     private final Commands commands;
+    private final Holds holds;
     private final Presumption presumption = new Presumption();
 
-    Outreach(Commands commands) {
+    Outreach(Commands commands, Holds holds) {
+        this.holds = holds;
         this.commands = commands;
     }
 
@@ -65,7 +67,7 @@ final class Outreach {
         boolean due =
                 Holds.renewBySeconds(unit.link, unit.commands.newestEndSeconds()) < nowSeconds + Holds.ROUND_SECONDS;
         if (Math.abs(watts - sentWatts) > 0.01 * Math.abs(watts) || (due && watts != 0)) {
-            commands.add(unit.slot, watts, Holds.seconds(unit.slot, nowSeconds, unit.link.fenceSeconds()));
+            commands.add(unit.slot, watts, holds.seconds(unit.slot, nowSeconds));
         }
     }
 

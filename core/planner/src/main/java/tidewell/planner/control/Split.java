@@ -1,8 +1,5 @@
 package tidewell.planner.control;
 
-import java.util.Arrays;
-import tidewell.planner.estimate.CommandDelays;
-
 /**
  * Shares a tier's move among its units. Each unit has a fair share of the tier's level, by its usable power and energy.
  * A small move goes to a few units in turn, each of which steps past its share, so that most need no command. A large
@@ -12,197 +9,239 @@ final class Split {
     /** A unit's step in a small move, as a share of nameplate: well above its meter's noise, and within its ramp. */
     private static final double STRIDE = 0.14;
 
+    /** A slow unit's. Its ramp limit is further off, and its meter shows only a large step clearly. */
+    private static final double SLOW_STRIDE = 0.3;
+
+    private static final double SLOW_LAG_SECONDS = 1.5;
+
+    /** A rationed unit is nearly full or off, since it may be switched off at any time, and changed only seldom. */
+    private static final double RATIONED_STRIDE = 0.8;
+
     /** However small a move is, about this many units share it, so that the errors in what was learned cancel. */
-    private static final int FEWEST_MOVED = 16;
+    private static final double FEWEST_MOVED = 16;
+
+    private static final double FEWEST_SLOW_MOVED = 4;
 
     /** How far the units of a tier are moved toward their fair shares in one round, in all, as a share of the band. */
     private static final double LEVELLING_BANDS = 0.7;
 
-    private static final float UNCHANGED = Float.NaN;
+    private static final double ASTRAY_STRIDES = 1;
+
+    /** Less than this share of the band is not worth a command. */
+    private static final double LEAST_MOVE_BANDS = 0.004;
+
+    /** To place more than this share of the band, units are given loads that a minimum power might swallow. */
+    private static final double PRUDENT_BANDS = 0.2;
+
+    /** A setpoint this share of nameplate beyond usable power is lowered when it is renewed. */
+    private static final double EXCESS_SHARE = 0.01;
 
     /** What a revision does besides its move. */
     enum Upkeep {
         /** It renews only the holds that cannot wait. */
         OVERDUE,
-
         /** It renews all that are due before the next round. */
         RENEWALS,
         /** It renews those, and levels the units. */
         ROUND
     }
 
-    private final UnitTable table;
-    private final Commands commands;
-    private final CommandDelays delays;
-
-    // By the tier's rows. Between splits every goal is UNCHANGED.
-    private float[] newGoalWatts = {};
-    private float[] roomWatts = {};
-    private int[] commandedRows = {};
-    private int commandedCount;
-
-    // The tier in hand, and its fair shares at its new level.
-    private Tier tier = new Tier(true);
-    private Fill fill = new Fill(0, 0);
-    private int levelSign;
-
-    Split(UnitTable table, Commands commands, CommandDelays delays) {
-        this.delays = delays;
-        this.table = table;
-        this.commands = commands;
+    /** How far a unit may be taken. Each is tried only for what those before it could not place. */
+    private enum Limit {
+        FAIR_SHARE,
+        /** Its usable power, but never against the tier. */
+        OWN_SIDE,
+        ANY
     }
 
-    /** Moves a tier, and returns the change in the sum of its setpoints. */
-    double share(Tier tier, double moveWatts, Upkeep upkeep, double bandWatts, double nowSeconds) {
-        if (newGoalWatts.length < tier.count) {
-            newGoalWatts = new float[tier.slots.length];
-            roomWatts = new float[tier.slots.length];
-            commandedRows = new int[tier.slots.length];
-            Arrays.fill(newGoalWatts, UNCHANGED);
-        }
-        this.tier = tier;
+    /**
+     * @param setpointWatts the change in the sum of the tier's setpoints
+     * @param leftWatts the part of the move that the units' hardware did not allow
+     */
+    record Outcome(double setpointWatts, double leftWatts) {}
+
+    private final UnitTable table;
+    private final Leeway leeway;
+    private final Draft draft;
+
+    // The tier in hand, and its fair shares at its new level.
+    private Tier tier = new Tier(Tier.Kind.FREE);
+    private Fill fill = new Fill(0, 0);
+    private int levelSign;
+    private double strideShare;
+    private double bandWatts;
+
+    Split(UnitTable table, Commands commands, Holds holds) {
+        this.table = table;
+        leeway = new Leeway(table);
+        draft = new Draft(table, commands, holds);
+    }
+
+    Outcome share(Tier next, double moveWatts, Upkeep upkeep, Readying readying, double band, double nowSeconds) {
+        tier = next;
+        bandWatts = band;
+        draft.begin(tier);
         double levelWatts = tier.levelWatts + moveWatts;
         levelSign = levelWatts > 0 ? 1 : -1;
         fill = Fill.of(Math.abs(levelWatts), tier.side(levelSign).preferredWatts, tier.side(levelSign).usableWatts);
+        strideShare = tier.kind == Tier.Kind.RATIONED ? RATIONED_STRIDE : isSlow() ? SLOW_STRIDE : STRIDE;
         double leftWatts = moveWatts - renew(upkeep);
         if (upkeep == Upkeep.ROUND) {
-            leftWatts -= level(bandWatts);
+            leftWatts -= level() + readying.wake(tier, draft);
         }
-        if (tier.count > 0 && Math.abs(leftWatts) >= leastMoveWatts(bandWatts)) {
-            move(leftWatts > 0 ? 1 : -1, Math.abs(leftWatts), bandWatts);
-        }
-        return send(nowSeconds);
+        int sign = leftWatts > 0 ? 1 : -1;
+        leftWatts = sign * move(sign, Math.abs(leftWatts));
+        return new Outcome(draft.send(nowSeconds), leftWatts);
     }
 
     /** Sets every unit of a tier to zero, and returns the change in the sum of its setpoints. */
-    double release(Tier tier) {
-        double changeWatts = 0;
-        for (int row = 0; row < tier.count; row++) {
-            int slot = tier.slots[row];
-            if (table.value(slot, UnitTable.SETPOINT_WATTS) != 0
-                    && (tier.is(row, Tier.MAY_MOVE) || tier.is(row, Tier.DUE_IN_ROUND))) {
-                commands.add(slot, 0, 0);
-                changeWatts -= table.value(slot, UnitTable.SETPOINT_WATTS);
+    double release(Tier next, double nowSeconds) {
+        draft.begin(next);
+        for (int row = 0; row < next.count; row++) {
+            if (table.value(next.slots[row], UnitTable.SETPOINT_WATTS) != 0 && next.is(row, Tier.IN_BUDGET)) {
+                draft.change(row, 0);
             }
         }
-        return changeWatts;
+        return draft.send(nowSeconds);
+    }
+
+    private boolean isSlow() {
+        return tier.lagSeconds() > SLOW_LAG_SECONDS;
     }
 
     private double renew(Upkeep upkeep) {
         int due = upkeep == Upkeep.OVERDUE ? Tier.DUE_NOW : Tier.DUE_IN_ROUND;
-
         double movedWatts = 0;
         for (int row = 0; row < tier.count; row++) {
             if (tier.is(row, due)) {
-                double goalWatts = goalWatts(row);
-                movedWatts += shift(row, Math.clamp(goalWatts, -usableWatts(row, -1), usableWatts(row, 1)) - goalWatts);
+                int slot = tier.slots[row];
+                double askedWatts = table.value(slot, UnitTable.SETPOINT_WATTS) * table.value(slot, UnitTable.GAIN);
+                double allowedWatts =
+                        Math.clamp(askedWatts, -leeway.usableWatts(slot, -1), leeway.usableWatts(slot, 1));
+                if (Math.abs(askedWatts - allowedWatts) > EXCESS_SHARE * nameplateWatts(row)) {
+                    movedWatts += draft.change(row, tier.is(row, Tier.LOCKED) ? 0 : allowedWatts);
+                } else {
+                    draft.renew(row);
+                }
             }
         }
         return movedWatts;
     }
 
     /** Brings units that are far from their share nearer to it. This is how one that has come back is ramped in. */
-    private double level(double bandWatts) {
+    private double level() {
         double leftWatts = LEVELLING_BANDS * bandWatts;
         double movedWatts = 0;
         for (int turn = 0; turn < tier.count && leftWatts > 0; turn++) {
             int row = rowInTurn(turn);
-            double goalWatts = goalWatts(row);
+            double goalWatts = draft.goalWatts(row);
             double offWatts = fairWatts(row) - goalWatts;
-            boolean astray = levelSign * goalWatts < 0 || Math.abs(offWatts) > strideWatts(row);
-            if (astray && (isCommanded(row) || goalWatts == 0) && tier.is(row, Tier.MAY_MOVE)) {
-                double watts =
-                        Math.min(Math.min(Math.abs(offWatts), strideWatts(row)), Math.min(leftWatts, bandWatts / 4));
-                movedWatts += shift(row, Math.copySign(watts, offWatts));
-                leftWatts -= watts;
+            boolean astray = levelSign * goalWatts < 0 || Math.abs(offWatts) > ASTRAY_STRIDES * strideWatts(row);
+            if (astray && (draft.isCommanded(row) || goalWatts == 0)) {
+                double mostWatts = Math.min(strideWatts(row), Math.min(leftWatts, bandWatts / 4));
+                double watts = shift(row, Math.clamp(offWatts, -mostWatts, mostWatts), leftWatts, true);
+                movedWatts += watts;
+                leftWatts -= Math.abs(watts);
             }
         }
         return movedWatts;
     }
 
-    /** Units that get a command anyway go first, then others in turn, and only then all of them, as far as it takes. */
-    private void move(int sign, double moveWatts, double bandWatts) {
-        double largestStepWatts = moveWatts / Math.min(FEWEST_MOVED, Math.max(1, tier.count / 2));
+    /** Returns what is left of the move. Both are positive. */
+    private double move(int sign, double moveWatts) {
+        boolean inSteps = tier.kind == Tier.Kind.RATIONED || moveWatts < strideShare * tier.swingWatts() / 4;
+        double fewest = tier.kind == Tier.Kind.RATIONED ? 1 : isSlow() ? FEWEST_SLOW_MOVED : FEWEST_MOVED;
+        double stepWatts = Math.max(leastMoveWatts(), moveWatts / Math.min(fewest, Math.max(1, tier.count / 2)));
         double leftWatts = moveWatts;
-        if (moveWatts < STRIDE * tier.swingWatts() / 4) {
-            largestStepWatts = Math.max(largestStepWatts, leastMoveWatts(bandWatts));
-            for (int i = 0, renewed = commandedCount; i < renewed && leftWatts > 0; i++) {
-                leftWatts -= step(commandedRows[i], sign, Math.min(leftWatts, largestStepWatts));
-            }
-            int turn = 0;
-            for (; turn < tier.count && leftWatts > 0; turn++) {
-                int row = rowInTurn(turn);
-                leftWatts -= isCommanded(row) ? 0 : step(row, sign, Math.min(leftWatts, largestStepWatts));
-            }
-            tier.cursor = rowInTurn(turn % tier.count);
+        if (inSteps) {
+            leftWatts = stepInTurn(sign, leftWatts, stepWatts, Limit.FAIR_SHARE);
         }
-        leftWatts -= spread(sign, leftWatts, false, bandWatts);
-        spread(sign, leftWatts, true, bandWatts);
+        if (tier.kind != Tier.Kind.RATIONED && leftWatts > PRUDENT_BANDS * bandWatts) {
+            leftWatts = spread(sign, leftWatts, Limit.FAIR_SHARE);
+        }
+        if (tier.kind == Tier.Kind.RATIONED || leftWatts < strideShare * tier.swingWatts() / 16) {
+            leftWatts = stepInTurn(sign, leftWatts, stepWatts, Limit.OWN_SIDE);
+        }
+        return leftWatts > PRUDENT_BANDS * bandWatts ? spread(sign, leftWatts, Limit.ANY) : leftWatts;
     }
 
-    /** Anything less is not worth a command, and would leave an idle unit with a few watts to renew. */
-    private static double leastMoveWatts(double bandWatts) {
-        return Math.max(1, bandWatts / FEWEST_MOVED / FEWEST_MOVED);
+    /** Units that get a command anyway go first, and then the others in turn. */
+    private double stepInTurn(int sign, double moveWatts, double stepWatts, Limit limit) {
+        double leftWatts = moveWatts;
+        for (int i = 0, commanded = draft.commandedCount(); i < commanded && leftWatts >= leastMoveWatts(); i++) {
+            leftWatts -= step(draft.commandedRow(i), sign, leftWatts, stepWatts, limit);
+        }
+        int turn = 0;
+        for (; turn < tier.count && leftWatts >= leastMoveWatts(); turn++) {
+            int row = rowInTurn(turn);
+            leftWatts -= draft.isCommanded(row) ? 0 : step(row, sign, leftWatts, stepWatts, limit);
+        }
+        tier.cursor = rowInTurn(turn % tier.count);
+        return leftWatts;
     }
 
-    private double step(int row, int sign, double mostWatts) {
+    private double step(int row, int sign, double leftWatts, double stepWatts, Limit limit) {
         double strideWatts = strideWatts(row);
-        double watts = Math.min(Math.min(mostWatts, strideWatts), fairRoomWatts(row, sign, strideWatts / 2));
-        return watts > 0 ? sign * shift(row, sign * watts) : 0;
-    }
-
-    /** Moves every unit by the same share of its room, and returns how much that placed. */
-    private double spread(int sign, double moveWatts, boolean pastFairShares, double bandWatts) {
-        if (moveWatts < leastMoveWatts(bandWatts)) {
+        double roomWatts = roomWatts(row, sign, limit, strideWatts / 2);
+        if (roomWatts <= 0) {
             return 0;
         }
+        double mostWatts = Math.min(leftWatts, Math.min(strideWatts, roomWatts));
+        double watts = shift(row, sign * Math.min(mostWatts, stepWatts), leftWatts, true);
+        // A step that is too small for the unit's hardware is taken whole.
+        return sign * (watts == 0 && mostWatts > stepWatts ? shift(row, sign * mostWatts, leftWatts, true) : watts);
+    }
+
+    /** Moves every unit by the same share of its room. What one cannot take is offered to the next. */
+    private double spread(int sign, double moveWatts, Limit limit) {
         double sumWatts = 0;
         for (int row = 0; row < tier.count; row++) {
-            roomWatts[row] = (float)
-                    (pastFairShares ? roomWatts(row, sign, usableWatts(row, sign)) : fairRoomWatts(row, sign, 0));
-            sumWatts += roomWatts[row];
+            sumWatts += roomWatts(row, sign, limit, 0);
         }
         double share = Math.min(1, moveWatts / Math.max(1, sumWatts));
+        double leftWatts = moveWatts;
+        double owedWatts = 0;
         for (int row = 0; row < tier.count; row++) {
-            if (share * roomWatts[row] >= 0.5) {
-                shift(row, sign * share * roomWatts[row]);
+            double roomWatts = roomWatts(row, sign, limit, 0);
+            owedWatts += share * roomWatts;
+            if (roomWatts > 0 && owedWatts >= 1) {
+                double mostWatts = roomWatts(row, sign, limit, strideWatts(row));
+                double watts = sign * shift(row, sign * Math.min(owedWatts, mostWatts), leftWatts, limit != Limit.ANY);
+                owedWatts -= watts;
+                leftWatts -= watts;
             }
         }
-        return share * sumWatts;
+        return leftWatts;
     }
 
-    /** How far a unit can go, if it may pass its fair share by the lead but never work against the tier. */
-    private double fairRoomWatts(int row, int sign, double leadWatts) {
-        double limitWatts = sign == levelSign ? usableWatts(row, sign) : 0;
-        double wantedWatts = sign * fairWatts(row) + leadWatts;
-        return roomWatts(row, sign, wantedWatts < limitWatts ? wantedWatts : limitWatts);
-    }
-
-    private double roomWatts(int row, int sign, double limitWatts) {
-        double watts = limitWatts - sign * goalWatts(row);
-        return watts > 0 && tier.is(row, Tier.MAY_MOVE) ? watts : 0;
-    }
-
-    private double shift(int row, double watts) {
-        if (!isCommanded(row)) {
-            commandedRows[commandedCount++] = row;
+    /** Moves a unit as nearly this far as its hardware allows, but not by more than the most. Returns how far. */
+    private double shift(int row, double watts, double mostWatts, boolean prudent) {
+        if (!tier.is(row, Tier.MAY_MOVE)) {
+            return 0;
         }
-        newGoalWatts[row] = (float) (goalWatts(row) + watts);
-        return watts;
+        double goalWatts = draft.goalWatts(row);
+        double newWatts = tier.is(row, Tier.LOCKED)
+                ? (Math.abs(goalWatts + watts) < Math.abs(goalWatts) / 2 ? 0 : goalWatts)
+                : leeway.nearestWatts(tier.slots[row], goalWatts + watts, prudent);
+        double movedWatts = newWatts - goalWatts;
+        return movedWatts * watts > 0 && Math.abs(movedWatts) <= mostWatts + 1 ? draft.change(row, newWatts) : 0;
     }
 
-    private double send(double nowSeconds) {
-        double changeWatts = 0;
-        for (int i = 0; i < commandedCount; i++) {
-            int row = commandedRows[i];
-            int slot = tier.slots[row];
-            int watts = (int) Math.rint(newGoalWatts[row] / table.value(slot, UnitTable.GAIN));
-            commands.add(slot, watts, Holds.seconds(slot, nowSeconds, delays.fenceSeconds()));
-            changeWatts += watts - (double) table.value(slot, UnitTable.SETPOINT_WATTS);
-            newGoalWatts[row] = UNCHANGED;
+    private double leastMoveWatts() {
+        return Math.max(1, LEAST_MOVE_BANDS * bandWatts);
+    }
+
+    /** How far a unit can go within a limit. It may pass its fair share by the lead. */
+    private double roomWatts(int row, int sign, Limit limit, double leadWatts) {
+        if (!tier.is(row, Tier.MAY_MOVE)) {
+            return 0;
         }
-        commandedCount = 0;
-        return changeWatts;
+        boolean locked = tier.is(row, Tier.LOCKED);
+        double limitWatts = !locked && (sign == levelSign || limit == Limit.ANY) ? reachWatts(row, sign) : 0;
+        if (limit == Limit.FAIR_SHARE) {
+            limitWatts = Math.min(limitWatts, sign * fairWatts(row) + leadWatts);
+        }
+        return Math.max(0, limitWatts - sign * draft.goalWatts(row));
     }
 
     private int rowInTurn(int turn) {
@@ -210,24 +249,21 @@ final class Split {
         return row < tier.count ? row : row - tier.count;
     }
 
-    private boolean isCommanded(int row) {
-        return !Float.isNaN(newGoalWatts[row]);
-    }
-
-    private double goalWatts(int row) {
-        return isCommanded(row) ? newGoalWatts[row] : table.value(tier.slots[row], UnitTable.GOAL_WATTS);
-    }
-
     private double fairWatts(int row) {
         int preferred = levelSign > 0 ? UnitTable.UP_PREFERRED_WATTS : UnitTable.DOWN_PREFERRED_WATTS;
-        return levelSign * fill.watts(table.value(tier.slots[row], preferred), usableWatts(row, levelSign));
+        double reachWatts = reachWatts(row, levelSign);
+        return levelSign * fill.watts(Math.min(reachWatts, table.value(tier.slots[row], preferred)), reachWatts);
     }
 
-    private double usableWatts(int row, int sign) {
-        return table.value(tier.slots[row], sign > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS);
+    private double reachWatts(int row, int sign) {
+        return leeway.reachWatts(tier.slots[row], sign);
     }
 
     private double strideWatts(int row) {
-        return STRIDE * table.value(tier.slots[row], UnitTable.NAMEPLATE_WATTS);
+        return strideShare * nameplateWatts(row);
+    }
+
+    private double nameplateWatts(int row) {
+        return table.value(tier.slots[row], UnitTable.NAMEPLATE_WATTS);
     }
 }

@@ -17,6 +17,7 @@ final class Steering {
 
     private final Course course;
     private final List<Lever> levers;
+    private final List<Lever> abandoned;
     private final int moves;
     private final int size;
 
@@ -28,6 +29,11 @@ final class Steering {
     private final double[] path = new double[STEPS + 1];
     private final double[] slope = new double[STEPS + 1];
     private final double[] curvature = new double[STEPS + 1];
+
+    // The same if nothing follows the first moves, as when the coordinator is lost.
+    private final double[] abandonedPath = new double[STEPS + 1];
+    private final double[] abandonedSlope = new double[STEPS + 1];
+    private final double[] abandonedCurvature = new double[STEPS + 1];
 
     /** For each lever and move, how far the tier then is from its present level. */
     private double[] offsets;
@@ -42,6 +48,7 @@ final class Steering {
     private Steering(Course course, List<Lever> levers, double leastSum, double mostSum) {
         this.course = course;
         this.levers = levers;
+        abandoned = levers.stream().map(Lever::abandoned).toList();
         this.leastSum = leastSum;
         this.mostSum = mostSum;
         moves = course.moveSeconds().length;
@@ -91,14 +98,18 @@ final class Steering {
     /** Leaves the path of these offsets, and the slope and curvature of its cost, in the fields. */
     private double cost(double[] trial) {
         System.arraycopy(course.free(), 0, path, 0, path.length);
+        System.arraycopy(course.free(), 0, abandonedPath, 0, path.length);
         double cost = ALLOCATION_WEIGHT * Math.pow(sumExcess(trial), 2);
         for (int lever = 0; lever < levers.size(); lever++) {
             levers.get(lever).addResponse(trial, lever * moves, path);
+            abandoned.get(lever).addResponse(trial, lever * moves, abandonedPath);
             for (int move = 0; move < moves; move++) {
                 cost += effortWeight(lever) * Math.pow(effort(trial, lever, move), 2);
             }
         }
-        return cost + course.cost(path, slope, curvature);
+        return cost
+                + course.cost(path, slope, curvature)
+                + course.abandonedCost(abandonedPath, abandonedSlope, abandonedCurvature);
     }
 
     private double effort(double[] trial, int lever, int move) {
@@ -137,7 +148,25 @@ final class Steering {
             }
             addEffort(problem, i / moves, i % moves);
         }
+        addAbandonment(problem);
         return problem.minimum();
+    }
+
+    private void addAbandonment(BoxedQuadratic problem) {
+        if (Arrays.stream(abandonedCurvature).allMatch(weight -> weight == 0)) {
+            return;
+        }
+        double[][] effects = new double[levers.size()][];
+        double[] weighted = new double[STEPS + 1];
+        for (int lever = 0; lever < effects.length; lever++) {
+            double[] effect = abandoned.get(lever).effect(offsets, lever * moves, 0);
+            effects[lever] = effect;
+            Arrays.setAll(weighted, step -> effect[step] * abandonedCurvature[step]);
+            problem.addSlope(lever * moves, dot(effect, abandonedSlope));
+            for (int other = 0; other <= lever; other++) {
+                problem.addCurvature(lever * moves, other * moves, dot(weighted, effects[other]));
+            }
+        }
     }
 
     private void addEffort(BoxedQuadratic problem, int lever, int move) {

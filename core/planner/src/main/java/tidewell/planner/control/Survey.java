@@ -18,7 +18,9 @@ public final class Survey {
     /** A held setpoint counts in a plan if it lasts until the plan's own commands take effect. */
     static final double TAKES_EFFECT_SECONDS = 0.4;
 
-    final Tier[] tiers = new Tier[2 * Tier.CLASSES];
+    private static final double SELDOM_HEARD_SECONDS = 1.2;
+
+    final Tier[] tiers = new Tier[Tier.Kind.values().length * Tier.CLASSES];
     public final Absentees absentees;
     public final UnitTable table;
     final CommitTime commitTime = new CommitTime();
@@ -32,12 +34,18 @@ public final class Survey {
     private double allocatedWatts;
     private double upWatts;
     private double downWatts;
+    private double answeringUpWatts;
+    private double answeringDownWatts;
+    private double wakingUpWatts;
+    private double wakingDownWatts;
+    private final Leeway leeway;
     private boolean urgent;
 
     public Survey(Substitution substitution, UnitTable table) {
         this.table = table;
+        leeway = new Leeway(table);
         absentees = new Absentees(substitution, table);
-        Arrays.setAll(tiers, tier -> new Tier(tier < Tier.CLASSES));
+        Arrays.setAll(tiers, tier -> new Tier(Tier.Kind.values()[tier / Tier.CLASSES]));
     }
 
     /** Silence is judged as of {@code listenedSeconds}, so that a stall of this process is not blamed on the units. */
@@ -47,7 +55,7 @@ public final class Survey {
         absentees.clear(nowSeconds, listenedSeconds);
         certain.clear(nowSeconds);
         doubtful.clear(nowSeconds);
-        allocatedWatts = 0;
+        allocatedWatts = upWatts = downWatts = wakingUpWatts = wakingDownWatts = 0;
         urgent = false;
         for (int slot = 0; slot < table.rows(); slot++) {
             if (table.isAnswering(slot, listenedSeconds) && !table.is(slot, UnitTable.DEAF)) {
@@ -56,8 +64,8 @@ public final class Survey {
                 absentees.add(slot);
             }
         }
-        upWatts = usableWatts(1);
-        downWatts = usableWatts(-1);
+        answeringUpWatts = upWatts;
+        answeringDownWatts = downWatts;
         absentees.presume(upWatts + downWatts, heardSeconds, certain, doubtful);
         for (int i = 0; i < absentees.steeredBlind.count(); i++) {
             addSteerable(absentees.steeredBlind.get(i));
@@ -90,13 +98,35 @@ public final class Survey {
         double spare = UnitLink.spareCommands(table.seconds(slot, UnitTable.COMMANDS_PAID_UNTIL), nowSeconds);
         boolean overdue = slackSeconds < -Holds.OVERDUE_SECONDS && setpointWatts != 0 && spare >= 1;
         // A move leaves the unit enough of its budget for a renewal.
-        int flags = (spare >= 2 ? Tier.MAY_MOVE : 0)
+        boolean waiting = leeway.isWaiting(slot);
+        int flags = (spare >= 2 ? Tier.IN_BUDGET | (waiting ? 0 : Tier.MAY_MOVE) : 0)
+                | (nowSeconds < table.seconds(slot, UnitTable.CHANGE_FROM) ? Tier.LOCKED : 0)
                 | (slackSeconds < Holds.ROUND_SECONDS && spare >= 1 ? Tier.DUE_IN_ROUND : 0)
                 | (overdue ? Tier.DUE_NOW : 0);
-        int standing = nowSeconds >= table.seconds(slot, UnitTable.TRUSTED_FROM) ? 0 : Tier.CLASSES;
-        tiers[standing + table.lagClass(slot)].add(table, slot, flags);
+        tiers[kind(slot).ordinal() * Tier.CLASSES + table.lagClass(slot)].add(table, leeway, slot, flags);
+        upWatts += table.value(slot, UnitTable.UP_WATTS);
+        downWatts += table.value(slot, UnitTable.DOWN_WATTS);
+        wakingUpWatts += waiting && setpointWatts > 0 ? table.value(slot, UnitTable.UP_WATTS) : 0;
+        wakingDownWatts += waiting && setpointWatts < 0 ? table.value(slot, UnitTable.DOWN_WATTS) : 0;
         allocatedWatts += setpointWatts;
         urgent |= overdue;
+    }
+
+    private Tier.Kind kind(int slot) {
+        if (nowSeconds < table.seconds(slot, UnitTable.TRUSTED_FROM)) {
+            return Tier.Kind.PROBATION;
+        }
+        if (table.value(slot, UnitTable.GAP_SECONDS) > Holds.ROUND_SECONDS) {
+            return Tier.Kind.RATIONED;
+        }
+        return table.value(slot, UnitTable.STALE_SECONDS) > SELDOM_HEARD_SECONDS
+                ? Tier.Kind.SELDOM_HEARD
+                : Tier.Kind.FREE;
+    }
+
+    /** The usable power of the units that are ready, or have been told to get ready. */
+    double readySoonWatts(int sign) {
+        return usableWatts(sign) + (sign > 0 ? wakingUpWatts : wakingDownWatts);
     }
 
     /** The least time between two surveys. */
@@ -142,7 +172,8 @@ public final class Survey {
 
     /** The most that the pool can deliver in the direction of the sign, while what is held lasts. */
     public double availableWatts(int sign) {
-        return sign * (absentees.heldWatts() + absentees.deafWatts()) + (sign > 0 ? upWatts : downWatts);
+        return sign * (absentees.heldWatts() + absentees.deafWatts())
+                + (sign > 0 ? answeringUpWatts : answeringDownWatts);
     }
 
     /** Some unit cannot wait for the next round of renewals. */

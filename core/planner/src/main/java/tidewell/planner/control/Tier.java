@@ -18,10 +18,36 @@ final class Tier {
     // When a unit needs a command, and whether its budget of commands allows more than that.
     static final byte DUE_IN_ROUND = 1;
     static final byte DUE_NOW = 2;
-    static final byte MAY_MOVE = 4;
+    static final byte IN_BUDGET = 4;
 
-    /** False for units on probation, which are loaded only when the others are not enough. */
-    final boolean trusted;
+    /** It is in budget, and not waiting to wake. */
+    static final byte MAY_MOVE = 8;
+
+    /** Its maker allows it no setpoint now but the one in force, and zero. */
+    static final byte LOCKED = 16;
+
+    private static final double LAG_EXPONENT = 2.7;
+    private static final double RATIONED_PRICE = 6;
+    private static final double SELDOM_HEARD_PRICE = 3;
+
+    enum Kind {
+        /** It takes a new setpoint whenever it is sent one. */
+        FREE(1),
+        /** The same, but what it does shows only seconds later. */
+        SELDOM_HEARD(SELDOM_HEARD_PRICE),
+        /** Its maker allows a change only now and then, so it is loaded in few large steps. */
+        RATIONED(RATIONED_PRICE),
+        /** Its link has failed lately, so it is loaded only when the others are not enough. */
+        PROBATION(100);
+
+        private final double price;
+
+        Kind(double price) {
+            this.price = price;
+        }
+    }
+
+    final Kind kind;
 
     // A row for each unit.
     int[] slots = {};
@@ -42,6 +68,7 @@ final class Tier {
     // Over the units that may be moved, the first as the weight of the next three.
     private double swingWatts;
     private double delayWeighted;
+    private double delaySquaresWeighted;
     private double tauWeighted;
     private double gainWeighted;
     private double rampWattsPerSecond;
@@ -53,10 +80,31 @@ final class Tier {
 
         /** How much further the units that may be moved can go. */
         double roomWatts;
+
+        /** Usable power, by the number of the maker. */
+        private double[] makerWatts = {};
+
+        void clear() {
+            usableWatts = preferredWatts = roomWatts = 0;
+            Arrays.fill(makerWatts, 0);
+        }
+
+        void add(int maker, double unitUsableWatts, double unitPreferredWatts) {
+            if (maker >= makerWatts.length) {
+                makerWatts = Arrays.copyOf(makerWatts, maker + 1);
+            }
+            makerWatts[maker] += unitUsableWatts;
+            usableWatts += unitUsableWatts;
+            preferredWatts += unitPreferredWatts;
+        }
+
+        double makerWatts(int maker) {
+            return maker < makerWatts.length ? makerWatts[maker] : 0;
+        }
     }
 
-    Tier(boolean trusted) {
-        this.trusted = trusted;
+    Tier(Kind kind) {
+        this.kind = kind;
     }
 
     static int classOf(TrackedUnit unit) {
@@ -74,11 +122,12 @@ final class Tier {
     void clear() {
         count = 0;
         levelWatts = meteredWatts = swingWatts = delayWeighted = tauWeighted = gainWeighted = rampWattsPerSecond = 0;
-        up.usableWatts = up.preferredWatts = up.roomWatts = 0;
-        down.usableWatts = down.preferredWatts = down.roomWatts = 0;
+        delaySquaresWeighted = 0;
+        up.clear();
+        down.clear();
     }
 
-    void add(UnitTable table, int slot, int unitFlags) {
+    void add(UnitTable table, Leeway leeway, int slot, int unitFlags) {
         if (count == slots.length) {
             slots = Arrays.copyOf(slots, Math.max(16, 2 * count));
             flags = Arrays.copyOf(flags, slots.length);
@@ -86,20 +135,25 @@ final class Tier {
         slots[count] = slot;
         flags[count++] = (byte) unitFlags;
         double goalWatts = table.value(slot, UnitTable.GOAL_WATTS);
-        double upWatts = table.value(slot, UnitTable.UP_WATTS);
-        double downWatts = table.value(slot, UnitTable.DOWN_WATTS);
+        double upWatts = leeway.reachWatts(slot, 1);
+        double downWatts = leeway.reachWatts(slot, -1);
         levelWatts += goalWatts;
         meteredWatts += table.value(slot, UnitTable.METERED_WATTS);
-        up.usableWatts += upWatts;
-        down.usableWatts += downWatts;
-        up.preferredWatts += table.value(slot, UnitTable.UP_PREFERRED_WATTS);
-        down.preferredWatts += table.value(slot, UnitTable.DOWN_PREFERRED_WATTS);
+        int maker = (int) table.value(slot, UnitTable.MAKER);
+        up.add(maker, upWatts, Math.min(upWatts, table.value(slot, UnitTable.UP_PREFERRED_WATTS)));
+        down.add(maker, downWatts, Math.min(downWatts, table.value(slot, UnitTable.DOWN_PREFERRED_WATTS)));
+        if ((unitFlags & LOCKED) != 0) {
+            upWatts = Math.max(0, goalWatts);
+            downWatts = Math.max(0, -goalWatts);
+        }
         double swing = upWatts + downWatts;
         if ((unitFlags & MAY_MOVE) != 0 && swing > 0) {
             up.roomWatts += upWatts - goalWatts;
             down.roomWatts += downWatts + goalWatts;
             swingWatts += swing;
-            delayWeighted += swing * table.value(slot, UnitTable.DELAY_SECONDS);
+            double delaySeconds = table.value(slot, UnitTable.DELAY_SECONDS);
+            delayWeighted += swing * delaySeconds;
+            delaySquaresWeighted += swing * delaySeconds * delaySeconds;
             tauWeighted += swing * table.value(slot, UnitTable.TAU_SECONDS);
             gainWeighted += swing * table.value(slot, UnitTable.GAIN);
             rampWattsPerSecond += table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
@@ -124,12 +178,33 @@ final class Tier {
         return delayWeighted / swingWatts;
     }
 
+    /** The standard deviation of the units' delays. */
+    double delayDeviationSeconds() {
+        return Math.sqrt(Math.max(0, delaySquaresWeighted / swingWatts - Math.pow(delaySeconds(), 2)));
+    }
+
+    int makers() {
+        return up.makerWatts.length;
+    }
+
+    /** The tier's claim on a move, against the others'. A slow tail is hard to predict, and to cancel. */
+    double pull() {
+        return swingWatts / Math.pow(lagSeconds(), LAG_EXPONENT) / kind.price;
+    }
+
+    /** The share of a move that is made this long after its commands leave. */
+    double shareAfter(double seconds) {
+        double movingSeconds = Math.max(0, seconds - delaySeconds());
+        return Math.min(
+                1 - Decay.after(movingSeconds / tauSeconds()), 2 * movingSeconds * rampWattsPerSecond / swingWatts);
+    }
+
     double tauSeconds() {
         return tauWeighted / swingWatts;
     }
 
     double lagSeconds() {
-        return delaySeconds() + tauSeconds();
+        return swingWatts == 0 ? 0 : delaySeconds() + tauSeconds();
     }
 
     /** How much more the tier would deliver, this long after it was asked for all its usable power. */

@@ -1,0 +1,51 @@
+package tidewell.planner.control;
+
+import java.util.List;
+
+/**
+ * Whether the pool would ride out the loss of any one failure domain: a maker, or a share of units at random. What the
+ * domain carries must fit into what the others can add before its holds have run out.
+ */
+final class Cover {
+    /** Holds run out over about this long after a silence is noticed, and substitutes must keep up with that. */
+    private static final double WITHIN_SECONDS = 1.7;
+
+    private static final double RANDOM_SHARE = 0.15;
+
+    private final List<Tier> tiers;
+    private final int sign;
+    private final double[] promptShares;
+
+    Cover(List<Tier> tiers, int sign) {
+        this.tiers = tiers;
+        this.sign = sign;
+        promptShares = tiers.stream()
+                .mapToDouble(tier -> tier.kind == Tier.Kind.PROBATION ? 0 : tier.shareAfter(WITHIN_SECONDS))
+                .toArray();
+    }
+
+    /** The share of its headroom that a tier gives in time. */
+    double promptShare(int tier) {
+        return promptShares[tier];
+    }
+
+    /**
+     * For each domain, how much of its loss would stay uncovered if the tiers carried these loads. It is negative
+     * where there is room to spare, and linear in the loads.
+     */
+    double[] uncoveredWatts(double[] loadWatts) {
+        int makers = tiers.stream().mapToInt(Tier::makers).max().orElse(0);
+        double[] watts = new double[makers + 1];
+        for (int i = 0; i < loadWatts.length; i++) {
+            Tier tier = tiers.get(i);
+            double usableWatts = tier.side(sign).usableWatts;
+            double promptWatts = promptShares[i] * (usableWatts - loadWatts[i]);
+            for (int domain = 0; domain <= makers; domain++) {
+                double lost =
+                        domain == makers ? RANDOM_SHARE : tier.side(sign).makerWatts(domain) / Math.max(1, usableWatts);
+                watts[domain] += lost * loadWatts[i] - (1 - lost) * promptWatts;
+            }
+        }
+        return watts;
+    }
+}

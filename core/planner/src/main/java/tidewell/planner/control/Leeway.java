@@ -1,0 +1,80 @@
+package tidewell.planner.control;
+
+/**
+ * Which setpoints one unit's hardware allows now. It may be asleep, face a long rest at zero, have changed too lately
+ * for its maker's limit, or do nothing under a minimum power.
+ */
+final class Leeway {
+    /** A unit that needs longer than this to wake or to reverse is no use to a plan until it has done so. */
+    private static final double LONGEST_WAIT_SECONDS = 2.5;
+
+    /** A minimum shows only once a unit has been asked for less, so loads keep above the largest that is sold. */
+    private static final double PRUDENT_MIN_WATTS = 550;
+
+    private static final double PRUDENT_MIN_SHARE = 0.12;
+
+    /** The baseline wanders under a setpoint, and must not take the total under the minimum. */
+    private static final double MIN_MARGIN = 1.1;
+
+    private static final double WAKING_WATTS = 60;
+
+    private final UnitTable table;
+
+    Leeway(UnitTable table) {
+        this.table = table;
+    }
+
+    /** The usable power that a unit can give without a long wait. */
+    double reachWatts(int slot, int sign) {
+        return isReady(slot, sign)
+                ? usableWatts(slot, sign)
+                : Math.max(0, Math.min(usableWatts(slot, sign), sign * table.value(slot, UnitTable.GOAL_WATTS)));
+    }
+
+    double usableWatts(int slot, int sign) {
+        return table.value(slot, sign > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS);
+    }
+
+    boolean isReady(int slot, int sign) {
+        return !isWaiting(slot)
+                && (table.value(slot, UnitTable.REST_SECONDS) <= LONGEST_WAIT_SECONDS
+                        || sign * totalWatts(slot, table.value(slot, UnitTable.GOAL_WATTS)) >= 0);
+    }
+
+    /** It is asleep, or on its way out of a sleep or a rest. */
+    boolean isWaiting(int slot) {
+        return table.value(slot, UnitTable.WAKE_SECONDS) > LONGEST_WAIT_SECONDS;
+    }
+
+    /** The least goal that wakes a unit, and puts its total power on the side of the sign. */
+    double readyingWatts(int slot, int sign) {
+        double totalWatts = Math.max(WAKING_WATTS, MIN_MARGIN * table.value(slot, UnitTable.MIN_WATTS));
+        return sign * Math.max(WAKING_WATTS, totalWatts - sign * table.value(slot, UnitTable.BASELINE_WATTS));
+    }
+
+    /**
+     * The goal nearest to a wanted one that keeps clear of the unit's minimum: zero, the wanted one, or an edge.
+     *
+     * @param prudent whether to keep clear of a minimum that it may have, too
+     */
+    double nearestWatts(int slot, double wantedWatts, boolean prudent) {
+        double leastWatts = MIN_MARGIN * table.value(slot, UnitTable.MIN_WATTS);
+        if (prudent) {
+            double nameplateWatts = table.value(slot, UnitTable.NAMEPLATE_WATTS);
+            leastWatts = Math.max(leastWatts, Math.min(PRUDENT_MIN_WATTS, PRUDENT_MIN_SHARE * nameplateWatts));
+        }
+        if (wantedWatts == 0 || Math.abs(totalWatts(slot, wantedWatts)) >= leastWatts) {
+            return wantedWatts;
+        }
+        int sign = wantedWatts > 0 ? 1 : -1;
+        double baselineWatts = sign * table.value(slot, UnitTable.BASELINE_WATTS);
+        double belowWatts = Math.max(0, -leastWatts - baselineWatts);
+        double aboveWatts = leastWatts - baselineWatts;
+        boolean above = aboveWatts <= usableWatts(slot, sign) && 2 * Math.abs(wantedWatts) > belowWatts + aboveWatts;
+        return sign * (above ? aboveWatts : belowWatts);
+    }
+
+    private double totalWatts(int slot, double goalWatts) {
+        return table.value(slot, UnitTable.BASELINE_WATTS) + goalWatts;
+    }
+}
