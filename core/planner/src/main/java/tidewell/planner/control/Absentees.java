@@ -33,6 +33,7 @@ public final class Absentees {
     private double idleUpWatts;
     private double idleDownWatts;
     private double swingIfHearingWatts;
+    private double periodsWeighted;
     private double heldWatts;
     private double deafWatts;
 
@@ -48,7 +49,8 @@ public final class Absentees {
         steeredBlind.clear();
         astray.clear();
         silences.clear(nowSeconds);
-        upWatts = downWatts = idleUpWatts = idleDownWatts = swingIfHearingWatts = heldWatts = deafWatts = 0;
+        upWatts = downWatts =
+                idleUpWatts = idleDownWatts = swingIfHearingWatts = periodsWeighted = heldWatts = deafWatts = 0;
     }
 
     public void add(int slot) {
@@ -56,8 +58,9 @@ public final class Absentees {
         upWatts += table.value(slot, UnitTable.UP_WATTS);
         downWatts += table.value(slot, UnitTable.DOWN_WATTS);
         swingIfHearingWatts += swingIfHearingWatts(slot);
+        periodsWeighted += swingIfHearingWatts(slot) * table.value(slot, UnitTable.PERIOD_SECONDS);
         if (!isAnswering(slot)) {
-            silences.add(table.seconds(slot, UnitTable.HEARD));
+            silences.add(table.seconds(slot, UnitTable.HEARD), table.value(slot, UnitTable.PERIOD_SECONDS));
         }
     }
 
@@ -66,7 +69,12 @@ public final class Absentees {
      * one if their silence is unexplained, and so may be a trip.
      */
     void presume(double swingWithinReachWatts, double heardSeconds, Forecast certain, Forecast doubtful) {
-        blindness.judge(swingWithinReachWatts, swingIfHearingWatts, heardSeconds, nowSeconds);
+        blindness.judge(
+                swingWithinReachWatts,
+                swingIfHearingWatts,
+                periodsWeighted / Math.max(1, swingIfHearingWatts),
+                heardSeconds,
+                nowSeconds);
         // A unit that was lost before the rest stays lost, unless there is little else to steer.
         boolean olderLossesToo =
                 isBlind() && swingOfOlderLossesWatts() > (swingIfHearingWatts + swingWithinReachWatts) / 2;
@@ -88,8 +96,14 @@ public final class Absentees {
         boolean answering = isAnswering(unit.slot);
         if (atRest || !link.isDatable()) {
             unit.cutSeconds = Double.NEGATIVE_INFINITY;
-        } else if (silences.isRecent(link.heardSeconds()) || unit.cutSeconds < link.heardSeconds()) {
-            unit.cutSeconds = link.cutSeconds(silences.beganSeconds(link.heardSeconds()));
+        } else if (silences.isRecent(link.heardSeconds(), link.periodSeconds())
+                || unit.cutSeconds < link.heardSeconds()) {
+            unit.cutSeconds = link.cutSeconds(
+                    unit.maker.isQuiet()
+                                    && unit.maker.heardSeconds() < link.heardSeconds() + link.periodSeconds()
+                                    && link.periodSeconds() > UnitLink.REPORT_PERIOD_SECONDS
+                            ? unit.maker.heardSeconds()
+                            : silences.beganSeconds(link.heardSeconds(), link.periodSeconds()));
         }
         if (!unit.presumedTripped && !answering && !isBlind() && seemsTripped(unit)) {
             unit.presumedTripped = true;
@@ -138,7 +152,7 @@ public final class Absentees {
     }
 
     private boolean isOlderLoss(int slot) {
-        return blindness.isOlderLoss(table.seconds(slot, UnitTable.HEARD));
+        return blindness.isOlderLoss(table.seconds(slot, UnitTable.HEARD), table.value(slot, UnitTable.PERIOD_SECONDS));
     }
 
     private double swingIfHearingWatts(int slot) {

@@ -24,6 +24,8 @@ final class Allocator {
 
     private static final double STILL_BANDS = 0.1;
 
+    private static final int WIND_DOWN_STEPS = 10;
+
     private final Survey survey;
     private final Targets targets;
     private final CommandDelays delays;
@@ -76,23 +78,28 @@ final class Allocator {
     }
 
     /**
-     * Scales every tier toward zero. No deadline is left to meet, so nothing is overdriven, and power only falls.
+     * Lowers the pool toward an aim that has no deadline, so nothing is overdriven. Tiers that work against the last target
+     * are let go at once, and the others only ever fall, as fast as the forecast allows.
      */
     Plan windDown() {
-        double levelWatts = survey.absentees.heldWatts()
-                + Arrays.stream(survey.tiers)
-                        .mapToDouble(tier -> tier.levelWatts)
-                        .sum();
-        double keptShare = levelWatts == 0 ? 0 : Math.clamp(targets.newest().watts / levelWatts, 0, 1);
+        int sign = targets.lastSign();
+        double[] forecast = survey.watts();
+        double excessWatts = Math.min(sign * forecast[WIND_DOWN_STEPS], sign * forecast[Forecast.STEPS])
+                - sign * targets.newest().watts;
+        double carriedWatts = Arrays.stream(survey.tiers)
+                .mapToDouble(tier -> Math.max(0, sign * tier.levelWatts))
+                .sum();
+        double shedShare = Math.clamp(excessWatts / Math.max(1, carriedWatts), 0, 1);
+        boolean atRest = targets.newest().watts == 0 && (1 - shedShare) * carriedWatts < targets.newest().bandWatts;
         double allocatedWatts = survey.allocatedWatts();
         var readying = new Readying(survey, targets.newest(), 0);
         for (Tier tier : survey.tiers) {
-            if (keptShare == 0) {
+            if (atRest || sign * tier.levelWatts <= 0) {
                 allocatedWatts += split.release(tier, survey.nowSeconds());
-            } else if (tier.count > 0) {
+            } else {
                 allocatedWatts += split.share(
                                 tier,
-                                (keptShare - 1) * tier.levelWatts,
+                                -shedShare * tier.levelWatts,
                                 Split.Upkeep.RENEWALS,
                                 readying,
                                 targets.newest().bandWatts,

@@ -16,18 +16,20 @@ final class Blindness {
     /** Within this time every unit with a working link is heard. */
     private static final double ROLL_CALL_SECONDS = 1.5 * UnitLink.REPORT_PERIOD_SECONDS;
 
-    /** A silence is noticed within this time. */
-    private static final double NOTICED_SECONDS = 2.5;
+    /** A silence is noticed within this time of a report being due. */
+    private static final double NOTICED_SECONDS = 2;
+
+    private static final double ROLL_CALL_PERIODS = 1.5;
 
     private boolean blind;
     private double beganSeconds;
     private double endsSeconds = Double.NEGATIVE_INFINITY;
 
-    /** Takes the swing of the units within reach and out of it, and when any unit was last heard. */
-    void judge(double withinWatts, double outWatts, double heardSeconds, double nowSeconds) {
+    /** Takes the swing of the units within reach and out of it, the mean report period of the latter, and when any unit was last heard. */
+    void judge(double withinWatts, double outWatts, double periodSeconds, double heardSeconds, double nowSeconds) {
         if (withinWatts < SHARE_WITHIN_REACH * outWatts || nowSeconds > heardSeconds + ROLL_CALL_SECONDS) {
             beganSeconds = blind ? beganSeconds : heardSeconds;
-            endsSeconds = nowSeconds + ROLL_CALL_SECONDS;
+            endsSeconds = nowSeconds + ROLL_CALL_PERIODS * Math.max(UnitLink.REPORT_PERIOD_SECONDS, periodSeconds);
         }
         blind = nowSeconds < endsSeconds;
     }
@@ -37,7 +39,7 @@ final class Blindness {
     }
 
     /** Whether a link that was last heard then was lost so long before the rest that it has a fault of its own. */
-    boolean isOlderLoss(double heardSeconds) {
-        return heardSeconds < beganSeconds - NOTICED_SECONDS;
+    boolean isOlderLoss(double heardSeconds, double periodSeconds) {
+        return heardSeconds < beganSeconds - periodSeconds - NOTICED_SECONDS;
     }
 }

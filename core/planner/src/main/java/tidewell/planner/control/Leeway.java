@@ -1,5 +1,7 @@
 package tidewell.planner.control;
 
+import tidewell.planner.estimate.Stagger;
+
 /**
  * Which setpoints one unit's hardware allows now. It may be asleep, face a long rest at zero, have changed too lately
  * for its maker's limit, or do nothing under a minimum power.
@@ -17,6 +19,7 @@ final class Leeway {
     private static final double MIN_MARGIN = 1.1;
 
     private static final double WAKING_WATTS = 60;
+    private static final double WATCHED_SHARE = 0.1;
 
     private final UnitTable table;
 
@@ -26,9 +29,7 @@ final class Leeway {
 
     /** The usable power that a unit can give without a long wait. */
     double reachWatts(int slot, int sign) {
-        return isReady(slot, sign)
-                ? usableWatts(slot, sign)
-                : Math.max(0, Math.min(usableWatts(slot, sign), sign * table.value(slot, UnitTable.GOAL_WATTS)));
+        return isReady(slot, sign) ? usableWatts(slot, sign) : 0;
     }
 
     double usableWatts(int slot, int sign) {
@@ -44,6 +45,16 @@ final class Leeway {
     /** It is asleep, or on its way out of a sleep or a rest. */
     boolean isWaiting(int slot) {
         return table.value(slot, UnitTable.WAKE_SECONDS) > LONGEST_WAIT_SECONDS;
+    }
+
+    /**
+     * It has a load that would come at a time that nobody knows well. A few keep theirs, since they show how long the wait is.
+     */
+    boolean waitsInVain(int slot) {
+        double setpointWatts = table.value(slot, UnitTable.SETPOINT_WATTS);
+        return isWaiting(slot)
+                && Stagger.phase(slot) > WATCHED_SHARE
+                && Math.abs(setpointWatts) > 2 * Math.abs(readyingWatts(slot, setpointWatts > 0 ? 1 : -1));
     }
 
     /** The least goal that wakes a unit, and puts its total power on the side of the sign. */

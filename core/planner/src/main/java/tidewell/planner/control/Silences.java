@@ -4,66 +4,66 @@ import java.util.Arrays;
 import tidewell.planner.estimate.UnitLink;
 
 /**
- * Dates recent silences. Units that were cut off together were last heard evenly over the report period before the cut,
- * so their mean says when it was, and with that which commands still got through.
+ * Dates recent silences. Units that were cut off together were last heard evenly over their report period before the
+ * cut, so their mean says when it was, and with that which commands still got through.
  */
 final class Silences {
     private static final double BIN_SECONDS = 0.1;
     private static final int BINS = 40;
-    private static final int NEIGHBOURS = (int) Math.round(UnitLink.REPORT_PERIOD_SECONDS / BIN_SECONDS);
 
-    private final int[] counts = new int[BINS];
-    private final double[] ageSums = new double[BINS];
+    /** Units that report less often than this date a cut too roughly to help. They take the date from the others. */
+    private static final double TELLING_PERIOD_SECONDS = 1.5 * UnitLink.REPORT_PERIOD_SECONDS;
 
-    /** Over each bin and its neighbours, once it has been asked for. */
-    private final double[] meanAges = new double[2 * BINS + 1];
-
+    // By the middle of the period in which a unit's silence began.
+    private final int[] counts = new int[BINS + 1];
+    private final double[] ageSums = new double[BINS + 1];
+    private boolean summed;
     private double nowSeconds;
 
     void clear(double nowSeconds) {
         this.nowSeconds = nowSeconds;
         Arrays.fill(counts, 0);
         Arrays.fill(ageSums, 0);
-        Arrays.fill(meanAges, Double.NaN);
+        summed = false;
     }
 
-    void add(double lastHeardSeconds) {
-        int bin = bin(lastHeardSeconds);
-        if (bin < BINS) {
-            counts[bin]++;
-            ageSums[bin] += nowSeconds - lastHeardSeconds;
+    void add(double lastHeardSeconds, double periodSeconds) {
+        double beganSeconds = beganAloneSeconds(lastHeardSeconds, periodSeconds);
+        if (periodSeconds < TELLING_PERIOD_SECONDS && bin(beganSeconds) < BINS) {
+            counts[bin(beganSeconds) + 1]++;
+            ageSums[bin(beganSeconds) + 1] += nowSeconds - beganSeconds;
         }
     }
 
     /** Whether all who fell silent together with such a unit are still counted here. */
-    boolean isRecent(double lastHeardSeconds) {
-        return bin(lastHeardSeconds) < BINS - NEIGHBOURS;
+    boolean isRecent(double lastHeardSeconds, double periodSeconds) {
+        return bin(beganAloneSeconds(lastHeardSeconds, periodSeconds) - UnitLink.REPORT_PERIOD_SECONDS) < BINS;
     }
 
     /** When the silence of a unit that was last heard at this time most likely began. It comes after every add. */
-    double beganSeconds(double lastHeardSeconds) {
-        int bin = bin(lastHeardSeconds);
-        if (Double.isNaN(meanAges[bin])) {
-            int count = 0;
-            double ageSum = 0;
-            for (int near = Math.max(0, bin - NEIGHBOURS); near <= Math.min(bin + NEIGHBOURS, BINS - 1); near++) {
-                count += counts[near];
-                ageSum += ageSums[near];
+    double beganSeconds(double lastHeardSeconds, double periodSeconds) {
+        if (!summed) {
+            for (int bin = 1; bin <= BINS; bin++) {
+                counts[bin] += counts[bin - 1];
+                ageSums[bin] += ageSums[bin - 1];
             }
-            if (count == 0) {
-                return beganAloneSeconds(lastHeardSeconds);
-            }
-            meanAges[bin] = ageSum / count;
+            summed = true;
         }
-        return Math.max(lastHeardSeconds, beganAloneSeconds(nowSeconds - meanAges[bin]));
+        double reachSeconds = UnitLink.REPORT_PERIOD_SECONDS / 2;
+        int first = Math.min(BINS, bin(lastHeardSeconds + periodSeconds + reachSeconds));
+        int end = Math.min(BINS, bin(lastHeardSeconds - reachSeconds) + 1);
+        int count = counts[end] - counts[first];
+        return count == 0
+                ? beganAloneSeconds(lastHeardSeconds, periodSeconds)
+                : Math.max(lastHeardSeconds, nowSeconds - (ageSums[end] - ageSums[first]) / count);
     }
 
     /** The same, with no other unit to go by. */
-    static double beganAloneSeconds(double lastHeardSeconds) {
-        return lastHeardSeconds + UnitLink.REPORT_PERIOD_SECONDS / 2;
+    static double beganAloneSeconds(double lastHeardSeconds, double periodSeconds) {
+        return lastHeardSeconds + periodSeconds / 2;
     }
 
-    private int bin(double lastHeardSeconds) {
-        return (int) Math.clamp((nowSeconds - lastHeardSeconds) * (1 / BIN_SECONDS), 0, 2 * BINS);
+    private int bin(double seconds) {
+        return (int) Math.clamp((nowSeconds - seconds) * (1 / BIN_SECONDS), 0, BINS);
     }
 }

@@ -39,9 +39,11 @@ public final class Targets {
 
     private final List<Target> targets = new ArrayList<>();
     private boolean newestAmended;
+    private int lastSign = 1;
 
     public void add(Target target) {
         newestAmended = targets.removeIf(known -> known.epoch >= target.epoch);
+        lastSign = target.watts == 0 ? lastSign : target.watts > 0 ? 1 : -1;
         if (targets.isEmpty()) {
             // Before its first target a pool is at rest, so the way up from there is inside the corridor.
             targets.add(new Target(AT_REST, 0, 0, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY));
@@ -54,6 +56,11 @@ public final class Targets {
     /** Whether the newest aim replaced an earlier one of the same epoch. */
     boolean isNewestAmended() {
         return newestAmended;
+    }
+
+    /** The direction of the last aim that was not zero. */
+    int lastSign() {
+        return lastSign;
     }
 
     public boolean isEmpty() {

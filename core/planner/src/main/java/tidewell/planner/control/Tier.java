@@ -134,7 +134,7 @@ final class Tier {
         }
         slots[count] = slot;
         flags[count++] = (byte) unitFlags;
-        double goalWatts = table.value(slot, UnitTable.GOAL_WATTS);
+        double goalWatts = table.value(slot, leeway.isWaiting(slot) ? UnitTable.METERED_WATTS : UnitTable.GOAL_WATTS);
         double upWatts = leeway.reachWatts(slot, 1);
         double downWatts = leeway.reachWatts(slot, -1);
         levelWatts += goalWatts;

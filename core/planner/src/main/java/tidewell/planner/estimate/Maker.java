@@ -124,6 +124,11 @@ public final class Maker {
         return lostItsUnits;
     }
 
+    /** When any of its units was last heard. */
+    public double heardSeconds() {
+        return heardSeconds;
+    }
+
     /** The cloud has stopped speaking, which explains any silence of its units. */
     public boolean isCloudDown() {
         return cloudDown;
