@@ -27,9 +27,7 @@ public final class Holds {
         assert ROUND_SECONDS + CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
     }
 
-    private static final double NOTICED_PERIODS = 1;
-    private static final double NOTICED_SECONDS = 0.7;
-    private static final double LONGEST_MARGIN_SECONDS = 7.5;
+    
 
     private final UnitTable table;
     private final CommandDelays delays;
@@ -45,17 +43,11 @@ public final class Holds {
         double turns = (nowSeconds + ROUND_SECONDS) * (1 / CYCLE_SECONDS) - phase;
         return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS
                 - nowSeconds
-                + marginSeconds(delays.fenceSeconds(), table.value(slot, UnitTable.PERIOD_SECONDS));
+                + delays.fenceSeconds();
     }
 
     /** When the command that renews this hold should leave. */
     static double renewBySeconds(UnitLink link, double holdEndSeconds) {
-        return holdEndSeconds - link.latencySeconds() - marginSeconds(link.fenceSeconds(), link.periodSeconds());
-    }
-
-    /** What is left of a hold at its renewal. It rides out a failover, and a silence is noticed before it has passed. */
-    private static double marginSeconds(double fenceSeconds, double periodSeconds) {
-        return Math.max(
-                fenceSeconds, Math.min(NOTICED_PERIODS * periodSeconds + NOTICED_SECONDS, LONGEST_MARGIN_SECONDS));
-    }
+        return holdEndSeconds - link.latencySeconds() - link.fenceSeconds();
+}
 }
