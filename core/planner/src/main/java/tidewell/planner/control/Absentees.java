@@ -1,5 +1,6 @@
 package tidewell.planner.control;
 
+import java.util.Arrays;
 import tidewell.planner.Substitution;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.UnitLink;
@@ -30,8 +31,8 @@ public final class Absentees {
     private double listenedSeconds;
     private double upWatts;
     private double downWatts;
-    private double idleUpWatts;
-    private double idleDownWatts;
+    private final double[] idleUpWatts = new double[Tier.CLASSES];
+    private final double[] idleDownWatts = new double[Tier.CLASSES];
     private double swingIfHearingWatts;
     private double periodsWeighted;
     private double heldWatts;
@@ -49,8 +50,9 @@ public final class Absentees {
         steeredBlind.clear();
         astray.clear();
         silences.clear(nowSeconds);
-        upWatts = downWatts =
-                idleUpWatts = idleDownWatts = swingIfHearingWatts = periodsWeighted = heldWatts = deafWatts = 0;
+        Arrays.fill(idleUpWatts, 0);
+        Arrays.fill(idleDownWatts, 0);
+        upWatts = downWatts = swingIfHearingWatts = periodsWeighted = heldWatts = deafWatts = 0;
     }
 
     public void add(int slot) {
@@ -121,8 +123,8 @@ public final class Absentees {
                 astray.add(unit.slot);
             }
             if (presumption.heldWatts() == 0) {
-                idleUpWatts += table.value(unit.slot, UnitTable.UP_WATTS);
-                idleDownWatts += table.value(unit.slot, UnitTable.DOWN_WATTS);
+                idleUpWatts[table.lagClass(unit.slot)] += table.value(unit.slot, UnitTable.UP_WATTS);
+                idleDownWatts[table.lagClass(unit.slot)] += table.value(unit.slot, UnitTable.DOWN_WATTS);
             }
         }
     }
@@ -194,8 +196,8 @@ public final class Absentees {
         return sign > 0 ? upWatts : downWatts;
     }
 
-    /** The part of that on units which may hear, and are presumed to have no setpoint. */
-    double idleWatts(int sign) {
-        return sign > 0 ? idleUpWatts : idleDownWatts;
+    /** The part of that on units of one quickness which may hear, and are presumed to have no setpoint. */
+    double idleWatts(int sign, int lagClass) {
+        return (sign > 0 ? idleUpWatts : idleDownWatts)[lagClass];
     }
 }

@@ -27,8 +27,6 @@ public final class Holds {
         assert ROUND_SECONDS + CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
     }
 
-    
-
     private final UnitTable table;
     private final CommandDelays delays;
 
@@ -41,13 +39,11 @@ public final class Holds {
     double seconds(int slot, double nowSeconds) {
         double phase = Stagger.phase(slot);
         double turns = (nowSeconds + ROUND_SECONDS) * (1 / CYCLE_SECONDS) - phase;
-        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS
-                - nowSeconds
-                + delays.fenceSeconds();
+        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS - nowSeconds + delays.fenceSeconds();
     }
 
     /** When the command that renews this hold should leave. */
     static double renewBySeconds(UnitLink link, double holdEndSeconds) {
         return holdEndSeconds - link.latencySeconds() - link.fenceSeconds();
-}
+    }
 }

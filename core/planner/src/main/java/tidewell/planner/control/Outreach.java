@@ -35,22 +35,36 @@ final class Outreach {
             // The rest will be asked for all that they have, and the slow ones take seconds to give it.
             missingWatts = Math.max(missingWatts, Math.abs(target.watts) - attainableWatts(survey, sign));
         }
-        double blindShare = missingWatts > target.bandWatts / 2
-                ? Math.min(1, missingWatts / Math.max(1, survey.absentees.idleWatts(sign)))
-                : 0;
-        Slots slots = blindShare > 0 ? survey.absentees.all : survey.absentees.astray;
+        boolean asking = missingWatts > target.bandWatts / 2;
+        double[] shares = quickestFirst(survey.absentees, sign, missingWatts);
+        Slots slots = asking ? survey.absentees.all : survey.absentees.astray;
         for (int i = 0; i < slots.count(); i++) {
             TrackedUnit unit = survey.table.unit(slots.get(i));
             boolean inBudget = UnitLink.spareCommands(unit.link.paidUntilSeconds(), survey.nowSeconds()) >= 2;
             if (survey.absentees.mayHear(unit.slot) && inBudget && !unit.isRetired()) {
                 presumption.of(unit, survey.nowSeconds());
-                if (blindShare > 0 && presumption.heldWatts() == 0) {
-                    askBlind(unit, sign * blindShare * unit.usableWatts(sign), survey.nowSeconds());
+                if (asking && presumption.heldWatts() == 0) {
+                    askBlind(
+                            unit,
+                            sign * shares[survey.table.lagClass(unit.slot)] * unit.usableWatts(sign),
+                            survey.nowSeconds());
                 } else {
                     confirm(unit, survey);
                 }
             }
         }
+    }
+
+    /** The share of their power that the idle units of each class of lag are asked for. */
+    private static double[] quickestFirst(Absentees absentees, int sign, double missingWatts) {
+        double[] shares = new double[Tier.CLASSES];
+        double leftWatts = missingWatts;
+        for (int lagClass = 0; lagClass < shares.length; lagClass++) {
+            double idleWatts = absentees.idleWatts(sign, lagClass);
+            shares[lagClass] = Math.clamp(leftWatts / Math.max(1, idleWatts), 0, 1);
+            leftWatts -= idleWatts;
+        }
+        return shares;
     }
 
     /** The most that the pool will deliver without them, by the time that they could answer. */

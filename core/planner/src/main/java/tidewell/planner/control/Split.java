@@ -18,7 +18,7 @@ final class Split {
     private static final double RATIONED_STRIDE = 0.8;
 
     /** However small a move is, about this many units share it, so that the errors in what was learned cancel. */
-    private static final double FEWEST_MOVED = 16;
+    private static final double FEWEST_MOVED = 32;
 
     private static final double FEWEST_SLOW_MOVED = 4;
 

@@ -209,11 +209,7 @@ final class Tier {
 
     /** How much more the tier would deliver, this long after it was asked for all its usable power. */
     double addedWatts(int sign, double afterSeconds) {
-        if (swingWatts == 0) {
-            return 0;
-        }
-        double wayWatts = Math.max(0, side(sign).usableWatts - sign * levelWatts);
-        return wayWatts * (1 - Decay.after(Math.max(0, afterSeconds - delaySeconds()) / tauSeconds()));
+        return swingWatts == 0 ? 0 : Math.max(0, side(sign).roomWatts) * shareAfter(afterSeconds);
     }
 
     double gain() {
