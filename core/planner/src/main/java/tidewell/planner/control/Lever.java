@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /** A tier as steering sees it: one large battery, with a price on moving it. Power is in bands. */
 final class Lever {
     /** The price of moving the whole pool. A lower one overdrives more: less energy error, and more wear. */
-    private static final double EFFORT = 0.2;
+    private static final double EFFORT = 0.4;
 
     /** The units of a tier start to move over about this long. */
     private static final double SPREAD_SECONDS = 0.2;

@@ -23,7 +23,7 @@ final class Split {
     private static final double FEWEST_SLOW_MOVED = 4;
 
     /** How far the units of a tier are moved toward their fair shares in one round, in all, as a share of the band. */
-    private static final double LEVELLING_BANDS = 0.7;
+    private static final double LEVELLING_BANDS = 0.25;
 
     private static final double ASTRAY_STRIDES = 1;
 

@@ -45,7 +45,11 @@ public final class Survey {
         this.table = table;
         leeway = new Leeway(table);
         absentees = new Absentees(substitution, table);
-        Arrays.setAll(tiers, tier -> new Tier(Tier.Kind.values()[tier / Tier.CLASSES]));
+        for (Tier.Kind kind : Tier.Kind.values()) {
+            for (int lagClass = 0; lagClass < Tier.CLASSES; lagClass++) {
+                tiers[kind.rank * Tier.CLASSES + lagClass] = new Tier(kind);
+            }
+        }
     }
 
     /** Silence is judged as of {@code listenedSeconds}, so that a stall of this process is not blamed on the units. */
@@ -103,7 +107,7 @@ public final class Survey {
                 | (nowSeconds < table.seconds(slot, UnitTable.CHANGE_FROM) ? Tier.LOCKED : 0)
                 | (slackSeconds < Holds.ROUND_SECONDS && spare >= 1 ? Tier.DUE_IN_ROUND : 0)
                 | (overdue ? Tier.DUE_NOW : 0);
-        tiers[kind(slot).ordinal() * Tier.CLASSES + table.lagClass(slot)].add(table, leeway, slot, flags);
+        tiers[kind(slot).rank * Tier.CLASSES + table.lagClass(slot)].add(table, leeway, slot, flags);
         upWatts += table.value(slot, UnitTable.UP_WATTS);
         downWatts += table.value(slot, UnitTable.DOWN_WATTS);
         wakingUpWatts += waiting && setpointWatts > 0 ? table.value(slot, UnitTable.UP_WATTS) : 0;

@@ -32,17 +32,21 @@ final class Tier {
 
     enum Kind {
         /** It takes a new setpoint whenever it is sent one. */
-        FREE(1),
+        FREE(0, 1),
         /** The same, but what it does shows only seconds later. */
-        SELDOM_HEARD(SELDOM_HEARD_PRICE),
+        SELDOM_HEARD(1, SELDOM_HEARD_PRICE),
         /** Its maker allows a change only now and then, so it is loaded in few large steps. */
-        RATIONED(RATIONED_PRICE),
+        RATIONED(2, RATIONED_PRICE),
         /** Its link has failed lately, so it is loaded only when the others are not enough. */
-        PROBATION(100);
+        PROBATION(3, 100);
+
+        /** A survey lists its tiers in this order, and by quickness within it. */
+        final int rank;
 
         private final double price;
 
-        Kind(double price) {
+        Kind(int rank, double price) {
+            this.rank = rank;
             this.price = price;
         }
     }
