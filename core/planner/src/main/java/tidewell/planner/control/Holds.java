@@ -27,11 +27,10 @@ public final class Holds {
         assert ROUND_SECONDS + CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
     }
 
-    private final UnitTable table;
     private final CommandDelays delays;
 
-    Holds(UnitTable table, CommandDelays delays) {
-        this.table = table;
+    Holds(CommandDelays delays) {
+
         this.delays = delays;
     }
 

@@ -118,7 +118,9 @@ final class Split {
                 double askedWatts = table.value(slot, UnitTable.SETPOINT_WATTS) * table.value(slot, UnitTable.GAIN);
                 double allowedWatts =
                         Math.clamp(askedWatts, -leeway.usableWatts(slot, -1), leeway.usableWatts(slot, 1));
-                if (leeway.waitsInVain(slot)) {
+                if (allowedWatts == 0 && askedWatts != 0) {
+                    movedWatts += draft.change(row, 0);
+                } else if (leeway.waitsInVain(slot)) {
                     // Its power is in no forecast yet, so nothing has to make up for it.
                     draft.change(
                             row, tier.is(row, Tier.LOCKED) ? 0 : leeway.readyingWatts(slot, askedWatts > 0 ? 1 : -1));
