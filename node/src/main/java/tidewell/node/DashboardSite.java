@@ -59,6 +59,7 @@ record DashboardSite(
     @Override
     public List<Seen> replicas() {
         return hosted.all().stream()
+                .filter(pool -> !pool.placement().settings().hasShard())
                 .flatMap(pool -> pool.sighting().stream())
                 .flatMap(seen ->
                         seen.pool().map(status -> new Seen(status, clock.nowMillis() - seen.takenMillis())).stream())

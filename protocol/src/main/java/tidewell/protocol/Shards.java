@@ -1,6 +1,7 @@
 package tidewell.protocol;
 
 import java.math.BigInteger;
+import java.util.List;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 
@@ -44,6 +45,10 @@ public final class Shards {
         return number == NONE ? pool : pool + SEPARATOR + number;
     }
 
+    public static boolean isShard(String group) {
+        return group.indexOf(SEPARATOR) >= 0;
+    }
+
     public static String poolOf(String group) {
         int at = group.indexOf(SEPARATOR);
         return at < 0 ? group : group.substring(0, at);
@@ -57,6 +62,15 @@ public final class Shards {
     /** The slots that the log with these settings numbers from 0. */
     public static Shard slotsOf(PoolSettings settings) {
         return settings.hasShard() ? settings.getShard() : ALL_SLOTS;
+    }
+
+    /** The shards that the log with these settings has been split into. */
+    public static List<Shard> heirsOf(PoolSettings settings) {
+        return settings.hasShard() || settings.getShardsCount() == 0
+                ? settings.getHeirsList()
+                : settings.getShardsList().stream()
+                        .filter(shard -> shard.getParent() == NONE)
+                        .toList();
     }
 
     public static boolean owns(Shard shard, int poolSlot) {

@@ -17,6 +17,7 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.input.InputException;
 import tidewell.input.Replicas;
 import tidewell.protocol.Pools;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 
 /** Creates and places pools, and changes their settings. */
@@ -65,7 +66,7 @@ final class PoolEditor {
                 .reduce(request.getLeap(), Math::max);
         created.forEach(pool -> pool.getSettingsBuilder().setLeap(leap));
         address(edits, created);
-        place(withShards(created));
+        place(withShards(edits, created));
     }
 
     private PoolRow.Builder create(PoolEdit edit) {
@@ -118,11 +119,17 @@ final class PoolEditor {
     }
 
     /** A pool that is known to become large is split before it has any unit, which spares it the handing over. */
-    private List<PoolRow.Builder> withShards(List<PoolRow.Builder> created) {
+    private List<PoolRow.Builder> withShards(List<PoolEdit> edits, List<PoolRow.Builder> created) {
         var groups = new ArrayList<>(created);
-        for (var pool : created) {
-            if (pool.getWantedShards() > 1 && census.allKnowShards(directory)) {
-                groups.addAll(Splits.split(draft, pool.getSettings().getName(), pool.getWantedShards()));
+        Directory edited = draft.directory();
+        for (var edit : edits) {
+            PoolRow pool = edited.poolRow(edit.getSettings().getName()).orElseThrow();
+            int children = Splits.childrenDue(new ShardTree(pool));
+            if (children > 1 && !census.allKnowShards(directory)) {
+                tally.warn("pool %s gets its shards once every node runs, on this release"
+                        .formatted(pool.getSettings().getName()));
+            } else if (children > 1 && pool.getSlots() == 0) {
+                groups.addAll(Splits.split(draft, pool.getSettings().getName(), children));
             }
         }
         return groups;
@@ -158,6 +165,13 @@ final class PoolEditor {
         int address = edit.hasCommonAddress() ? edit.getCommonAddress() : pool.getCommonAddress();
         differences.note("common_address", pool.getCommonAddress(), address);
         int shards = Directory.shardCount(pool);
+        int present = new ShardTree(pool).buckets();
+        if (Math.ceilDiv(edit.getShards(), present) * present > Shards.MAX_AT_ONCE) {
+            throw refusal(
+                    edit,
+                    "has %d shards, which are all split alike, into %d at most in all. Ask for %d or fewer."
+                            .formatted(present, Shards.MAX_AT_ONCE, Shards.MAX_AT_ONCE / present * present));
+        }
         differences.note("shards", shards, Math.max(shards, edit.getShards()));
         if (differences.none()) {
             tally.unchanged();

@@ -54,6 +54,7 @@ record ShardTree(PoolRow pool) {
                 .clearLimitToAward()
                 .clearSchedule()
                 .setShard(shard)
+                .addAllHeirs(childrenOf(shard.getNumber()))
                 .build();
     }
 

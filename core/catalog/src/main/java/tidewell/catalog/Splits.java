@@ -25,8 +25,13 @@ final class Splits {
 
     private static final int CHILDREN_OF_A_SHARD = 3;
 
-    /** When the parent's log was first seen to hold the release, by the name of the shard that waits for it. */
-    private final Map<String, Long> releasedAtMillis = new HashMap<>();
+    /** Time for the parent to take the units to zero in step with their substitutes. Nothing but delivery rests on it. */
+    private static final long DRAINING_MILLIS = 2_000;
+
+    private record Step(String group, Shard.Stage stage) {}
+
+    /** When each step under way was first seen to be in its log. */
+    private final Map<Step, Long> committedAtMillis = new HashMap<>();
 
     void step(Draft draft, Census census) {
         for (var pool : draft.base().directory().poolRows()) {
@@ -59,7 +64,7 @@ final class Splits {
     }
 
     /** Into how many each of the pool's logs should be split now. */
-    private static int childrenDue(ShardTree tree) {
+    static int childrenDue(ShardTree tree) {
         PoolRow pool = tree.pool();
         int present = tree.buckets();
         int most = Shards.MAX_AT_ONCE / present;
@@ -75,7 +80,7 @@ final class Splits {
 
     /** Gives each of the pool's logs that has no children this many, and returns their rows, still to be placed. */
     static List<PoolRow.Builder> split(Draft draft, String name, int children) {
-        var pool = draft.pool(name).setDefinitionVersion(draft.version());
+        var pool = redefine(draft, name);
         var before = new ShardTree(pool.build());
         List<Shard> parents = before.shards().isEmpty()
                 ? List.of(
@@ -101,40 +106,54 @@ final class Splits {
         return rows;
     }
 
+    /** Each step waits until the log that it concerns has committed the one before. */
     private void handOver(Draft draft, Census census, ShardTree tree, Shard shard) {
         var directory = draft.base().directory();
         String pool = tree.pool().getSettings().getName();
         String group = tree.group(shard);
-        if (shard.getStage() == Shard.Stage.WAITING) {
-            boolean ready = leaderOf(group, directory, census)
-                    .filter(report -> report.getEnrolmentVersion() > 0)
-                    .isPresent();
-            if (ready) {
-                // The release is a retirement, and the parent's log is watched for it as for any other.
-                advance(draft, pool, shard.toBuilder().setStage(Shard.Stage.RELEASED))
-                        .setRetirementVersion(draft.version());
-            }
+        String awaited = shard.getStage() == Shard.Stage.WAITING ? group : Shards.group(pool, shard.getParent());
+        Optional<ReplicaReport> current = leaderOf(awaited, directory, census)
+                .filter(leader -> leader.getEnrolmentVersion() >= tree.pool().getSplitVersion());
+        if (current.isEmpty()) {
             return;
         }
-        leaderOf(Shards.group(pool, shard.getParent()), directory, census)
-                .filter(parent -> parent.getEnrolmentVersion() >= tree.pool().getRetirementVersion())
-                .ifPresent(parent -> {
-                    long sinceMillis = releasedAtMillis.computeIfAbsent(group, _ -> census.nowMillis());
-                    if (census.nowMillis() - sinceMillis >= Transfers.QUIET_AFTER_MILLIS) {
-                        var owning = shard.toBuilder().setStage(Shard.Stage.OWNING);
-                        advance(draft, pool, owning.setAfterEpoch(parent.getEpoch()));
-                        draft.pool(group).setLayoutVersion(draft.version());
-                    }
-                });
+        var next = shard.toBuilder();
+        long waitedMillis = census.nowMillis()
+                - committedAtMillis.computeIfAbsent(new Step(group, shard.getStage()), _ -> census.nowMillis());
+        switch (shard.getStage()) {
+            case WAITING -> advance(draft, pool, next.setStage(Shard.Stage.DRAINING));
+            case DRAINING -> {
+                if (waitedMillis >= DRAINING_MILLIS) {
+                    advance(draft, pool, next.setStage(Shard.Stage.RELEASED));
+                }
+            }
+            case RELEASED -> {
+                // A parent that has had no target since its own split still has its parent's epochs behind it.
+                long afterEpoch = tree.shards().stream()
+                        .mapToLong(Shard::getAfterEpoch)
+                        .reduce(current.get().getEpoch(), Math::max);
+                if (waitedMillis >= Transfers.QUIET_AFTER_MILLIS) {
+                    advance(draft, pool, next.setStage(Shard.Stage.CLOSED).setAfterEpoch(afterEpoch));
+                }
+            }
+            case CLOSED -> {
+                advance(draft, pool, next.setStage(Shard.Stage.OWNING));
+                draft.pool(group).setLayoutVersion(draft.version());
+                committedAtMillis.keySet().removeIf(step -> step.group().equals(group));
+            }
+            case OWNING, UNRECOGNIZED -> {}
+        }
     }
 
     private static Optional<ReplicaReport> leaderOf(String group, Directory directory, Census census) {
         return directory.poolRow(group).flatMap(census::coordinator);
     }
 
-    private static PoolRow.Builder advance(Draft draft, String name, Shard.Builder shard) {
-        var pool = draft.pool(name).setDefinitionVersion(draft.version());
-        pool.getSettingsBuilder().setShards(shard.getNumber(), shard);
-        return pool;
+    private static void advance(Draft draft, String name, Shard.Builder shard) {
+        redefine(draft, name).getSettingsBuilder().setShards(shard.getNumber(), shard);
+    }
+
+    private static PoolRow.Builder redefine(Draft draft, String name) {
+        return draft.pool(name).setDefinitionVersion(draft.version()).setSplitVersion(draft.version());
     }
 }

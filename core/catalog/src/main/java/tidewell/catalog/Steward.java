@@ -14,6 +14,7 @@ import tidewell.catalog.wire.NodeRow.Seat;
 final class Steward {
     private final Mover mover = new Mover();
     private final Transfers transfers = new Transfers();
+    private final Splits splits = new Splits();
     private final Coordinators coordinators;
 
     Steward(long nowMillis) {
@@ -26,6 +27,7 @@ final class Steward {
         mover.advance(draft, census);
         mover.start(draft, census);
         transfers.step(draft, census);
+        splits.step(draft, census);
         reseat(draft, census);
         removeDrained(draft);
         return coordinators.step(draft.base().directory(), census);

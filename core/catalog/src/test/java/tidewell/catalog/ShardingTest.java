@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,7 @@ import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolEdits;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 
 class ShardingTest {
@@ -74,6 +76,61 @@ class ShardingTest {
             assertThat(bucket.shard()).isEqualTo(number);
             assertThat(bucket.holders()).hasSize(2).isSubsetOf(shard.layout().replicas());
         }
+    }
+
+    @Test
+    void aPoolIsSplitTwiceWhileNoUnitIsInTwoLogsAndFewAreInNone() {
+        var cluster = cluster(5, 1, 3_000);
+        for (int shards : List.of(5, 15)) {
+            cluster.insist(0, pool(shards));
+            cluster.await(
+                    () -> {
+                        assertThat(steeredBy(cluster).size()).isGreaterThanOrEqualTo(3_000 - 2 * 3_000 / shards);
+                        cluster.run(250);
+                        return owners(cluster) == shards;
+                    },
+                    600_000);
+            cluster.run(2_000);
+            assertThat(steeredBy(cluster)).hasSize(3_000);
+            assertThat(Set.copyOf(steeredBy(cluster).values())).hasSize(shards).doesNotContain("p0");
+        }
+        assertThat(cluster.insist(0, pool(46)).getProblem()).contains("Ask for 45 or fewer");
+    }
+
+    private static long owners(Cluster cluster) {
+        var pool = cluster.directory().pool("p0").orElseThrow();
+        boolean handedOver =
+                pool.settings().getShardsList().stream().allMatch(shard -> shard.getStage() == Shard.Stage.OWNING);
+        return handedOver
+                ? pool.layout().buckets().stream()
+                        .mapToInt(Layout.Bucket::shard)
+                        .distinct()
+                        .count()
+                : 0;
+    }
+
+    @Test
+    void aPoolThatOutgrowsOneLogIsSplitByItself() {
+        var cluster = cluster(3, 1, Shards.MAX_UNITS_IN_ONE_LOG);
+        assertThat(cluster.directory().shardsOf("p0")).isEmpty();
+        cluster.insist(0, Edits.units(List.of(Edits.unit("one-more", "p0")).stream()));
+        cluster.run(2_000);
+        assertThat(cluster.directory().shardsOf("p0")).hasSize(11);
+    }
+
+    @Test
+    void noPoolIsSplitWhileANodeMayBeOfAnOlderRelease() {
+        var cluster = cluster(3, 1, 100);
+        cluster.kill(2);
+        cluster.run(5_000);
+        assertThat(cluster.insist(0, pool(3)).getWarningsList())
+                .singleElement()
+                .asString()
+                .contains("every node");
+        cluster.run(5_000);
+        assertThat(cluster.directory().shardsOf("p0")).isEmpty();
+        cluster.start(2);
+        cluster.await(() -> cluster.directory().shardsOf("p0").size() == 3, 20_000);
     }
 
     @Test

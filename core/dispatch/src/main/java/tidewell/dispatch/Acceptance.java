@@ -3,8 +3,11 @@ package tidewell.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import tidewell.dispatch.shares.ShardTable;
 import tidewell.protocol.Pools;
@@ -25,6 +28,11 @@ final class Acceptance {
 
     private static final int ROUND_TRIPS = 2;
 
+    /** More than the targets that the settings allow within one deadline. */
+    private static final int MAX_REMEMBERED = 2_048;
+
+    private static final int UNKNOWN_SHARD = Integer.MAX_VALUE;
+
     private record Waiting(Attempt attempt, Answer answer) {}
 
     private record Open(Allocation first, long startByMillis, long dropMillis, List<Waiting> waiting) {}
@@ -34,6 +42,7 @@ final class Acceptance {
     private final ShardTable shards;
     private final Notices notices;
     private final NavigableMap<Long, Open> openByEpoch = new TreeMap<>();
+    private final NavigableSet<Long> settled = new TreeSet<>();
 
     Acceptance(Surroundings world, PoolState state, ShardTable shards, Notices notices) {
         this.world = world;
@@ -51,11 +60,17 @@ final class Acceptance {
                             START_BY_MILLIS - allocation.getAgeMs(), LEAST_WAIT_MILLIS + ROUND_TRIPS * roundTripMillis);
             long dropMillis = startByMillis + allocation.getDeadlineMs();
             openByEpoch.put(allocation.getEpoch(), new Open(allocation, startByMillis, dropMillis, new ArrayList<>()));
+        } else if (allocation.getRevision() == 0 && state.settings().getShardsCount() > 0) {
+            remember(allocation.getEpoch());
         }
     }
 
     void accept(Attempt attempt, Answer.Accepted answer) {
-        Open open = openByEpoch.get(answer.epoch());
+        long epoch = answer.epoch();
+        if (state.settings().getShardsCount() > 0 && state.isRecent(epoch) && !settled.contains(epoch)) {
+            openByEpoch.computeIfAbsent(epoch, _ -> unseen(epoch, attempt));
+        }
+        Open open = openByEpoch.get(epoch);
         if (open == null) {
             attempt.answer(answer);
         } else {
@@ -63,11 +78,20 @@ final class Acceptance {
         }
     }
 
+    /** A target that reached this replica in a snapshot or from its disk, with no word of the shards that it went to. */
+    private Open unseen(long epoch, Attempt attempt) {
+        var first =
+                Allocation.newBuilder().setEpoch(epoch).setSeq(attempt.seq()).setTargetW(attempt.targetWatts());
+        first.getSetpointsBuilder().addSharesBuilder().setShard(UNKNOWN_SHARD).setWatts(attempt.targetWatts());
+        long nowMillis = world.nowMillis();
+        return new Open(first.build(), nowMillis, nowMillis + state.settings().getDeadlineMs(), new ArrayList<>());
+    }
+
     void logged(Notice notice) {
         boolean warning = notice.getKind() == Notice.Kind.SHORT || notice.getKind() == Notice.Kind.UNCONFIRMED;
-        Open open = warning ? openByEpoch.remove(notice.getEpoch()) : null;
-        if (open != null) {
-            release(open);
+        if (warning && state.settings().getShardsCount() > 0) {
+            remember(notice.getEpoch());
+            Optional.ofNullable(openByEpoch.remove(notice.getEpoch())).ifPresent(Acceptance::release);
         }
     }
 
@@ -93,11 +117,12 @@ final class Acceptance {
             if (Math.abs(restWatts) >= Pools.bandWatts(state.settings(), first.getTargetW())) {
                 warn(first, restWatts, "the setpoints of answering units do not sum to the target");
             }
+            remember(first.getEpoch());
             release(open);
             return true;
         }
         if (coordinating && nowMillis >= open.startByMillis()) {
-            warn(first, doubtfulWatts, late + " of the pool's shards have not stored their setpoints in time");
+            warn(first, doubtfulWatts, "not every shard is known to have stored its setpoints in time");
         }
         if (!coordinating || nowMillis >= open.dropMillis()) {
             answer(
@@ -113,6 +138,13 @@ final class Acceptance {
         if (first.getKeptMs() == 0) {
             notices.raise(notices.draft(first.getEpoch(), Notice.Kind.UNCONFIRMED, watts, cause)
                     .setSeq(first.getSeq()));
+        }
+    }
+
+    private void remember(long epoch) {
+        settled.add(epoch);
+        if (settled.size() > MAX_REMEMBERED) {
+            settled.pollFirst();
         }
     }
 

@@ -4,7 +4,6 @@ import tidewell.protocol.Ledger;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
-import tidewell.protocol.unit.Report;
 
 /** The coordinator's paperwork, for one term: gets enrolments, records, notices and seals into the log. */
 final class Clerk {
@@ -15,20 +14,22 @@ final class Clerk {
     private final Ledger ledger;
     private final Proposer proposer;
     private final RecordQueue records;
+    private final RecordRouter router;
     private long recordsDueMillis;
     private long ledgerDueMillis;
 
-    Clerk(PoolState state, Ledger ledger, Proposer proposer, long nowMillis) {
-        this.state = state;
-        this.ledger = ledger;
+    Clerk(Parts parts, Proposer proposer, long nowMillis) {
+        this.state = parts.state();
+        this.ledger = parts.ledger();
         this.proposer = proposer;
         this.records = new RecordQueue(state);
+        router = new RecordRouter(parts, records);
         recordsDueMillis = nowMillis;
         ledgerDueMillis = nowMillis;
     }
 
-    void take(Report report) {
-        records.take(report);
+    RecordRouter records() {
+        return router;
     }
 
     void log(Notice notice) {
@@ -36,6 +37,7 @@ final class Clerk {
     }
 
     void tick(Enrolment wanted, long nowMillis) {
+        router.tick();
         if (proposer.idle(Entry.KindCase.ENROLMENT)) {
             state.roster()
                     .stepToward(wanted)

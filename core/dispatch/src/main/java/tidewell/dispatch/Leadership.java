@@ -56,7 +56,7 @@ final class Leadership {
                 parts.groups().isShard()
                         ? new ShardLeader(parts, reviser, reporters.get())
                         : new Coordinator(parts, reviser, watch),
-                new Clerk(parts.state(), parts.ledger(), proposer, nowMillis));
+                new Clerk(parts, proposer, nowMillis));
         if (!parts.groups().isShard()) {
             watch.takeOver();
         }
@@ -90,8 +90,12 @@ final class Leadership {
 
     void takeRecords(Report report) {
         if (term != null) {
-            term.clerk().take(report);
+            term.clerk().records().take(report);
         }
+    }
+
+    Optional<RecordRouter> records() {
+        return Optional.ofNullable(term).map(leading -> leading.clerk().records());
     }
 
     /** @param inTime whether it was an allocation whose commands could still be applied */

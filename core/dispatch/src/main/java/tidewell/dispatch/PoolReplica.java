@@ -342,11 +342,16 @@ public final class PoolReplica implements StateMachine {
             return;
         }
         Leadership leadership = running.leadership();
+        if (message.hasGrant()) {
+            ticks.active();
+        }
         switch (message.getKindCase()) {
             case NEWS -> heard(node, message.getNews(), leadership.isHeld());
             case GRANT -> leadership.shardLeader().ifPresent(leader -> leader.granted(message.getGrant()));
             case CLOCK ->
                 leadership.shardLeader().ifPresent(leader -> leader.reporter().heard(node, message.getClock()));
+            case LATE_RECORDS -> leadership.records().ifPresent(records -> records.take(message.getLateRecords()));
+            case RECEIPTS -> leadership.records().ifPresent(records -> records.stored(message.getReceipts()));
             case KIND_NOT_SET -> {} // From a newer release.
         }
     }

@@ -31,11 +31,13 @@ final class PoolState {
     private final Roster roster = new Roster();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
     private Allocation last = Allocation.getDefaultInstance();
+    private Heirs heirs = Heirs.in(PoolSettings.getDefaultInstance());
     private int largestFenceMillis;
     private long[] storedThrough = new long[0];
 
     void apply(Enrolment enrolment) {
         roster.apply(enrolment);
+        heirs = Heirs.in(settings());
         storedThrough = Arrays.copyOf(storedThrough, roster.size());
     }
 
@@ -64,6 +66,10 @@ final class PoolState {
         for (int i = 0; i < deliveries.getSlotsCount(); i++) {
             storedThrough[deliveries.getSlots(i)] = deliveries.getStamps(i);
         }
+        for (int i = 0; i < deliveries.getInheritedSlotsCount(); i++) {
+            int slot = deliveries.getInheritedSlots(i);
+            storedThrough[slot] = Math.max(storedThrough[slot], deliveries.getInheritedStamps(i));
+        }
     }
 
     private void remember(AcceptedTarget target) {
@@ -75,6 +81,10 @@ final class PoolState {
 
     Roster roster() {
         return roster;
+    }
+
+    Heirs heirs() {
+        return heirs;
     }
 
     PoolSettings settings() {

@@ -27,19 +27,33 @@ final class RecordQueue {
         this.state = state;
     }
 
-    void take(Report report) {
-        int slot = report.getSlot();
+    /** The stamp of the unit's newest record that is stored or on its way. */
+    long mark(int slot) {
         if (slot >= queuedThrough.length) {
             queuedThrough = Arrays.copyOf(queuedThrough, state.roster().size());
         }
-        long mark = Math.max(queuedThrough[slot], state.storedThrough(slot));
+        return Math.max(queuedThrough[slot], state.storedThrough(slot));
+    }
+
+    /** The unit's records up to this stamp are stored in the log that this shard was split from. */
+    void inherit(int slot, long stamp) {
+        if (stamp > mark(slot) && makeRoom()) {
+            entries.getLast().addInheritedSlots(slot).addInheritedStamps(stamp);
+            queuedThrough[slot] = stamp;
+        }
+    }
+
+    /** @param lastEpoch the unit's later commands are another log's */
+    void take(Report report, long lastEpoch) {
+        int slot = report.getSlot();
+        long mark = mark(slot);
         for (DeliveryRecord record : report.getRecordsList()) {
             long stamp = Stamp.of(record.getEpoch(), record.getRevision());
             if (stamp <= mark) {
                 continue;
             }
             // A record of a command that was never issued would raise the mark over true ones.
-            if (stamp > state.lastStamp() || !makeRoom()) {
+            if (stamp > state.lastStamp() || record.getEpoch() > lastEpoch || !makeRoom()) {
                 break;
             }
             // A log's first record of a unit proves nothing about earlier commands: the log may be a restored one.

@@ -61,7 +61,9 @@ final class ReportFeed {
         }
         for (Report report : batch.getReportsList()) {
             if (state.roster().has(report.getSlot()) && advance(report)) {
-                planner.heard(report, heardMillis);
+                if (!state.heirs().maySteer(report.getSlot())) {
+                    planner.heard(report, heardMillis);
+                }
                 if (report.getRecordsCount() > 0) {
                     DeliveryRecord newest = report.getRecords(report.getRecordsCount() - 1);
                     rows[report.getSlot() * COLUMNS + NEWEST_RECORD] =

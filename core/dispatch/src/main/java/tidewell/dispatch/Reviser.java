@@ -92,7 +92,7 @@ final class Reviser {
         long untilNextMillis = dueMillis + state.settings().getPeriodMs() - world.nowMillis();
         int fenceMillis = divisible ? Windows.firstPartMillis(wholeMillis, untilNextMillis) : wholeMillis;
         allocation
-                .setSetpoints(plan.setpoints())
+                .setSetpoints(state.heirs().withoutTheirUnits(plan.setpoints()))
                 .setAllocatedW(plan.allocatedWatts())
                 .setHeldW(plan.heldWatts())
                 .setShortW(shortWatts(allocation.getTargetW(), plan, givenUpWatts))

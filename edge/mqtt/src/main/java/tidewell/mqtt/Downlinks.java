@@ -1,8 +1,10 @@
 package tidewell.mqtt;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.ShardHolders;
 
 /** Splits a batch. Its entries are each for one unit, so two halves mean what the whole did. */
 final class Downlinks {
@@ -34,6 +36,20 @@ final class Downlinks {
                                         .addAllReceipts(half)));
             case STANDBY, KIND_NOT_SET -> List.of();
         };
+    }
+
+    /**
+     * A Welcome that names only the holders of this slot's bucket, which are all that a single unit needs. Empty if it
+     * names no others.
+     */
+    static Optional<Downlink> withOneBucket(Downlink whole, int slot) {
+        var welcome = whole.getWelcome().toBuilder();
+        for (int bucket = 0; bucket < welcome.getShardsCount(); bucket++) {
+            if (bucket != slot % welcome.getShardsCount()) {
+                welcome.setShards(bucket, ShardHolders.getDefaultInstance());
+            }
+        }
+        return Optional.of(Downlink.newBuilder().setWelcome(welcome).build()).filter(less -> !less.equals(whole));
     }
 
     private static <T> List<Downlink> halves(List<T> entries, Function<List<T>, Downlink.Builder> batch) {

@@ -17,15 +17,31 @@ import tidewell.protocol.unit.Downlink;
 
 /**
  * Sends packets to one client, from any thread.
- *
- * @param maxPacketBytes the client's Maximum Packet Size
  */
-record Writer(Channel channel, long maxPacketBytes) {
+final class Writer {
     /** Answers are owed even to a congested client, so one that asks and never reads is closed at this backlog. */
     static final long MAX_UNSENT_BYTES = 16 << 20;
 
     /** The most that a CONNACK or a DISCONNECT has beside the text of its reason. */
     private static final int AROUND_REASON_BYTES = 10;
+
+    private final Channel channel;
+    private final long maxPacketBytes;
+    private volatile int admittedSlot;
+
+    /** @param maxPacketBytes the client's Maximum Packet Size */
+    Writer(Channel channel, long maxPacketBytes) {
+        this.channel = channel;
+        this.maxPacketBytes = maxPacketBytes;
+    }
+
+    long maxPacketBytes() {
+        return maxPacketBytes;
+    }
+
+    Channel channel() {
+        return channel;
+    }
 
     boolean congested() {
         return !channel.isWritable();
@@ -53,10 +69,17 @@ record Writer(Channel channel, long maxPacketBytes) {
      * dropped (MQTT-3.1.2-25).
      */
     boolean publish(byte[] variableHeader, Downlink message, Consumer<ByteBuf> way) {
+        if (message.getWelcome().getUnitsCount() == 1
+                && message.getWelcome().getUnits(0).hasSlot()) {
+            admittedSlot = message.getWelcome().getUnits(0).getSlot();
+        }
         int bodyBytes = variableHeader.length + message.getSerializedSize();
         int packetBytes = 1 + CodedOutputStream.computeUInt32SizeNoTag(bodyBytes) + bodyBytes;
         if (packetBytes > maxPacketBytes) {
             List<Downlink> halves = Downlinks.halves(message);
+            if (halves.isEmpty() && message.hasWelcome()) {
+                halves = Downlinks.withOneBucket(message, admittedSlot).stream().toList();
+            }
             boolean allSent = !halves.isEmpty();
             for (Downlink half : halves) {
                 allSent &= publish(variableHeader, half, way);

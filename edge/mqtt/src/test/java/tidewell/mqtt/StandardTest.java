@@ -318,6 +318,26 @@ class StandardTest {
         }
     }
 
+    @Test
+    void aWelcomeWithTooManyBucketsNamesOnlyTheUnitsOwn() throws InvalidProtocolBufferException {
+        var bench = Bench.connected("2700000064");
+        bench.send(REPORT);
+        var layout = Welcome.newBuilder();
+        IntStream.range(0, 7)
+                .forEach(bucket -> layout.addShardsBuilder().addAddresses("node" + bucket + ".example.com:8883"));
+        var admission = layout.clone().addUnits(Admission.newBuilder().setSlot(17));
+        for (var welcome : List.of(admission, layout)) {
+            assertThat(bench.outlets
+                            .getFirst()
+                            .send(Downlink.newBuilder().setWelcome(welcome).build()))
+                    .isTrue();
+            String packet = bench.received().getLast();
+            Welcome sent = Downlink.parseFrom(HexFormat.of().parseHex(packet.substring(4 + DOWN.length() + 2)))
+                    .getWelcome();
+            assertThat(sent.getShardsList()).hasSize(7).element(3).isEqualTo(layout.getShards(3));
+        }
+    }
+
     private static List<Long> heading(Downlink message) {
         Commands commands = message.getCommands();
         return List.of(

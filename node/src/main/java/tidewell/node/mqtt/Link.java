@@ -19,7 +19,8 @@ public final class Link implements UnitLink, Inlet {
     private final Tally tally;
     private final FairShare inboxes;
     private final AtomicInteger inboxBytes = new AtomicInteger();
-    private Map<String, Link> branches = Map.of();
+    private volatile Map<String, Link> branches = Map.of();
+    private volatile boolean closed;
 
     Link(Outlet outlet, Uplink uplink, Tally tally, FairShare inboxes) {
         this.inboxes = inboxes;
@@ -34,15 +35,24 @@ public final class Link implements UnitLink, Inlet {
         return pool;
     }
 
-    /** The same connection as one of the pool's logs sees it, with an allowance of its own. Only its thread may ask. */
+    /** The same connection as one of the pool's logs sees it, with an allowance of its own. */
     public Link toward(String group) {
         if (group.equals(pool)) {
             return this;
         }
-        if (branches.isEmpty()) {
-            branches = HashMap.newHashMap(1);
-        }
-        return branches.computeIfAbsent(group, _ -> new Link(outlet, uplink, tally, inboxes));
+        Link known = branches.get(group);
+        return known != null ? known : branch(group);
+    }
+
+    private synchronized Link branch(String group) {
+        var next = new HashMap<>(branches);
+        Link branch = next.computeIfAbsent(group, _ -> new Link(outlet, uplink, tally, inboxes));
+        branches = Map.copyOf(next);
+        return branch;
+    }
+
+    public boolean isClosed() {
+        return closed;
     }
 
     /** By the name of the shard. */
@@ -73,6 +83,7 @@ public final class Link implements UnitLink, Inlet {
 
     @Override
     public void closed() {
+        closed = true;
         uplink.closed(this);
     }
 

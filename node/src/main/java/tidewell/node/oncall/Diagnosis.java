@@ -12,6 +12,7 @@ import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.Condition;
 import tidewell.planner.Figures;
+import tidewell.protocol.Shards;
 
 /** Works out from the nodes' own words what is wrong with the cluster. */
 final class Diagnosis {
@@ -26,7 +27,7 @@ final class Diagnosis {
     private final Map<String, List<Seen>> seenByPool = new TreeMap<>();
 
     private Diagnosis(Collection<NodeStatus> answers) {
-        answers.forEach(status -> status.pools()
+        answers.forEach(status -> Stream.concat(status.pools().stream(), status.shards().stream())
                 .forEach(view -> seenByPool
                         .computeIfAbsent(view.pool(), _ -> new ArrayList<>())
                         .add(new Seen(status.node(), view))));
@@ -53,8 +54,10 @@ final class Diagnosis {
                     "Dispatch does not depend on it. Bring back the nodes that are down."));
         }
         // Last, since there can be enough of these to push a dead node off the screen.
-        diagnosis.checkMakers(views);
-        return new Overview(asker.node(), asker.wallUs(), Finding.merge(diagnosis.found.stream()), members, views);
+        List<PoolView> ofPools =
+                views.stream().filter(view -> !Shards.isShard(view.pool())).toList();
+        diagnosis.checkMakers(ofPools);
+        return new Overview(asker.node(), asker.wallUs(), Finding.merge(diagnosis.found.stream()), members, ofPools);
     }
 
     private Overview.Member checkNode(
@@ -88,7 +91,9 @@ final class Diagnosis {
         long ready = seen.stream().filter(it -> it.view().ready()).count();
         if (ready == 0) {
             found.add(Finding.critical(
-                    "no coordinator, so targets are refused",
+                    pool.settings().hasShard()
+                            ? "no leader, so the other shards must cover for it"
+                            : "no coordinator, so targets are refused",
                     "A failover takes 2 s. If this lasts, a majority of the replicas is down or cut off: bring them back.",
                     pool.pool()));
             return best;
@@ -99,7 +104,7 @@ final class Diagnosis {
                     "Restart no other node until the missing replica is back.",
                     pool.pool()));
         }
-        best.ifPresent(this::checkDelivery);
+        best.filter(_ -> !pool.settings().hasShard()).ifPresent(this::checkDelivery);
         return best;
     }
 

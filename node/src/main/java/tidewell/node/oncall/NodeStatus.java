@@ -1,6 +1,7 @@
 package tidewell.node.oncall;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidewell.web.identity.Identity;
 
@@ -11,6 +12,7 @@ import tidewell.web.identity.Identity;
  * @param version its release, which a node of 0.3.0 or older does not give
  * @param ready every pool that it hosts is ready and whole
  * @param links the MQTT clients that are connected
+ * @param shards the replicas of large pools' shards, each described like a pool
  */
 public record NodeStatus(
         int node,
@@ -25,7 +27,11 @@ public record NodeStatus(
         long diskFreeBytes,
         int links,
         List<PoolView> pools,
+        List<PoolView> shards,
         List<Finding> findings) {
+    public NodeStatus {
+        shards = Objects.requireNonNullElse(shards, List.of());
+    }
 
     /** An operator sees its own pools, and nothing of the cluster's troubles. */
     NodeStatus seenBy(Identity reader) {
@@ -52,6 +58,7 @@ public record NodeStatus(
                 diskFreeBytes,
                 links,
                 somePools,
+                List.of(),
                 someFindings);
     }
 }

@@ -99,7 +99,7 @@ public final class OnCallRoutes {
         NodeStatus own = self.status();
         answers.put(own.node(), own);
         asked.forEach(CompletableFuture::join);
-        return Diagnosis.of(own, catalog.informed(), directory.nodes(), directory.pools(), answers);
+        return Diagnosis.of(own, catalog.informed(), directory.nodes(), directory.groups(), answers);
     }
 
     private Response vouch(Request request) {

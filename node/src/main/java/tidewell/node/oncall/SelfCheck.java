@@ -19,6 +19,7 @@ import tidewell.node.pool.Premises;
 import tidewell.node.pool.Sighting;
 import tidewell.node.runtime.TaskFailures;
 import tidewell.protocol.Clock;
+import tidewell.protocol.Shards;
 import tidewell.replication.ReplicaStatus;
 import tidewell.web.identity.Credentials;
 
@@ -80,7 +81,8 @@ public final class SelfCheck {
                 folderBytes,
                 usage.freeBytes(),
                 subject.links().getAsInt(),
-                views,
+                views.stream().filter(view -> !Shards.isShard(view.pool())).toList(),
+                views.stream().filter(view -> Shards.isShard(view.pool())).toList(),
                 findings);
     }
 

@@ -13,6 +13,7 @@ import tidewell.node.mqtt.Link;
 import tidewell.node.mqtt.Uplink;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.UnitIndex.Listing;
+import tidewell.node.runtime.SerialLoop;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit;
@@ -23,6 +24,10 @@ import tidewell.protocol.unit.Welcome;
 
 /** Puts a unit through to the log that steers it, or tells it which nodes to link to if this is not one of them. */
 public final class Switchboard implements Uplink {
+    /** A larger one is not read on the socket's thread, where commands would wait for it. */
+    private static final int SMALL_HELLO_BYTES = 256;
+
+    private final SerialLoop largeHellos = new SerialLoop("hellos");
     private final HostedPools pools;
     private final Supplier<Directory> directory;
     private final SlotFinder finder;
@@ -40,10 +45,15 @@ public final class Switchboard implements Uplink {
     public void hello(Link link, ByteString payload) {
         Routes routes = routes(link.pool());
         var greeted = new Inbox.Greeted(link, payload);
-        if (routes.sharded()) {
-            greeted.hello().ifPresent(hello -> deal(link, hello, routes));
-        } else if (!pass(link.pool(), greeted)) {
-            send(link, routes.directions());
+        Runnable deal = () -> greeted.hello().ifPresent(hello -> deal(link, hello, routes));
+        if (!routes.sharded()) {
+            if (!pass(link.pool(), greeted)) {
+                send(link, routes.directions());
+            }
+        } else if (payload.size() <= SMALL_HELLO_BYTES) {
+            deal.run();
+        } else if (!largeHellos.offer(payload.size(), deal)) {
+            tally.add(Tally.Count.REPORT_MESSAGES_SHED);
         }
     }
 
@@ -68,7 +78,9 @@ public final class Switchboard implements Uplink {
             ByteString names = part.getValue().build().toByteString();
             answered |= pass(part.getKey(), new Inbox.Greeted(link.toward(part.getKey()), names));
         }
-        if (!answered) {
+        if (link.isClosed()) {
+            closed(link);
+        } else if (!answered) {
             send(link, routes.directions());
         }
         if (!strangers.isEmpty()) {

@@ -1054,6 +1054,7 @@ components:
         disk_free_bytes: {type: integer, format: int64}
         links: {type: integer, description: "Connected MQTT clients."}
         pools: {type: array, items: {$ref: "#/components/schemas/PoolView"}}
+        shards: {type: array, description: "Its replicas of shards, named POOL~N.", items: {$ref: "#/components/schemas/PoolView"}}
         findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
     Member:
       type: object
@@ -1115,6 +1116,7 @@ components:
         ramp_down_ms: {type: integer}
         fence_ms: {type: integer}
         common_address: {type: integer}
+        shards: {type: integer, description: "1 for a pool with one log."}
         replicas: {type: integer}
         nodes: {type: array, items: {type: integer}}
         units: {type: integer}

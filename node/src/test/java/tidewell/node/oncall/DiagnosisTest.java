@@ -123,7 +123,9 @@ class DiagnosisTest {
                 .toList();
         var answers = new HashMap<Integer, NodeStatus>();
         for (int node : answering) {
-            answers.put(node, new NodeStatus(node, "", Release.VERSION, true, 0, 0, 0, 0, 0, 0, 0, views, List.of()));
+            answers.put(
+                    node,
+                    new NodeStatus(node, "", Release.VERSION, true, 0, 0, 0, 0, 0, 0, 0, views, List.of(), List.of()));
         }
         var layout = new Layout(
                 1, NODES.stream().map(node -> new Layout.Holder(node, "")).toList());

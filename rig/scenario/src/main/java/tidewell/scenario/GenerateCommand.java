@@ -32,6 +32,7 @@ public final class GenerateCommand implements Subcommand, Runnable {
             new Key("duration_s", "S", "How long targets are sent for."),
             new Key("nodes", "N", "Dispatch processes."),
             new Key("replicas", "N", "Replicas of each pool."),
+            new Key("shards", "N", "Shards of each pool, whatever its size."),
             new Key("sites", "N", "Sites that the nodes are dealt to."),
             new Key("units", "N", "Units in the fleet."),
             new Key("pools", "N", "Pools. The largest is ten times the smallest."),

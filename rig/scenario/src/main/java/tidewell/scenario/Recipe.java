@@ -99,8 +99,9 @@ public final class Recipe {
                 keys.sites(),
                 deadlineSeconds == null
                         ? Map.of()
-                        : poolNames.stream().collect(Collectors.toMap(pool -> pool, _ ->
-                                (int) Math.round(deadlineSeconds * 1000))));
+                        : poolNames.stream()
+                                .collect(Collectors.toMap(pool -> pool, _ -> (int) Math.round(deadlineSeconds * 1000))),
+                keys.shards());
     }
 
     /** Writes scenario.yaml and its three tables into the folder, and returns the path of the first. */
@@ -150,7 +151,7 @@ public final class Recipe {
                 seed: %s
                 duration_s: %s
                 nodes: %s
-                replicas: %s%s
+                replicas: %s%s%s
                 pools: pools.csv
                 fleet: fleet.csv
                 targets: targets.csv
@@ -162,6 +163,7 @@ public final class Recipe {
                         scenario.nodes(),
                         scenario.replicas(),
                         scenario.sites() == 1 ? "" : "\nsites: " + scenario.sites(),
+                        scenario.shards() == 0 ? "" : "\nshards: " + scenario.shards(),
                         events.isEmpty() ? " []" : events);
     }
 }

@@ -23,6 +23,9 @@ record RecipeKeys(
         @Default("3") @Range(min = 1, max = ScenarioReader.MAX_NODES)
         int replicas,
 
+        @Default("0") @Range(min = 0, max = ScenarioReader.MAX_SHARDS)
+        int shards,
+
         @Default("1") @Range(min = 1, max = ScenarioReader.MAX_NODES)
         int sites,
 

@@ -11,6 +11,7 @@ import tidewell.input.PoolRow;
  *
  * @param sites node n stands at site n modulo this
  * @param deadlinesMillis of the pools that state one
+ * @param shards of every pool, or 0 for as many as its size calls for
  */
 public record Scenario(
         String name,
@@ -23,7 +24,8 @@ public record Scenario(
         List<Target> targets,
         List<Event> events,
         int sites,
-        Map<String, Integer> deadlinesMillis) {
+        Map<String, Integer> deadlinesMillis,
+        int shards) {
     public static final int USUAL_DEADLINE_MILLIS = 4_000;
 
     private static final int USUAL_PERIOD_MILLIS = 2_000;
@@ -41,7 +43,7 @@ public record Scenario(
             List<SimUnit> fleet,
             List<Target> targets,
             List<Event> events) {
-        this(name, seed, durationSeconds, nodes, replicas, pools, fleet, targets, events, 1, Map.of());
+        this(name, seed, durationSeconds, nodes, replicas, pools, fleet, targets, events, 1, Map.of(), 0);
     }
 
     /** Reads and validates a scenario file and the tables that it names. */

@@ -30,6 +30,7 @@ final class ScenarioReader {
     static final List<String> TARGET_COLUMNS = List.of("at_s", "pool", "target_kw");
     static final String DEADLINE_COLUMN = "deadline_ms";
     static final int MAX_NODES = 1_000;
+    static final int MAX_SHARDS = 47;
     static final double MAX_SECONDS = 31 * 86_400;
 
     /** A drill may ask for more than was sold, but this much more is a mistake of units. */
@@ -42,6 +43,7 @@ final class ScenarioReader {
             @Range(min = 1, max = MAX_NODES) int nodes,
             @Range(min = 1, max = MAX_NODES) int replicas,
             @Default("1") @Range(min = 1, max = MAX_NODES) int sites,
+            @Default("0") @Range(min = 0, max = MAX_SHARDS) int shards,
             Yaml pools,
             Yaml fleet,
             Yaml targets,
@@ -83,7 +85,8 @@ final class ScenarioReader {
                 targets,
                 keys.events.stream().map(events::read).toList(),
                 keys.sites,
-                Map.copyOf(deadlinesMillis));
+                Map.copyOf(deadlinesMillis),
+                keys.shards);
     }
 
     static void requireRoom(Yaml file, int nodes, int replicas, int sites) {

@@ -118,6 +118,7 @@ public final class CatalogApi {
         }
         json.put("replicas", pool.getWantedReplicas());
         json.put("common_address", pool.getCommonAddress());
+        json.put("shards", Directory.shardCount(pool));
         json.put("nodes", pool.getReplicasList());
         json.put("units", pool.getUnits());
         json.put("direct_units", pool.getDirectUnits());

@@ -22,7 +22,7 @@ public final class PoolsCommand implements Subcommand {
     private static final String ROUTE = "/v1/pools";
     private static final String KEYS =
             "Any of sold_kw, period_ms, deadline_ms, band_pct, band_floor_pct, offtake_positive, "
-                    + "limit_to_award, keep_target_ms, ramp_down_ms, fence_ms, replicas and common_address.";
+                    + "limit_to_award, keep_target_ms, ramp_down_ms, fence_ms, replicas, common_address, shards and expected_units.";
 
     record Listing(List<Map<String, Object>> pools) {
         static Listing from(NodeClient client) {
@@ -70,7 +70,7 @@ public final class PoolsCommand implements Subcommand {
         if (listing(upload.node).names().contains(pool)) {
             throw new InputException("pool " + pool + " exists. Change it with `tidewell pools set`.");
         }
-        upload.rows(ROUTE, "pool", List.of(pool), Upload.only(Sheets.POOL_COLUMNS, settings), false);
+        upload.rows(ROUTE, "pool", List.of(pool), Upload.only(Sheets.POOL_KEYS, settings), false);
     }
 
     @Command(description = "Changes a pool's settings while it runs.")
@@ -82,7 +82,7 @@ public final class PoolsCommand implements Subcommand {
         if (!listing(upload.node).names().contains(pool)) {
             throw new InputException("there is no pool " + TextFiles.quote(pool) + ". See `tidewell pools list`.");
         }
-        upload.rows(ROUTE, "pool", List.of(pool), Upload.only(Sheets.POOL_COLUMNS, settings), false);
+        upload.rows(ROUTE, "pool", List.of(pool), Upload.only(Sheets.POOL_KEYS, settings), false);
     }
 
     @Command(description = "Creates and changes the pools of a CSV file: all of them, or none.")

@@ -25,6 +25,7 @@ import tidewell.input.Moments;
 import tidewell.input.PoolRow;
 import tidewell.input.Replicas;
 import tidewell.input.Table;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit.Standing;
 
 /** Reads tables of pools and units as edits. An empty cell or a missing column leaves that value as it is. */
@@ -34,8 +35,12 @@ final class Sheets {
     /** What a row of pools may give, besides the name. */
     static final List<String> POOL_COLUMNS = Stream.concat(
                     Arrays.stream(PoolSetting.values()).map(PoolSetting::column),
-                    Stream.of("replicas", "common_address"))
+                    Stream.of("replicas", "common_address", "shards"))
             .toList();
+
+    /** The last is not kept: it only chooses the number of shards. */
+    static final List<String> POOL_KEYS =
+            Stream.concat(POOL_COLUMNS.stream(), Stream.of("expected_units")).toList();
 
     private static final int MAX_COMMON_ADDRESS = 65_534;
     private static final String NO_OWNER = "(none)";
@@ -130,6 +135,12 @@ final class Sheets {
             edit.setReplicas((int) row.whole("replicas", 1, Replicas.MOST));
         }
         given(row, "common_address", column -> (int) row.whole(column, 1, MAX_COMMON_ADDRESS), edit::setCommonAddress);
+        given(
+                row,
+                "expected_units",
+                column -> Shards.countFor((int) row.whole(column, 0, FleetRow.MAX_UNITS)),
+                edit::setShards);
+        given(row, "shards", column -> (int) row.whole(column, 1, Shards.MAX_AT_ONCE), edit::setShards);
         return edit;
     }
 

@@ -229,7 +229,7 @@ class FleetDeskTest extends DeskFixture {
                 .isEqualTo("2 unchanged\n");
         assertThat(run("pools", "create", "east", "sold_kw=20", "replicas=1")).contains("create east on nodes [");
         String export = run("pools", "list", "--csv");
-        assertThat(export).containsPattern("east,20,2000,4000,3,10,false,.*,1,3\n");
+        assertThat(export).containsPattern("east,20,2000,4000,3,10,false,.*,1,3,1\n");
         assertThat(run("pools", "apply", file(export))).isEqualTo("3 unchanged\n");
     }
 

@@ -5,9 +5,13 @@ import java.util.stream.IntStream;
 import tidewell.dispatch.wire.Sums;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Planner;
+import tidewell.planner.Proof;
 
 /** A planner's sums on their way to the pool, and back. */
 public final class Aggregates {
+    static final Aggregate NOTHING =
+            new Aggregate(new Aggregate.Side(0, 0, 0), new Aggregate.Side(0, 0, 0), 0, List.of(0L), 0);
+
     private Aggregates() {}
 
     /** @param proving false spares the planner a pass over its units, while there is no target to prove */
@@ -19,6 +23,13 @@ public final class Aggregates {
                 .setHeldW(aggregate.heldWatts())
                 .addAllForecastW(aggregate.forecastWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
+        if (proving) {
+            Proof proof = planner.proof(nowMillis);
+            sums.setProofFromMs(proof.startMillis());
+            for (float value : proof.toFloats()) {
+                sums.addProof(value);
+            }
+        }
         return sums;
     }
 
@@ -43,6 +54,15 @@ public final class Aggregates {
 
     private static Aggregate.Side read(Sums.Side side) {
         return new Aggregate.Side(side.getUsableW(), side.getLastingW(), side.getAvailableW());
+    }
+
+    /** On the shard's clock. */
+    static Proof proofIn(Sums sums) {
+        float[] values = new float[sums.getProofCount()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = sums.getProof(i);
+        }
+        return Proof.fromFloats(sums.getProofFromMs(), values);
     }
 
     static Aggregate sum(Aggregate one, Aggregate other) {

@@ -10,6 +10,7 @@ import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
 import tidewell.planner.Standing;
+import tidewell.planner.Verdicts;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.ClockEcho;
@@ -27,7 +28,6 @@ public final class PoolPlanner {
     /** Each revision renews the grants, and a shard's windows are only as long as what is left of its grant. */
     private static final int RENEW_AFTER_MILLIS = 150;
 
-    private static final Outlook UNPROVED = new Outlook.Unconfirmed(0, "the shards have not proved the target");
     private static final Plan NOTHING = new Plan(Setpoints.getDefaultInstance(), 0, 0, 0);
 
     /** Where a share of the newest plan is to go. The echo was read before that plan was proposed. */
@@ -39,12 +39,13 @@ public final class PoolPlanner {
     private final long processId;
     private final ShardTable table;
     private final Sharing sharing;
+    private final Verdicts verdicts = new Verdicts();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private Aim aim = new Aim(0, 0, 0);
     private Aim ownAim = aim;
     private Plan ownPlan = NOTHING;
     private List<Grantee> grantees = List.of();
-    private long plannedMillis;
+    private long plannedMillis = Long.MIN_VALUE / 2;
 
     public PoolPlanner(Planner own, long processId) {
         this.own = own;
@@ -83,6 +84,9 @@ public final class PoolPlanner {
 
     public void aim(long epoch, long targetWatts, long dueMillis) {
         aim = new Aim(epoch, targetWatts, dueMillis);
+        if (settings.getShardsCount() > 0) {
+            verdicts.aim(settings, epoch, targetWatts, dueMillis);
+        }
         if (alone()) {
             own.aim(epoch, targetWatts, dueMillis);
         }
@@ -165,7 +169,9 @@ public final class PoolPlanner {
             return own.outlook(epoch, nowMillis, lastCall);
         }
         hearOwnLog(true, nowMillis);
-        return explained(lastCall ? UNPROVED : new Outlook.Open(), nowMillis);
+        return explained(
+                verdicts.outlook(epoch, nowMillis, lastCall, table.proof(nowMillis), table.aggregate(nowMillis)),
+                nowMillis);
     }
 
     public Standing standing(long nowMillis) {
@@ -173,7 +179,7 @@ public final class PoolPlanner {
             return own.standing(nowMillis);
         }
         hearOwnLog(true, nowMillis);
-        Standing standing = new Standing(Standing.NEVER, UNPROVED);
+        Standing standing = verdicts.standing(nowMillis, table.proof(nowMillis), table.aggregate(nowMillis));
         return new Standing(standing.insideMillis(), explained(standing.otherwise(), nowMillis));
     }
 
@@ -183,6 +189,10 @@ public final class PoolPlanner {
         String cause = "%d of the pool's %d shards are out of reach"
                 .formatted(lost, table.steering().size());
         return switch (outlook) {
+            // Only the coordinator knows that such a shard has no grant. For a follower it may only be unheard.
+            case Outlook.Shortfall lack
+            when lost > 0 && nowMillis > plannedMillis + table.grantMillis() ->
+                new Outlook.Unconfirmed(lack.missingWatts(), cause);
             case Outlook.Shortfall lack when lost > 0 -> new Outlook.Shortfall(lack.missingWatts(), cause);
             case Outlook.Unconfirmed doubt when lost > 0 -> new Outlook.Unconfirmed(doubt.doubtfulWatts(), cause);
             default -> outlook;

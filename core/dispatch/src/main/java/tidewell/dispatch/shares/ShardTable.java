@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.Aggregate;
+import tidewell.planner.Proof;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
@@ -71,6 +72,11 @@ public final class ShardTable {
         }
     }
 
+    /** The node that last spoke as the shard's leader. */
+    public Optional<Integer> leaderOf(int shard) {
+        return Optional.ofNullable(views.get(shard)).map(ShardView::leader);
+    }
+
     /** The window that the slowest shard's links need. */
     int grantMillis() {
         int wantedMillis = steering.stream()
@@ -101,11 +107,17 @@ public final class ShardTable {
         return view == null ? OptionalLong.empty() : view.allocatedAtStart(epoch);
     }
 
+    Proof proof(long nowMillis) {
+        return steering.stream()
+                .map(view -> view.proof(isLost(view, nowMillis), nowMillis))
+                .reduce(Proof::plus)
+                .orElse(Proof.NONE);
+    }
+
     Aggregate aggregate(long nowMillis) {
         return steering.stream()
                 .map(view -> isLost(view, nowMillis) ? view.runningDown(nowMillis) : view.aggregate(nowMillis))
-                .reduce(Aggregates::sum)
-                .orElseThrow();
+                .reduce(Aggregates.NOTHING, Aggregates::sum);
     }
 
     long lostShards(long nowMillis) {

@@ -11,17 +11,27 @@ import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.dispatch.wire.Sums;
 import tidewell.planner.Aggregate;
+import tidewell.planner.Proof;
 import tidewell.protocol.log.ClockEcho;
 
 /** One shard, as one of its pool's replicas knows it from the news of its leaders. */
 final class ShardView {
     private static final int MAX_STARTS = 16;
 
-    /** Shards are alike, so weights differ mostly by noise. Each change of them moves units for nothing. */
+    /** From a grant until no unit delivers under it: the grant, the longest hold, and the slowest inverter's ramp. */
+    private static final int AT_REST_AFTER_MILLIS = ShardTable.LONGEST_GRANT_MILLIS + 10_000 + 10_000;
+
+    /** As far back as a planner's proof goes. */
+    private static final int PROVED_MILLIS = 16_000;
+
+    /**
+     * Shards are alike, so weights differ mostly by noise, and each change of them moves units for nothing. A shard that
+     * is new or back starts from nothing, since its planner knows its units badly.
+     */
     private static final double WEIGHT_MEMORY_MILLIS = 10_000;
 
-    /** A change of this share is no noise. */
-    private static final double WEIGHT_JUMP = 0.2;
+    /** A fall of this share is no noise. */
+    private static final double WEIGHT_FALL = 0.2;
 
     private static final long NEVER = -PeerClock.UNBOUNDED_MILLIS;
 
@@ -37,11 +47,13 @@ final class ShardView {
     private Sums sums = Sums.getDefaultInstance();
     private long summedMillis = NEVER;
     private Optional<ShardStatus> status = Optional.empty();
+    private long grantedMillis;
     private double upWeight;
     private double downWeight;
 
     ShardView(int number, long nowMillis) {
         this.number = number;
+        grantedMillis = nowMillis;
     }
 
     /** @param processId this replica's */
@@ -77,7 +89,11 @@ final class ShardView {
     }
 
     private void take(Sums next) {
-        double share = Math.clamp((heardMillis - summedMillis) / WEIGHT_MEMORY_MILLIS, 0, 1);
+        boolean back = heardMillis - summedMillis > ShardTable.LONGEST_GRANT_MILLIS;
+        if (back) {
+            upWeight = downWeight = 0;
+        }
+        double share = Math.max(1, back ? 0 : heardMillis - summedMillis) / WEIGHT_MEMORY_MILLIS;
         upWeight = follow(upWeight, next.getUp().getLastingW(), share);
         downWeight = follow(downWeight, next.getDown().getLastingW(), share);
         sums = next;
@@ -85,7 +101,7 @@ final class ShardView {
     }
 
     private static double follow(double weight, long watts, double share) {
-        return Math.abs(watts - weight) > WEIGHT_JUMP * weight ? watts : weight + share * (watts - weight);
+        return weight - watts > WEIGHT_FALL * weight ? watts : weight + share * (watts - weight);
     }
 
     int leader() {
@@ -136,7 +152,9 @@ final class ShardView {
         return Math.clamp(shareWatts, -Math.max(0, side(-1).getAvailableW()), Math.max(0, side(1).getAvailableW()));
     }
 
-    void granted(long nowMillis) {}
+    void granted(long nowMillis) {
+        grantedMillis = nowMillis;
+    }
 
     Aggregate aggregate(long nowMillis) {
         return Aggregates.read(sums, nowMillis - summedMillis);
@@ -154,5 +172,24 @@ final class ShardView {
                 heldWatts,
                 forecast,
                 0);
+    }
+
+    /** On this replica's clock. A lost shard proves nothing new, until it has had no grant for so long that it is at rest. */
+    Proof proof(boolean lost, long nowMillis) {
+        long restMillis = Math.max(grantedMillis + AT_REST_AFTER_MILLIS, nowMillis - PROVED_MILLIS);
+        if (lost && nowMillis > restMillis) {
+            double[] zeros = new double[(int) ((nowMillis - restMillis) / Proof.TICK_MILLIS) + 1];
+            return new Proof(restMillis, zeros, zeros, zeros, zeros);
+        }
+        Proof proof = Aggregates.proofIn(sums);
+        long startMillis = proof.startMillis();
+        long endMillis = startMillis + (long) proof.ticks() * Proof.TICK_MILLIS;
+        long leastMillis =
+                Math.min(clock.earliestMillis(startMillis) - startMillis, clock.earliestMillis(endMillis) - endMillis);
+        long mostMillis =
+                Math.max(clock.latestMillis(startMillis) - startMillis, clock.latestMillis(endMillis) - endMillis);
+        return proof.ticks() == 0 || mostMillis - leastMillis > PROVED_MILLIS
+                ? Proof.NONE
+                : proof.shifted(leastMillis, mostMillis);
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tidewell.drill.support.DrillFailure;
 import tidewell.drill.support.Tasks;
 import tidewell.drill.support.WallClock;
@@ -24,6 +25,9 @@ import tools.jackson.databind.JsonNode;
 
 /** What a client can know of a cluster by asking each node for its status twice a second. */
 public final class ClusterWatch implements AutoCloseable {
+    /** Stands between the names of a pool and of its shard. */
+    static final char SHARD_MARK = '~';
+
     private static final Duration POLL_PERIOD = Duration.ofMillis(500);
     private static final Duration TRUSTED_FOR = Duration.ofMillis(1_200);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
@@ -79,8 +83,9 @@ public final class ClusterWatch implements AutoCloseable {
             long answeredMicros = WallClock.nowMicros();
             JsonNode status = Json.MAPPER.readTree(body.readAllBytes());
             vitals(node).take(status, askedMicros, answeredMicros);
-            Map<String, PoolView> pools = status.required("pools")
-                    .valueStream()
+            Map<String, PoolView> pools = Stream.concat(
+                            status.required("pools").valueStream(),
+                            status.path("shards").valueStream())
                     .map(PoolView::of)
                     .collect(Collectors.toMap(PoolView::pool, view -> view));
             sightings.put(node, new Sighting(WallClock.after(TRUSTED_FOR), pools));
@@ -122,6 +127,13 @@ public final class ClusterWatch implements AutoCloseable {
 
     boolean answers(int node) {
         return sighting(node).isPresent();
+    }
+
+    List<String> shards() {
+        return lastReplicas.keySet().stream()
+                .filter(group -> group.indexOf(SHARD_MARK) >= 0)
+                .sorted()
+                .toList();
     }
 
     /** The nodes that were last known to replicate a pool. */

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
 import tidewell.input.PoolRow;
@@ -38,9 +39,11 @@ public final class Enrolment {
 
     private final Scenario scenario;
     private final NodeClient node;
+    private final Map<String, Long> unitsByPool;
     private final Map<String, List<Target>> targets;
 
-    Enrolment(Scenario scenario, NodeClient node) {
+    Enrolment(Scenario scenario, NodeClient node, Map<String, Long> unitsByPool) {
+        this.unitsByPool = unitsByPool;
         this.scenario = scenario;
         this.node = node;
         targets = scenario.targets().stream().collect(Collectors.groupingBy(Target::pool));
@@ -84,13 +87,15 @@ public final class Enrolment {
     }
 
     private void postPools(List<PoolRow> pools, Function<PoolRow, Pace> paces) {
-        post("/v1/pools", POOL_COLUMNS, pools, (pool, table) -> {
+        String size = scenario.shards() > 0 ? "shards" : "expected_units";
+        post("/v1/pools", Stream.concat(POOL_COLUMNS.stream(), Stream.of(size)).toList(), pools, (pool, table) -> {
             Pace pace = paces.apply(pool);
             table.text(pool.name())
                     .number(pool.soldWatts() / 1e3)
                     .whole(pace.periodMillis)
                     .whole(pace.keepMillis)
-                    .whole(scenario.deadlineMillis(pool.name()));
+                    .whole(scenario.deadlineMillis(pool.name()))
+                    .whole(scenario.shards() > 0 ? scenario.shards() : unitsByPool.getOrDefault(pool.name(), 0L));
         });
     }
 

@@ -2,6 +2,8 @@ package tidewell.drill.client;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import tidewell.drill.support.Timetable;
@@ -15,6 +17,7 @@ public final class NodeCosts {
 
     private final RemoteCluster cluster;
     private final IntFunction<Usage> meter;
+    private final Map<String, List<Integer>> replicasAtFirstTarget = new ConcurrentHashMap<>();
     private List<Usage> atFirstTarget;
     private List<Usage> atLastTarget;
 
@@ -28,6 +31,9 @@ public final class NodeCosts {
     public void measure(Timetable times) throws InterruptedException {
         WallClock.sleepUntil(times.at(times.scenario().firstTargetSeconds()));
         atFirstTarget = read();
+        cluster.groups()
+                .forEach(group ->
+                        replicasAtFirstTarget.put(group, cluster.watch().replicas(group)));
         WallClock.sleepUntil(times.at(times.scenario().lastTargetSeconds()));
         atLastTarget = read();
     }
@@ -40,8 +46,11 @@ public final class NodeCosts {
         List<Usage> now = read();
         try (var table = TableWriter.create(folder.resolve("nodes.csv"), COLUMNS)) {
             for (int node : cluster.watch().allNodes()) {
-                String pools = cluster.pools().stream()
-                        .filter(pool -> cluster.watch().replicas(pool).contains(node))
+                String pools = cluster.groups().stream()
+                        .filter(group -> replicasAtFirstTarget
+                                .getOrDefault(group, cluster.watch().replicas(group))
+                                .contains(node))
+                        .map(group -> group.replace(ClusterWatch.SHARD_MARK, '/'))
                         .collect(Collectors.joining(" "));
                 var cpu = atLastTarget
                         .get(node)

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidewell.input.PoolRow;
 import tidewell.scenario.Scenario;
 import tidewell.web.NodeClient;
@@ -32,7 +33,12 @@ public final class RemoteCluster implements AutoCloseable {
     }
 
     public Enrolment enrolment() {
-        return new Enrolment(scenario, nodes.getFirst());
+        return new Enrolment(scenario, nodes.getFirst(), unitsByPool);
+    }
+
+    /** The pools, and the shards of theirs that have been seen. */
+    public List<String> groups() {
+        return Stream.concat(pools().stream(), watch.shards().stream()).toList();
     }
 
     public List<NodeClient> nodes() {
@@ -54,7 +60,11 @@ public final class RemoteCluster implements AutoCloseable {
     }
 
     public Optional<String> lackOfAnsweringUnits() {
-        return lack("hear enough units", view -> view.answering() >= (int) (ENOUGH_ANSWERING * view.units()));
+        return lack(
+                groups(),
+                scenario.replicas(),
+                "hear enough units",
+                view -> view.answering() >= (int) (ENOUGH_ANSWERING * view.units()));
     }
 
     public Optional<String> lackOfRest() {
