@@ -39,10 +39,6 @@ public record Layout(long version, List<Holder> replicas, List<Holder> poolRepli
                         .toList());
     }
 
-    public int shards() {
-        return buckets.size();
-    }
-
     public List<Holder> holdersOf(int bucket) {
         return buckets.get(bucket).holders();
     }

@@ -12,6 +12,7 @@ import tidewell.verification.log.LogWorld;
 import tidewell.verification.log.RestartStories;
 import tidewell.verification.pool.FenceStories;
 import tidewell.verification.pool.PoolWorld;
+import tidewell.verification.pool.ShardWorld;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Run;
 
@@ -56,6 +57,36 @@ class EverySafeguardIsNeededTest {
                         "Math.ceil(fenceMillis *",
                         "Math.ceil(0 *",
                         Check.FENCED),
+                inShards(
+                        "clipping a window to its grant",
+                        "dispatch.Reviser",
+                        "Math.clamp(leftMillis, 0, wantedMillis)",
+                        "wantedMillis",
+                        Check.FENCED),
+                inShards(
+                        "a grant's echo",
+                        "dispatch.ShardLeader",
+                        "grant.getEcho().getClockMs() +",
+                        "world.nowMillis() +",
+                        Check.FENCED),
+                inShards(
+                        "waiting out the grants",
+                        "dispatch.FenceWait",
+                        "getSharesCount() > 0",
+                        "getSharesCount() < 0",
+                        Check.FENCED),
+                inShards(
+                        "waiting for the shards",
+                        "dispatch.Acceptance",
+                        "if (open == null) {",
+                        "if (true) {",
+                        Check.DURABLE),
+                inShards(
+                        "passing records back",
+                        "dispatch.RecordRouter",
+                        "!hasRecordsOfParent(report)",
+                        "true",
+                        Check.RECORDED),
                 commitBeforeSend(Check.RECORDED),
                 commitBeforeSend(Check.MINORITY_REFUSES),
                 inPool(
@@ -175,6 +206,10 @@ class EverySafeguardIsNeededTest {
 
     private static BySeeds inPool(String safeguard, String type, String from, String to, Check check) {
         return new BySeeds(safeguard, new Mutant(type, from, to), PoolWorld.class, check);
+    }
+
+    private static BySeeds inShards(String safeguard, String type, String from, String to, Check check) {
+        return new BySeeds(safeguard, new Mutant(type, from, to), ShardWorld.class, check);
     }
 
     private static BySeeds inLog(String safeguard, String type, String from, String to) {

@@ -2,12 +2,16 @@ package tidewell.verification.pool;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import tidewell.agent.Outcome;
 import tidewell.dispatch.Answer;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.unit.Commands;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Cluster;
@@ -15,7 +19,7 @@ import tidewell.verification.world.Life;
 
 /** The checkers of one run. They see true time and true power, and share no code with the dispatcher. */
 final class Audit {
-    private record Revision(long token, long stamp) {}
+    private record Revision(int shard, long token, long stamp) {}
 
     final Map<String, Long> counts = new TreeMap<>();
     final FenceChecker fence;
@@ -26,7 +30,9 @@ final class Audit {
 
     private final Cluster<?> cluster;
     private final Map<Revision, Allocation> proposals = new HashMap<>();
+    private final Map<Integer, Cluster<?>> logs = new HashMap<>();
     private final TargetChecker durable;
+    private final ShardChecker shards;
 
     Audit(Cluster<?> cluster, PoolSettings pool) {
         this.cluster = cluster;
@@ -37,6 +43,25 @@ final class Audit {
         neverSilent = new SilenceChecker(cluster.timeline, record, truth, this::count);
         lapses = new LapseChecker(cluster.timeline, truth, this::count);
         recorded = new RecordChecker(cluster.timeline, record, this::count);
+        shards = new ShardChecker(cluster.timeline, record, truth, this::count);
+        logs.put(Shards.NONE, cluster);
+    }
+
+    void addShard(Shard shard, Cluster<?> log) {
+        var record = new PoolRecord(log.chronicle);
+        logs.put(shard.getNumber(), log);
+        recorded.addShard(shard, record);
+        shards.add(shard.getNumber(), record);
+    }
+
+    void handled(int slot, Commands commands, Outcome outcome, boolean clockSound) {
+        long stamp = Stamp.of(commands.getEpoch(), commands.getRevision());
+        fence.handled(slot, commands.getToken(), stamp, outcome, clockSound);
+        shards.handled(slot, commands, outcome);
+    }
+
+    boolean saidToBeMetSince(long trueMicros) {
+        return truth.lastMetMicros() >= trueMicros;
     }
 
     void count(String what) {
@@ -54,6 +79,10 @@ final class Audit {
         if (answer instanceof Answer.Accepted(long epoch, var _)) {
             neverSilent.accepted(epoch);
             truth.wasAccepted(target);
+            boolean witness = cluster.find(node)
+                    .filter(replica -> replica.tenant instanceof Host host && host.startedMicros < target.dueMicros())
+                    .isPresent();
+            shards.accepted(epoch, target, witness);
         }
         if (cluster.cutOffSince(node, offeredMicros)) {
             count("answers from a minority");
@@ -62,21 +91,27 @@ final class Audit {
         }
     }
 
-    void appended(Entry entry, Life replica) {
+    void appended(int shard, Entry entry, Life replica) {
         if (entry.hasAllocation()) {
             Allocation proposal = entry.getAllocation();
             proposals.put(
-                    new Revision(entry.getToken(), Stamp.of(proposal.getEpoch(), proposal.getRevision())), proposal);
-            neverSilent.appended(proposal, replica);
+                    new Revision(shard, entry.getToken(), Stamp.of(proposal.getEpoch(), proposal.getRevision())),
+                    proposal);
+            if (shard == Shards.NONE) {
+                neverSilent.appended(proposal, replica);
+            }
         }
     }
 
     void sent(Commands commands) {
         recorded.sent(commands);
-        Allocation proposal =
-                proposals.get(new Revision(commands.getToken(), Stamp.of(commands.getEpoch(), commands.getRevision())));
-        boolean proposedWhileCutOff =
-                proposal != null && cluster.cutOffSince(proposal.getNode(), proposal.getProposedUs());
+        Allocation proposal = proposals.get(new Revision(
+                ShardChecker.shardOf(commands),
+                ShardChecker.termOf(commands),
+                Stamp.of(commands.getEpoch(), commands.getRevision())));
+        boolean proposedWhileCutOff = proposal != null
+                && Objects.requireNonNull(logs.get(ShardChecker.shardOf(commands)))
+                        .cutOffSince(proposal.getNode(), proposal.getProposedUs());
         cluster.timeline.require(
                 !proposedWhileCutOff,
                 Check.MINORITY_REFUSES,
@@ -90,5 +125,6 @@ final class Audit {
         neverSilent.finish();
         lapses.finish();
         recorded.finish();
+        shards.finish();
     }
 }

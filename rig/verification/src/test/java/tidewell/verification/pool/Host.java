@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import tidewell.dispatch.Answer;
+import tidewell.dispatch.GroupWire;
 import tidewell.dispatch.Offer;
 import tidewell.dispatch.PoolReplica;
 import tidewell.dispatch.StallWatch;
 import tidewell.dispatch.Surroundings;
 import tidewell.dispatch.UnitLink;
 import tidewell.planner.Planner;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Wire;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Unit;
@@ -27,20 +29,24 @@ final class Host implements Tenant {
     private static final long SIGHTED_EVERY_MILLIS = 500;
 
     final PoolReplica replica;
+    final long startedMicros;
 
+    private final int shard;
     private final Life life;
     private final Audit audit;
     private final StallWatch stalls;
     private final Map<Integer, UnitLink> links = new HashMap<>();
     private long appliedSeq = -1;
 
-    Host(int node, Life life, Wire wire, long processId, Audit audit) {
+    Host(int node, Life life, Wire wire, long processId, Audit audit, int shard, GroupWire groups) {
+        this.shard = shard;
+        startedMicros = life.trueMicros();
         this.life = life;
         this.audit = audit;
         stalls = new StallWatch(life);
         var world = new Surroundings(
                 node, processId, life, life, wire, notice -> audit.truth.told(notice, life.trueMicros()));
-        replica = new PoolReplica(world, Planner.create(), new NoLedger());
+        replica = new PoolReplica(world, Planner.create(), new NoLedger(), shard, groups);
     }
 
     /** As a node's operator interfaces do. */
@@ -68,7 +74,7 @@ final class Host implements Tenant {
     }
 
     private void keepSighting(RaftLog log) {
-        if (log.caughtUp() && appliedSeq >= 0) {
+        if (shard == Shards.NONE && log.caughtUp() && appliedSeq >= 0) {
             audit.lapses.sighted(life, appliedSeq);
         }
         life.schedule(() -> keepSighting(log), SIGHTED_EVERY_MILLIS);
@@ -81,7 +87,7 @@ final class Host implements Tenant {
 
     @Override
     public void appended(long term, ByteString entry) {
-        audit.appended(PoolRecord.parse(entry), life);
+        audit.appended(shard, PoolRecord.parse(entry), life);
         replica.appended(term, entry);
     }
 
@@ -113,7 +119,7 @@ final class Host implements Tenant {
 
         @Override
         public boolean speaksFor(Unit unit) {
-            return unit.getSlot() == site.slot;
+            return unit.getName().equals(PoolWorld.unit(site.slot).getName());
         }
 
         @Override

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Wire;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
@@ -33,17 +34,8 @@ public final class PoolWorld {
             .setRampDownMs(1_000)
             .build();
 
-    private static final List<Unit> FLEET = IntStream.range(0, UNITS)
-            .mapToObj(slot -> Unit.newBuilder()
-                    .setSlot(slot)
-                    .setName("unit-" + slot)
-                    .setMaker("maker-" + slot % 3)
-                    .setDirect(true)
-                    .setDischargeW(Battery.RATED_WATTS)
-                    .setChargeW(Battery.RATED_WATTS)
-                    .setCapacityWh(2 * Battery.RATED_WATTS)
-                    .build())
-            .toList();
+    private static final List<Unit> FLEET =
+            IntStream.range(0, UNITS).mapToObj(PoolWorld::unit).toList();
 
     final Timeline timeline;
     final Cluster<Host> cluster;
@@ -75,6 +67,18 @@ public final class PoolWorld {
                 .toList();
     }
 
+    static Unit unit(int slot) {
+        return Unit.newBuilder()
+                .setSlot(slot)
+                .setName("unit-" + slot)
+                .setMaker("maker-" + slot % 3)
+                .setDirect(true)
+                .setDischargeW(Battery.RATED_WATTS)
+                .setChargeW(Battery.RATED_WATTS)
+                .setCapacityWh(2 * Battery.RATED_WATTS)
+                .build();
+    }
+
     public static Run run(long seed) {
         return new PoolWorld(seed).runThroughFaults();
     }
@@ -82,7 +86,7 @@ public final class PoolWorld {
     Run runThroughFaults() {
         start();
         var nodeFaults = new NodeFaults(cluster);
-        var unitFaults = new UnitFaults(cluster, sites);
+        var unitFaults = new UnitFaults(timeline, List.of(cluster), sites);
         nodeFaults.begin(timeline.spread(700, 6_000));
         unitFaults.begin(timeline.spread(200, 4_000));
         timeline.run(Math.max(FAULTS_MILLIS, 3L * pool.getPeriodMs()));
@@ -125,7 +129,7 @@ public final class PoolWorld {
     }
 
     private Host host(int node, Life life, Wire wire) {
-        var host = new Host(node, life, wire, timeline.random().nextLong(), audit);
+        var host = new Host(node, life, wire, timeline.random().nextLong(), audit, Shards.NONE, (_, _, _) -> {});
         host.replica.layout(layout);
         host.replica.define(1, pool, FLEET);
         return host;
@@ -143,10 +147,10 @@ public final class PoolWorld {
     }
 
     private void sendUp(Site site, Report report) {
-        int shard = site.slot % layout.shards();
+        int bucket = site.slot % layout.buckets().size();
         ByteString payload =
-                Reports.newBuilder().setShard(shard).addReports(report).build().toByteString();
-        for (Layout.Holder holder : layout.holdersOf(shard)) {
+                Reports.newBuilder().setShard(bucket).addReports(report).build().toByteString();
+        for (Layout.Holder holder : layout.holdersOf(bucket)) {
             site.up.carry(
                     timeline,
                     timeline.nowMicros(),

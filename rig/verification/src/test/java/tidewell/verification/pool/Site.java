@@ -119,7 +119,7 @@ final class Site {
         for (Command command : commands.getCommandsList()) {
             if (agent != null) {
                 var outcome = agent.handle(commands.getToken(), stamp, command, nowMillis());
-                audit.fence.handled(slot, commands.getToken(), stamp, outcome, crystal.rate() > 0);
+                audit.handled(slot, commands, outcome, crystal.rate() > 0);
                 timeline.after(command.getHoldMs() * 1_002L / 1_000 + 1, this::expire);
             }
         }

@@ -22,6 +22,7 @@ final class Truth {
     private final Set<Long> acceptedSeqs = new HashSet<>();
     private final List<Told> told = new ArrayList<>();
     private final NavigableMap<Long, Long> wattsFromMicros = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+    private long lastMetMicros;
 
     Truth(PoolSettings pool) {
         this.pool = pool;
@@ -45,6 +46,12 @@ final class Truth {
 
     void told(Notice notice, long trueMicros) {
         told.add(new Told(notice, trueMicros));
+        lastMetMicros = notice.getKind() == Notice.Kind.MET ? trueMicros : lastMetMicros;
+    }
+
+    /** When a target was last said to be met. */
+    long lastMetMicros() {
+        return lastMetMicros;
     }
 
     List<Told> told(Notice.Kind... kinds) {

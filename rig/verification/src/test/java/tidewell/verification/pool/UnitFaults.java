@@ -11,16 +11,16 @@ import tidewell.verification.world.Weather;
 final class UnitFaults {
     private static final int REPLAYED_COMMANDS = 6;
 
-    private final Cluster<Host> cluster;
+    private final List<Cluster<Host>> logs;
     private final Timeline timeline;
     private final List<Site> sites;
     private final List<Consumer<Site>> menu = new ArrayList<>();
     private boolean over;
 
-    UnitFaults(Cluster<Host> cluster, List<Site> sites) {
-        this.cluster = cluster;
+    UnitFaults(Timeline timeline, List<Cluster<Host>> logs, List<Site> sites) {
+        this.logs = logs;
         this.sites = sites;
-        timeline = cluster.timeline;
+        this.timeline = timeline;
         List<Consumer<Site>> all = List.of(
                 site -> spoil(site, Weather.SILENCE),
                 site -> spoil(site, Weather.storm(timeline)),
@@ -62,7 +62,9 @@ final class UnitFaults {
     }
 
     private void disconnect(Site site) {
-        cluster.running().forEach(replica -> replica.life.execute(() -> replica.tenant.closed(site)));
+        logs.stream()
+                .flatMap(log -> log.running().stream())
+                .forEach(replica -> replica.life.execute(() -> replica.tenant.closed(site)));
         spoil(site, Weather.SILENCE);
     }
 
