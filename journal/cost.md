@@ -77,3 +77,11 @@ figures.
 
 The second run, at c38b322 on another 32-core machine, delivered 97.6% and kept every promise, by both checkers. Large pools
 surveyed less often by then, and reports cost less. Nodes took 14 cores and simulators 10, so there is little to spare.
+
+## What is left in the dispatch module
+
+A flight recording of `bench` near 9ec5a0e (three nodes, 45 s, 5,890 samples of Java code, on a busy shared machine) gave the dispatch module about 28%. Parsing reports was 11.7 points of that, and the three
+tables that a report touches 11.2. Relaying and the ticks came to under 4 together, with no method over 1. The rest is mostly the planner, following every unit on all three replicas.
+
+We guessed that the tables wait for memory, and read a batch's rows ahead, as the planner does. Their share fell from 11.2 to 9.3. But that of parsing, which had not changed, fell from 11.7 to 10.1 in the same
+recording, so nothing was shown, and the change was dropped. A real gain needs reports as flat rows from the socket to the estimator, or fewer replicas that follow each unit. Neither was built.

@@ -64,6 +64,19 @@ class ClusterTest {
     }
 
     @Test
+    void everyReplicaStreamsAVerdictThatNamesTheSeq() throws Exception {
+        List<Integer> replicas = replicas("up");
+        long epoch = cluster.accepted(replicas.getFirst(), "up", 41, 50);
+
+        for (int node : replicas) {
+            try (var listener = new NoticeListener(new NodeClient(cluster.address(node), null), "/v1/verdicts", null)) {
+                JsonNode verdict = listener.until(event -> event.path("epoch").asLong() == epoch);
+                assertThat(verdict.path("seq").asLong()).isEqualTo(41);
+            }
+        }
+    }
+
+    @Test
     void noticesResumeOnAnyNodeInTheOperatorsOwnSign() throws Exception {
         List<Integer> replicas = replicas("offtake");
         int first = replicas.getFirst();

@@ -19,8 +19,12 @@ final class NoticeListener implements AutoCloseable {
     private String lastId = "";
 
     NoticeListener(NodeClient client, @Nullable String resumeAfter) throws IOException {
+        this(client, "/v1/notices", resumeAfter);
+    }
+
+    NoticeListener(NodeClient client, String path, @Nullable String resumeAfter) throws IOException {
         this.client = client;
-        var request = client.request("/v1/notices");
+        var request = client.request(path);
         if (resumeAfter != null) {
             request.header("Last-Event-ID", resumeAfter);
         }

@@ -161,9 +161,12 @@ final class Coordinator implements Leader {
         }
         boolean newAim = parts.target().aim(revision.getEpoch(), aimWatts, dueMillis);
         boolean atRest = ageMillis > (long) pool.getKeepTargetMs() + pool.getRampDownMs() + SETTLING_MILLIS;
-        // A target of zero needs no ramp, but the log must still show that it has run out.
+        // A target of zero needs no ramp, but the log and the planner must still learn that it has run out.
         boolean ranOut = ageMillis > pool.getKeepTargetMs()
                 && (long) last.getAgeMs() + last.getKeptMs() <= pool.getKeepTargetMs();
+        if (ranOut && !newAim) {
+            parts.planner().aim(revision.getEpoch(), aimWatts, dueMillis);
+        }
         Optional<Plan> plan = Optional.empty();
         if (newAim || reviser.fullPlanDue() || ranOut) {
             plan = Optional.of(parts.planner().plan(nowMillis));

@@ -35,7 +35,6 @@ import tidewell.protocol.unit.Report;
  * it coordinates too. It has no socket, thread or clock of its own, and every call is on the pool's loop.
  */
 public final class PoolReplica implements StateMachine {
-    private static final int FORWARDED_CHECKED_MILLIS = 20;
 
     /** The planner walks all units for its figures, so those who ask within this time share them. */
     private static final int FIGURES_EVERY_MILLIS = 950;
@@ -45,7 +44,12 @@ public final class PoolReplica implements StateMachine {
 
     /** What exists only between start and stop. */
     private record Running(
-            ReplicatedLog log, Peers peers, Reception reception, Leadership leadership, Commander commander) {}
+            ReplicatedLog log,
+            Peers peers,
+            Reception reception,
+            Leadership leadership,
+            Commander commander,
+            TargetRouter router) {}
 
     private final Surroundings world;
     private final Planner unitPlanner;
@@ -72,7 +76,6 @@ public final class PoolReplica implements StateMachine {
     private @Nullable Running running;
     private @Nullable Figures figures;
     private long figuresMillis;
-    private boolean watchingForwarded;
 
     /** For a pool that has one log. */
     public PoolReplica(Surroundings world, Planner planner, Ledger ledger) {
@@ -103,13 +106,15 @@ public final class PoolReplica implements StateMachine {
         var peers = new Peers(world, log);
         peers.layout(layout, groups.shard());
         var parts = new Parts(world, log, state, planner, ledger, peers, target, notices, acceptance, groups);
+        var leadership = new Leadership(
+                parts, fence, judge.watch(), () -> new ShardReporter(parts, unitPlanner, this::shardStatus));
         running = new Running(
                 log,
                 peers,
                 new Reception(parts, clients, feed),
-                new Leadership(
-                        parts, fence, judge.watch(), () -> new ShardReporter(parts, unitPlanner, this::shardStatus)),
-                new Commander(parts, clients));
+                leadership,
+                new Commander(parts, clients),
+                new TargetRouter(parts, forwarder, leadership));
         ticks.next(0);
     }
 
@@ -165,46 +170,11 @@ public final class PoolReplica implements StateMachine {
 
     public void offer(Offer offer, Consumer<Answer> reply) {
         ticks.active();
-        route(new Attempt(offer, world.nowMillis(), 0, reply));
-    }
-
-    private void route(Attempt attempt) {
-        int leader = running == null ? ReplicatedLog.NOBODY : running.log().leader();
-        if (running != null && leader != world.node() && running.peers().inReach(leader)) {
-            forwarder.forward(attempt, leader, running.peers().echoOf(leader));
-            watchForwarded();
-        } else {
-            coordinate(attempt);
-        }
-    }
-
-    /** A target whose coordinator is lost goes to the successor at once, without waiting for the operator's retry. */
-    private void watchForwarded() {
-        if (!watchingForwarded && !forwarder.isIdle()) {
-            watchingForwarded = true;
-            world.loop().schedule(this::checkForwarded, FORWARDED_CHECKED_MILLIS);
-        }
-    }
-
-    private void checkForwarded() {
-        watchingForwarded = false;
-        forwarder.expire();
-        if (running != null) {
-            int leader = running.log().leader();
-            if (leader == world.node() ? running.log().leads() : leader != ReplicatedLog.NOBODY) {
-                forwarder.recall(leader).forEach(this::route);
-            } else if (!running.peers().majorityInReach()) {
-                forwarder.abandon();
-            }
-        }
-        watchForwarded();
-    }
-
-    private void coordinate(Attempt attempt) {
+        var attempt = new Attempt(offer, world.nowMillis(), 0, reply);
         if (running == null) {
             attempt.refuseForWantOfCoordinator();
         } else {
-            running.leadership().offer(attempt);
+            running.router().route(attempt);
         }
     }
 
@@ -317,7 +287,7 @@ public final class PoolReplica implements StateMachine {
         }
         switch (message.getKindCase()) {
             case SUMMARY -> summarized(running, node, message.getSummary());
-            case FORWARD -> forwarder.received(node, message.getForward()).ifPresent(this::coordinate);
+            case FORWARD -> forwarder.received(node, message.getForward()).ifPresent(running.leadership()::offer);
             case REPLY -> forwarder.replied(message.getReply());
             case NOTICE -> notices.raise(message.getNotice().toBuilder());
             case LESSONS_FROM_SLOT -> tutor.teach(node, message.getLessonsFromSlot());
@@ -463,7 +433,7 @@ public final class PoolReplica implements StateMachine {
     private void tick(long plannedMillis) {
         if (!(running
                 instanceof
-                Running(ReplicatedLog log, Peers peers, Reception reception, Leadership leadership, var _))) {
+                Running(ReplicatedLog log, Peers peers, Reception reception, Leadership leadership, var _, var _))) {
             return;
         }
         clients.announceIfRestored();

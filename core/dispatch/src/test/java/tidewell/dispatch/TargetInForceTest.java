@@ -155,4 +155,13 @@ class TargetInForceTest {
         assertThat(restarted.notices).singleElement().matches(Notice::getReplayed);
         assertThat(restarted.status().trouble()).isEmpty();
     }
+
+    @Test
+    void aTargetOfZeroRunsOutLikeAnyOther() {
+        bench.answer(0, 1, 0);
+        bench.run(125_000);
+
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(OPERATOR_SILENT);
+        assertThat(bench.allocations()).hasSize(2);
+    }
 }

@@ -1,0 +1,51 @@
+package tidewell.dispatch;
+
+import tidewell.protocol.ReplicatedLog;
+
+/** Takes a target to whoever coordinates. If that node is lost, it goes to the successor without waiting for a retry. */
+final class TargetRouter {
+    private static final int CHECKED_EVERY_MILLIS = 20;
+
+    private final Parts parts;
+    private final Forwarder forwarder;
+    private final Leadership leadership;
+    private boolean checkPlanned;
+
+    TargetRouter(Parts parts, Forwarder forwarder, Leadership leadership) {
+        this.parts = parts;
+        this.forwarder = forwarder;
+        this.leadership = leadership;
+    }
+
+    void route(Attempt attempt) {
+        int leader = parts.log().leader();
+        if (leader != parts.world().node() && parts.peers().inReach(leader)) {
+            forwarder.forward(attempt, leader, parts.peers().echoOf(leader));
+            planCheck();
+        } else {
+            leadership.offer(attempt);
+        }
+    }
+
+    private void planCheck() {
+        if (!checkPlanned && !forwarder.isIdle()) {
+            checkPlanned = true;
+            parts.world().loop().schedule(this::check, CHECKED_EVERY_MILLIS);
+        }
+    }
+
+    private void check() {
+        checkPlanned = false;
+        forwarder.expire();
+        if (forwarder.isIdle()) {
+            return;
+        }
+        int leader = parts.log().leader();
+        if (leader == parts.world().node() ? parts.log().leads() : leader != ReplicatedLog.NOBODY) {
+            forwarder.recall(leader).forEach(this::route);
+        } else if (!parts.peers().majorityInReach()) {
+            forwarder.abandon();
+        }
+        planCheck();
+    }
+}
