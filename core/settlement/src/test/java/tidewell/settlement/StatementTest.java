@@ -159,6 +159,22 @@ class StatementTest {
         }
     }
 
+    @Test
+    void aUnitThatDeliversNothingIsPaidForNoFall() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        enrol(replicas, "Ash");
+        for (int epoch = 1; epoch <= 5; epoch++) {
+            command(replicas, epoch);
+            replicas.pass(10_000);
+            report(replicas, epoch, 0, 4_000);
+        }
+        try (var desk = new Desk(replicas)) {
+            desk.run("query", "owners", "--pool=p01", "--day=2027-01-15", "--out", root.resolve("owners.csv"));
+        }
+        assertThat(sql("select delivered_up_kwh + delivered_down_kwh from '" + root.resolve("owners.csv") + "'"))
+                .containsExactly("0 ");
+    }
+
     /** Up to 0.3.0 the coordinator's own clock went into the record. */
     @ParameterizedTest
     @ValueSource(longs = {3_600, -3_600})

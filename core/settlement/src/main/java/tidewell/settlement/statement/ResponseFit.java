@@ -91,7 +91,7 @@ final class ResponseFit {
         for (int rung = 1; rung < MODELS; rung++) {
             best = miss(rung) < miss(best) ? rung : best;
         }
-        if (miss(best) == 0) {
+        if (modelSquares[best] == 0) {
             return response;
         }
         if (best % LAGS == 0 || best % LAGS == LAGS - 1) {
