@@ -41,6 +41,8 @@ The same fleet for 200 s, with three pauses, a kill and a partition that cuts th
 | --- | --- | --- | --- |
 | RegD, both links | 100% | 2.8% | 0 |
 | RegD, the second quiet | 100% | 3.7% | 0 |
+| sharp targets, both links (190 s, 540 targets) | 98.9% | 6.4% | 0 |
+| sharp targets, the second quiet | 98.9% | 4.5% | 0 |
 
 We expected the nodes' CPU to fall with half the sockets' reads gone. At this size it did not (1,522 and 1,533 units for each core), since the fixed cost of six pools hides it.
 
