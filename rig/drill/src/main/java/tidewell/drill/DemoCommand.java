@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidewell.drill.local.Sizing;
 import tidewell.drill.support.LongCommand;
@@ -28,9 +29,12 @@ public final class DemoCommand extends LongCommand {
             description = "The folder for the history and the report (default: ${DEFAULT-VALUE}).")
     private Path out;
 
+    @Mixin
+    private final HardwareOption hardware = new HardwareOption();
+
     @Override
     protected boolean run(Progress progress) throws IOException, InterruptedException {
-        Recipe recipe = Recipe.named("three-failures").with("units", units == null ? fittingFleet(progress) : units);
+        Recipe recipe = hardware.named("three-failures").with("units", units == null ? fittingFleet(progress) : units);
         Path file = recipe.writeTo(HistoryFolder.generated(out));
         return Drill.run(file, out, Set.of(Drill.Extra.LIVE_POOLS), progress).ok();
     }

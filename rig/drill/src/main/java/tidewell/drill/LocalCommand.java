@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidewell.drill.local.LocalCluster;
 import tidewell.drill.local.LocalNode;
@@ -51,10 +52,13 @@ public final class LocalCommand extends LongCommand {
             description = "Pick free ports, in place of 7100, 7200, 7300 and up, and serve no IEC 104.")
     private boolean anyPorts;
 
+    @Mixin
+    private final HardwareOption hardware = new HardwareOption();
+
     @Override
     protected boolean run(Progress progress) throws IOException, InterruptedException {
         Recipe recipe =
-                Recipe.named("calm").with("units", units).with("nodes", nodes).with("replicas", replicas);
+                hardware.named("calm").with("units", units).with("nodes", nodes).with("replicas", replicas);
         Scenario scenario = recipe.generate();
         Sizing sizing = Sizing.of(scenario);
         LocalCluster.PortSource ports = anyPorts ? _ -> Ports.anyFree() : Ports::usual;
