@@ -89,12 +89,12 @@ final class PhysicsCheck {
     }
 
     private void checkEnergy(String pool, PowerTrace power) {
-        Stretches stretches = Stretches.of(drill);
-        double[] trueKwSeconds = new double[stretches.count()];
+        EnergyIntervals intervals = EnergyIntervals.of(drill);
+        double[] trueKwSeconds = new double[intervals.count()];
         for (int i = 0; i < power.micros().length; i++) {
-            int stretch = stretches.indexOf((double) (drill.zeroMicros + power.micros()[i]));
-            if (stretch >= 0) {
-                trueKwSeconds[stretch] += power.deliveredKw()[i] * TICK_MICROS / SECOND_MICROS;
+            int interval = intervals.indexOf((double) (drill.zeroMicros + power.micros()[i]));
+            if (interval >= 0) {
+                trueKwSeconds[interval] += power.deliveredKw()[i] * TICK_MICROS / SECOND_MICROS;
             }
         }
         double gap = 0;

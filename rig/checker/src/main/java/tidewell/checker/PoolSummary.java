@@ -11,7 +11,7 @@ final class PoolSummary {
     final PowerSums power = new PowerSums();
     /** By shard, with the pool's own under {@link LogSummary#NO_SHARD}. */
     final NavigableMap<Integer, LogSummary> logs = new TreeMap<>();
-    /** What the delivery records add up to, by stretch of the run. */
+    /** What the delivery records add up to, by interval of the run. */
     final NavigableMap<Integer, Double> recordedKwSeconds = new TreeMap<>();
     /** The epochs whose revision 0 has commands in the settlement, whether or not any arrived. */
     final NavigableSet<Long> epochsWithFirstCommands = new TreeSet<>();
@@ -28,7 +28,7 @@ final class PoolSummary {
     void add(PoolSummary other) {
         other.power.byTick.forEach(power::add);
         other.logs.forEach((shard, log) -> log(shard).add(log));
-        other.recordedKwSeconds.forEach((stretch, energy) -> recordedKwSeconds.merge(stretch, energy, Double::sum));
+        other.recordedKwSeconds.forEach((interval, energy) -> recordedKwSeconds.merge(interval, energy, Double::sum));
         epochsWithFirstCommands.addAll(other.epochsWithFirstCommands);
     }
 }

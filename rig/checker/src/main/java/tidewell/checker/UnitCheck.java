@@ -31,7 +31,7 @@ final class UnitCheck {
     private final PoolSummary tokens;
     private final Summary summary;
     private final PoolSummary pool;
-    private final Stretches stretches;
+    private final EnergyIntervals intervals;
 
     private @Nullable Revision appliedRevision;
     private double appliedMicros;
@@ -47,7 +47,7 @@ final class UnitCheck {
         this.tokens = tokens;
         summary = into;
         pool = into.pool(history.pool());
-        stretches = Stretches.of(drill);
+        intervals = EnergyIntervals.of(drill);
     }
 
     void run() {
@@ -186,7 +186,7 @@ final class UnitCheck {
             doubtIf(!plausible, RowDoubt.OVERSIZED, revision);
             doubtIf(!brief, RowDoubt.OVERLONG, revision);
             if (applied && Double.isFinite(trueWatts + delivery.inForceMillis() + appliedMicros)) {
-                stretches.spread(
+                intervals.spread(
                         trueWatts / 1000, appliedMicros, delivery.inForceMillis() * 1000, pool.recordedKwSeconds);
             }
         }

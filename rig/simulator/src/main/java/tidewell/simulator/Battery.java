@@ -25,7 +25,7 @@ final class Battery {
     private final double minWatts;
     private final double stepWatts;
     private final SetpointPath path;
-    private final Response response;
+    private final PowerStage stage;
     private final @Nullable Reversal reversal;
 
     private Condition condition = Condition.HEALTHY;
@@ -47,7 +47,7 @@ final class Battery {
         minWatts = unit.hardware().minWatts();
         stepWatts = unit.hardware().stepWatts();
         path = new SetpointPath(unit, startMicros, random);
-        response = new Response(unit, nameplateWatts());
+        stage = new PowerStage(unit, nameplateWatts());
         reversal = unit.hardware().reverseMillis() > 0
                 ? new Reversal(unit.hardware().reverseMillis())
                 : null;
@@ -94,7 +94,7 @@ final class Battery {
     }
 
     long readAhead() {
-        return nowMicros + (long) (dischargeWatts + deliveredJoules + response.watts()) + path.nextMicros();
+        return nowMicros + (long) (dischargeWatts + deliveredJoules + stage.watts()) + path.nextMicros();
     }
 
     double nameplateWatts() {
@@ -106,7 +106,7 @@ final class Battery {
     }
 
     double deliveredWatts() {
-        return response.watts();
+        return stage.watts();
     }
 
     double deliveredJoules() {
@@ -144,14 +144,14 @@ final class Battery {
         double seconds = (double) (untilMicros - nowMicros) / Timeline.SECOND;
         nowMicros = untilMicros;
         double joules = reversal == null
-                ? response.approach(goalWatts(), seconds)
-                : reversal.approach(response, goalWatts(), -baselineWatts, seconds);
+                ? stage.approach(goalWatts(), seconds)
+                : reversal.approach(stage, goalWatts(), -baselineWatts, seconds);
         deliveredJoules += joules;
         double outJoules = joules + baselineWatts * seconds;
         double drawnJoules = outJoules > 0 ? outJoules / EFFICIENCY : outJoules * EFFICIENCY;
         storedShare = Math.clamp(storedShare - drawnJoules / capacityJoules, 0, 1);
         applyLimits();
-        path.sawTotal(baselineWatts + response.watts(), nowMicros);
+        path.sawTotal(baselineWatts + stage.watts(), nowMicros);
     }
 
     /** Where delivery is heading. The minimum and the rounding act on total power, and only while it is steered. */
@@ -173,9 +173,9 @@ final class Battery {
         dischargeLimitWatts = atBackup ? 0 : dischargeWatts * Math.min(powerShare, storedShare / TAPER_SHARE);
         chargeLimitWatts = chargeWatts * Math.min(powerShare, (1 - storedShare) / TAPER_SHARE);
         baselineWatts = Math.max(-chargeLimitWatts, Math.min(houseWatts, dischargeLimitWatts));
-        double allowedWatts = within(response.watts());
-        if (allowedWatts != response.watts()) {
-            response.stopAt(allowedWatts);
+        double allowedWatts = within(stage.watts());
+        if (allowedWatts != stage.watts()) {
+            stage.stopAt(allowedWatts);
         }
     }
 

@@ -12,7 +12,7 @@ public final class Client {
     private final String name;
     private final boolean cloud;
     private final World world;
-    private final Map<String, Outbox> outboxes = new LinkedHashMap<>(2);
+    private final Map<String, ReportBatcher> batchers = new LinkedHashMap<>(2);
     private Condition condition = Condition.HEALTHY;
     private long heartbeatsHeldUntilMicros = Long.MIN_VALUE;
 
@@ -21,10 +21,10 @@ public final class Client {
         this.cloud = cloud;
         this.world = world;
         if (cloud) {
-            long phaseMicros = Math.floorMod(Seeds.derive(world.seed(), name), Outbox.BATCH_MICROS);
+            long phaseMicros = Math.floorMod(Seeds.derive(world.seed(), name), ReportBatcher.BATCH_MICROS);
             world.timeline()
                     .every(
-                            Outbox.BATCH_MICROS,
+                            ReportBatcher.BATCH_MICROS,
                             world.timeline().nowMicros() + phaseMicros,
                             Timeline.Subject.NONE,
                             this::flush);
@@ -41,7 +41,7 @@ public final class Client {
     }
 
     public Set<String> pools() {
-        return outboxes.keySet();
+        return batchers.keySet();
     }
 
     /** The names for a Hello. */
@@ -65,11 +65,11 @@ public final class Client {
 
     /** For a direct unit: runs this when the unit's answer to a message that arrives now would be at its socket. */
     public void afterRoundTrip(Runnable answer) {
-        outboxes.values().forEach(outbox -> outbox.sites.getFirst().afterRoundTrip(answer));
+        batchers.values().forEach(batcher -> batcher.sites.getFirst().afterRoundTrip(answer));
     }
 
-    Outbox outbox(PoolSites pool) {
-        return outboxes.computeIfAbsent(pool.name, _ -> new Outbox(this, pool, world));
+    ReportBatcher batcher(PoolSites pool) {
+        return batchers.computeIfAbsent(pool.name, _ -> new ReportBatcher(this, pool, world));
     }
 
     Condition condition() {
@@ -94,12 +94,12 @@ public final class Client {
     }
 
     private List<Site> sites(String pool) {
-        Outbox outbox = outboxes.get(pool);
-        return outbox == null ? List.of() : outbox.sites;
+        ReportBatcher batcher = batchers.get(pool);
+        return batcher == null ? List.of() : batcher.sites;
     }
 
     private void flush() {
         boolean withHeartbeats = world.timeline().nowMicros() >= heartbeatsHeldUntilMicros;
-        outboxes.values().forEach(outbox -> outbox.flush(withHeartbeats));
+        batchers.values().forEach(batcher -> batcher.flush(withHeartbeats));
     }
 }

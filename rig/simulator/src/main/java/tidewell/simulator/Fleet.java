@@ -152,9 +152,9 @@ public final class Fleet {
                 row.pool(), name -> new PoolSites(name, world.timeline().nowMicros()));
         Client client = clients.computeIfAbsent(
                 new ClientKey(cloud ? row.maker() : row.unit(), cloud), key -> new Client(key.name, cloud, world));
-        Outbox outbox = client.outbox(pool);
-        var site = new Site(unit, world, client, outbox, pool.samples);
-        outbox.sites.add(site);
+        ReportBatcher batcher = client.batcher(pool);
+        var site = new Site(unit, world, client, batcher, pool.samples);
+        batcher.sites.add(site);
         pool.add(site);
         sites.add(site);
     }

@@ -9,8 +9,8 @@ final class Register {
     /** Stands for "always current" in a meter that is late or coarse. */
     private static final double SHORTEST_PERIOD_MILLIS = 10;
 
-    private final Cadence refreshes;
-    private final Cadence looks;
+    private final PhasedPeriod refreshes;
+    private final PhasedPeriod looks;
     private final long lagMicros;
     /** The values of the latest refreshes, by their number. */
     private final int[] watts;
@@ -21,8 +21,8 @@ final class Register {
     private double refreshedJoules;
 
     Register(Hardware hardware, long startMicros, RandomGenerator random) {
-        refreshes = Cadence.random(Math.max(hardware.meterMillis(), SHORTEST_PERIOD_MILLIS), startMicros, random);
-        looks = Cadence.random(Agent.LOOK_PERIOD_MILLIS, startMicros, random);
+        refreshes = PhasedPeriod.random(Math.max(hardware.meterMillis(), SHORTEST_PERIOD_MILLIS), startMicros, random);
+        looks = PhasedPeriod.random(Agent.LOOK_PERIOD_MILLIS, startMicros, random);
         lagMicros = Math.round(hardware.meterLagMillis() * Timeline.MILLISECOND);
         watts = new int[(int) (lagMicros / refreshes.periodMicros()) + 2];
         nextLookMicros = looks.firstMicros();

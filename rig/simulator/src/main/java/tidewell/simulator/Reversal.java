@@ -15,8 +15,8 @@ final class Reversal {
         restSeconds = restMillis / 1000;
     }
 
-    /** As {@link Response#approach}. Total power is zero at a delivery of {@code zeroWatts}. */
-    double approach(Response response, double goalWatts, double zeroWatts, double seconds) {
+    /** As {@link PowerStage#approach}. Total power is zero at a delivery of {@code zeroWatts}. */
+    double approach(PowerStage stage, double goalWatts, double zeroWatts, double seconds) {
         double goalSide = Math.abs(goalWatts - zeroWatts) < ZERO_WATTS ? 0 : Math.signum(goalWatts - zeroWatts);
         double joules = 0;
         double leftSeconds = seconds;
@@ -24,8 +24,8 @@ final class Reversal {
             if (atZero) {
                 double owedSeconds = goalSide * side < 0 ? restSeconds - restedSeconds : 0;
                 double stillSeconds = goalSide == 0 ? leftSeconds : Math.clamp(owedSeconds, 0, leftSeconds);
-                if (stillSeconds > 0 || (response.watts() - zeroWatts) * goalSide < 0) {
-                    response.stopAt(zeroWatts);
+                if (stillSeconds > 0 || (stage.watts() - zeroWatts) * goalSide < 0) {
+                    stage.stopAt(zeroWatts);
                 }
                 joules += zeroWatts * stillSeconds;
                 restedSeconds += stillSeconds;
@@ -35,14 +35,14 @@ final class Reversal {
                 }
                 side = goalSide;
             }
-            double freeSeconds = response.secondsOnSide(zeroWatts, side, goalWatts, leftSeconds);
-            joules += response.approach(goalWatts, freeSeconds);
+            double freeSeconds = stage.secondsOnSide(zeroWatts, side, goalWatts, leftSeconds);
+            joules += stage.approach(goalWatts, freeSeconds);
             leftSeconds -= freeSeconds;
-            atZero = leftSeconds > 0 || (goalSide == 0 && Math.abs(response.watts() - zeroWatts) < ZERO_WATTS);
+            atZero = leftSeconds > 0 || (goalSide == 0 && Math.abs(stage.watts() - zeroWatts) < ZERO_WATTS);
             if (!atZero) {
                 return joules;
             }
-            response.stopAt(zeroWatts);
+            stage.stopAt(zeroWatts);
             restedSeconds = 0;
         }
     }

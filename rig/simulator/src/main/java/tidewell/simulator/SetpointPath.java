@@ -16,7 +16,7 @@ final class SetpointPath {
 
     private record Waiting(long fromMicros, int setpointWatts) {}
 
-    private final @Nullable Cadence cycle;
+    private final @Nullable PhasedPeriod cycle;
     private final long wakeMicros;
     private final long deadMicros;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(2);
@@ -26,7 +26,7 @@ final class SetpointPath {
 
     SetpointPath(SimUnit unit, long startMicros, RandomGenerator random) {
         double cycleMillis = unit.hardware().cycleMillis();
-        cycle = cycleMillis > 0 ? Cadence.random(cycleMillis, startMicros, random) : null;
+        cycle = cycleMillis > 0 ? PhasedPeriod.random(cycleMillis, startMicros, random) : null;
         wakeMicros = Math.round(unit.hardware().wakeMillis() * Timeline.MILLISECOND);
         deadMicros = Math.round(unit.deadMillis() * Timeline.MILLISECOND);
         busyMicros = unit.houseKw() == 0 ? LONG_AGO : startMicros;

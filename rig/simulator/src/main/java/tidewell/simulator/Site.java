@@ -28,7 +28,7 @@ final class Site implements Timeline.Subject {
     final Client client;
 
     private final World world;
-    private final Outbox outbox;
+    private final ReportBatcher batcher;
     private final PowerSamples samples;
     private final Instruments instruments;
     private final WatchedJournal journal;
@@ -46,11 +46,11 @@ final class Site implements Timeline.Subject {
     private long throttledUntilMicros = Long.MIN_VALUE;
     private long lastPassedStamp = Stamp.NONE;
 
-    Site(SimUnit unit, World world, Client client, Outbox outbox, PowerSamples samples) {
+    Site(SimUnit unit, World world, Client client, ReportBatcher batcher, PowerSamples samples) {
         this.unit = unit;
         this.world = world;
         this.client = client;
-        this.outbox = outbox;
+        this.batcher = batcher;
         this.samples = samples;
         nextSampleMicros = PowerSamples.firstAfter(nowMicros());
         FleetRow row = unit.nameplate();
@@ -275,7 +275,7 @@ final class Site implements Timeline.Subject {
         public void run() {
             // What a unit said before it tripped is already on its way.
             if (condition.speaks || condition.tripped) {
-                outbox.add(
+                batcher.add(
                         condition.withholdsRecords
                                 ? report.toBuilder().clearRecords().build()
                                 : report,

@@ -34,10 +34,10 @@ final class ClientLinks {
     /** The client's standing in one pool. */
     private static final class Standing {
         final String pool;
-        final List<Link> holders = new ArrayList<>(2);
+        final List<NodeLink> holders = new ArrayList<>(2);
 
         @Nullable
-        Link guide;
+        NodeLink guide;
 
         int turn = ThreadLocalRandom.current().nextInt(1 << 20);
         int hellos;
@@ -52,7 +52,7 @@ final class ClientLinks {
     private final Links all;
     private final Client client;
     private final Map<String, Standing> standings = new LinkedHashMap<>(2);
-    private final Map<LinkKey, Link> links = new HashMap<>(4);
+    private final Map<LinkKey, NodeLink> links = new HashMap<>(4);
     private final StandbyLinks<Address> standby = new StandbyLinks<>();
     private boolean online = true;
     private boolean rerouteDue = true;
@@ -67,7 +67,7 @@ final class ClientLinks {
         return !rerouteDue
                 && standings.values().stream()
                         .allMatch(standing ->
-                                standing.admitted && standing.holders.stream().allMatch(Link::isUp));
+                                standing.admitted && standing.holders.stream().allMatch(NodeLink::isUp));
     }
 
     /** A Welcome may have admitted units, or moved the shards. */
@@ -77,7 +77,7 @@ final class ClientLinks {
 
     void disconnect() {
         online = false;
-        links.values().forEach(Link::close);
+        links.values().forEach(NodeLink::close);
         links.clear();
         standings.replaceAll((pool, _) -> new Standing(pool));
     }
@@ -94,7 +94,7 @@ final class ClientLinks {
         if (client.isCloud() || holders.isEmpty()) {
             publish(pool, reports, holders);
         } else {
-            var posting = standby.post(reports, holders, Inbox.nowMicros() / 1000);
+            var posting = standby.post(reports, holders, FleetQueue.nowMicros() / 1000);
             publish(pool, posting.reports(), posting.links());
         }
     }
@@ -118,7 +118,7 @@ final class ClientLinks {
         Standing standing = standings.get(pool);
         if (standing != null) {
             byte[] payload = reports.toByteArray();
-            for (Link link : standing.holders) {
+            for (NodeLink link : standing.holders) {
                 if (holders.contains(link.address)) {
                     link.publish(all.route(pool).reportsTopic(), payload);
                 }
@@ -138,7 +138,7 @@ final class ClientLinks {
         for (Standing standing : standings.values()) {
             seek(standing, nowMicros);
         }
-        for (Link link : links.values()) {
+        for (NodeLink link : links.values()) {
             link.tick(nowMicros);
         }
     }
@@ -168,7 +168,7 @@ final class ClientLinks {
             standing.helloAtMicros = nowMicros + HELLO_AGAIN_MICROS;
             List<Address> holders = all.route(standing.pool).allHolders();
             List<Address> nodes = standing.admitted || holders.isEmpty() ? all.nodes : holders;
-            Link guide = standing.guide;
+            NodeLink guide = standing.guide;
             if (guide == null
                     || !guide.isUp()
                     || !nodes.contains(guide.address)
@@ -183,8 +183,8 @@ final class ClientLinks {
         }
     }
 
-    private static boolean anyUp(List<Link> links) {
-        for (Link link : links) {
+    private static boolean anyUp(List<NodeLink> links) {
+        for (NodeLink link : links) {
             if (link.isUp()) {
                 return true;
             }
@@ -192,15 +192,15 @@ final class ClientLinks {
         return false;
     }
 
-    private Link link(Standing standing, Address address) {
+    private NodeLink link(Standing standing, Address address) {
         int lane = client.isCloud() ? Math.floorMod(standing.pool.hashCode(), CLOUD_LINKS_PER_NODE) : 0;
         String clientId = client.isCloud() ? client.name() + "/" + all.part + "/" + lane : client.name();
         return links.computeIfAbsent(
-                new LinkKey(address, lane), _ -> new Link(all, client, clientId, address, this::greet));
+                new LinkKey(address, lane), _ -> new NodeLink(all, client, clientId, address, this::greet));
     }
 
     /** Every new connection starts with a Hello, since the shards may have moved while it was down. */
-    private void greet(Link link) {
+    private void greet(NodeLink link) {
         for (Standing standing : standings.values()) {
             if (link.equals(standing.guide) || standing.holders.contains(link)) {
                 hello(standing.pool, link);
@@ -208,7 +208,7 @@ final class ClientLinks {
         }
     }
 
-    private void hello(String pool, Link link) {
+    private void hello(String pool, NodeLink link) {
         List<String> units = client.units(pool);
         for (int from = 0; from < units.size() && link.isUp(); from += MAX_UNITS_PER_HELLO) {
             var hello = Hello.newBuilder()
@@ -218,12 +218,12 @@ final class ClientLinks {
     }
 
     private void closeUnused() {
-        Set<@Nullable Link> used = new HashSet<>();
+        Set<@Nullable NodeLink> used = new HashSet<>();
         for (Standing standing : standings.values()) {
             used.addAll(standing.holders);
             used.add(standing.guide);
         }
-        links.values().stream().filter(link -> !used.contains(link)).forEach(Link::close);
+        links.values().stream().filter(link -> !used.contains(link)).forEach(NodeLink::close);
         links.values().retainAll(used);
     }
 }

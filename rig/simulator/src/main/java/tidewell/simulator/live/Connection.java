@@ -43,15 +43,15 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
         void ended(String cause);
     }
 
-    private final Inbox inbox;
+    private final FleetQueue queue;
     private final String clientId;
     private final Listener listener;
     private final Channel channel;
     private boolean over;
     private boolean unflushed;
 
-    Connection(Inbox inbox, String clientId, Listener listener, Channel channel) {
-        this.inbox = inbox;
+    Connection(FleetQueue queue, String clientId, Listener listener, Channel channel) {
+        this.queue = queue;
         this.clientId = clientId;
         this.listener = listener;
         this.channel = channel;
@@ -111,7 +111,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
-        long arrivedMicros = Inbox.nowMicros();
+        long arrivedMicros = FleetQueue.nowMicros();
         if (message.decoderResult().isFailure()) {
             fail("it does not speak MQTT 5");
         } else if (message instanceof MqttPublishMessage publish) {
@@ -160,7 +160,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     private void tell(Consumer<Listener> news) {
-        inbox.post(() -> {
+        queue.post(() -> {
             if (!over) {
                 news.accept(listener);
             }

@@ -26,20 +26,20 @@ final class Dialer implements AutoCloseable {
     private static final WriteBufferWaterMark CLOUD_BACKLOG = new WriteBufferWaterMark(2 << 20, 4 << 20);
     private static final WriteBufferWaterMark UNIT_BACKLOG = new WriteBufferWaterMark(8 << 10, 16 << 10);
 
-    private final Inbox inbox;
+    private final FleetQueue queue;
     private final Identities identities;
     private final EventLoopGroup clouds = threads("cloud-sockets", 1);
     private final EventLoopGroup units;
 
-    Dialer(Inbox inbox, Identities identities, long directUnits) {
-        this.inbox = inbox;
+    Dialer(FleetQueue queue, Identities identities, long directUnits) {
+        this.queue = queue;
         this.identities = identities;
         units = threads("unit-sockets", (int) (directUnits / DIRECT_UNITS_PER_THREAD) + 1);
     }
 
     Connection dial(Client client, String clientId, Address address, Connection.Listener listener) {
         NioSocketChannel channel = open();
-        var connection = new Connection(inbox, clientId, listener, channel);
+        var connection = new Connection(queue, clientId, listener, channel);
         // Closing with a reset leaves no port in TIME_WAIT, of which a reconnect storm would run out.
         channel.config().setSoLinger(0).setWriteBufferWaterMark(client.isCloud() ? CLOUD_BACKLOG : UNIT_BACKLOG);
         identities.engineFor(client).ifPresent(engine -> {

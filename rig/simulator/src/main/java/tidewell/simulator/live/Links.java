@@ -23,7 +23,7 @@ final class Links implements Network {
     /** Each client is looked after this often, a few at a time. */
     private static final long ROUND_MICROS = 100_000;
 
-    final Inbox inbox;
+    final FleetQueue queue;
     final Dialer dialer;
     final List<Address> nodes;
     final String part;
@@ -39,8 +39,8 @@ final class Links implements Network {
     private long tickedMicros;
     private int nextClient;
 
-    Links(Inbox inbox, Dialer dialer, List<Address> nodes, String part, Function<Network, Fleet> makeFleet) {
-        this.inbox = inbox;
+    Links(FleetQueue queue, Dialer dialer, List<Address> nodes, String part, Function<Network, Fleet> makeFleet) {
+        this.queue = queue;
         this.dialer = dialer;
         this.nodes = nodes;
         this.part = part;
@@ -49,7 +49,7 @@ final class Links implements Network {
             clients.add(of(client));
             client.pools().forEach(pool -> poolsByDownTopic.put(Route.topic(pool, "down"), pool));
         }
-        tickedMicros = Inbox.nowMicros();
+        tickedMicros = FleetQueue.nowMicros();
     }
 
     /** What keeps some unit from being admitted and linked to all its holders. */
@@ -93,7 +93,7 @@ final class Links implements Network {
 
     @Override
     public void connect(Client client) {
-        of(client).connect(Inbox.nowMicros());
+        of(client).connect(FleetQueue.nowMicros());
     }
 
     void closed(Client client, Address node) {

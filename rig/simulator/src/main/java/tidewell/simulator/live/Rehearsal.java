@@ -53,7 +53,7 @@ final class Rehearsal implements Network {
                 .mapToObj(i -> all.get(i * stride))
                 .toList();
         var dispatcher = new Rehearsal();
-        long startMicros = Inbox.nowMicros();
+        long startMicros = FleetQueue.nowMicros();
         var fleet = new Fleet(0, units, startMicros, dispatcher, history);
         welcomes(units)
                 .forEach((pool, welcome) ->

@@ -93,22 +93,22 @@ public final class SimulateCommand implements Subcommand, Runnable {
         Scenario scenario = part.load(scenarioFile);
         Rehearsal.start(scenario.fleet());
         Identities identities = pkiFolder == null ? Identities.NONE : Identities.load(pkiFolder, scenario.fleet());
-        var crew = new Crew(
-                new Crew.Setup(scenario, part, addresses, identities, outFolder),
+        var fleets = new FleetThreads(
+                new FleetThreads.Setup(scenario, part, addresses, identities, outFolder),
                 threads,
                 spec.commandLine().getOut(),
                 spec.commandLine().getErr());
         var flushed = new CompletableFuture<Boolean>();
         try (var _ = clockAddress == null
                 ? null
-                : new ClockPort(Address.parse(clockAddress), part.index(), Inbox::nowMicros)) {
-            steer(crew);
+                : new ClockPort(Address.parse(clockAddress), part.index(), FleetQueue::nowMicros)) {
+            steer(fleets);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-                crew.order(Simulation::stop);
+                fleets.order(Simulation::stop);
                 flushed.completeOnTimeout(false, FLUSH_ON_SIGNAL_SECONDS, TimeUnit.SECONDS)
                         .join();
             }));
-            crew.run();
+            fleets.run();
         } finally {
             flushed.complete(true);
         }
@@ -125,20 +125,20 @@ public final class SimulateCommand implements Subcommand, Runnable {
         }
     }
 
-    private void steer(Crew crew) {
+    private void steer(FleetThreads fleets) {
         if (startAtMicros != null) {
             long zeroMicros = startAtMicros;
-            crew.order(simulation -> simulation.runAlone(zeroMicros));
+            fleets.order(simulation -> simulation.runAlone(zeroMicros));
         } else if (freeRunning) {
-            crew.startWhenReady();
+            fleets.startWhenReady();
         } else {
             Thread.ofPlatform().name("input").daemon().start(() -> {
                 try {
                     new BufferedReader(new InputStreamReader(input, UTF_8))
                             .lines()
-                            .forEach(line -> crew.order(simulation -> simulation.obey(line)));
+                            .forEach(line -> fleets.order(simulation -> simulation.obey(line)));
                 } finally {
-                    crew.order(Simulation::inputEnded);
+                    fleets.order(Simulation::inputEnded);
                 }
             });
         }

@@ -112,12 +112,12 @@ final class Simulation {
     }
 
     void run() {
-        long fleetMicros = Inbox.nowMicros();
+        long fleetMicros = FleetQueue.nowMicros();
         warnAtMicros = fleetMicros + WARN_EVERY_MICROS;
         while (!stopped) {
             // The clock is read first, so that the fleet never passes the arrival of a message that it has not seen.
-            long nowMicros = Inbox.nowMicros();
-            links.inbox.runWaiting();
+            long nowMicros = FleetQueue.nowMicros();
+            links.queue.runWaiting();
             noteLag(fleetMicros, nowMicros);
             fleetMicros = Math.min(nowMicros, fleetMicros + MAX_STEP_MICROS);
             links.fleet.advanceTo(fleetMicros);
@@ -135,7 +135,7 @@ final class Simulation {
             }
         }
         // However late it is, the history has every command that arrived, and power to the end.
-        links.fleet.advanceTo(Inbox.nowMicros());
+        links.fleet.advanceTo(FleetQueue.nowMicros());
         links.fleet.flushHistory();
     }
 
@@ -157,7 +157,7 @@ final class Simulation {
 
     /** A fleet that is behind suffers its events until this moment all the same. */
     private void orderFinish() {
-        finishAtMicros = Math.min(finishAtMicros, Inbox.nowMicros());
+        finishAtMicros = Math.min(finishAtMicros, FleetQueue.nowMicros());
         finishesOrdered++;
     }
 

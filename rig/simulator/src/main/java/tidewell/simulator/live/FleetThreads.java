@@ -22,7 +22,7 @@ import tidewell.simulator.History;
  * The simulations of one process, a thread for each, which obey and speak as one. Each has its own units, sockets and
  * files. They share only compiled code, which separate processes would each have to make while the drill runs.
  */
-final class Crew implements Simulation.Voice {
+final class FleetThreads implements Simulation.Voice {
     /** {@code history} is null if none is to be written. */
     record Setup(
             Scenario scenario,
@@ -31,7 +31,8 @@ final class Crew implements Simulation.Voice {
             Identities identities,
             @Nullable Path history) {}
 
-    private record Member(String name, List<SimUnit> units, Inbox inbox, CompletableFuture<Simulation> simulation) {}
+    private record Member(
+            String name, List<SimUnit> units, FleetQueue queue, CompletableFuture<Simulation> simulation) {}
 
     private record Milestone(String word, int round) {}
 
@@ -42,7 +43,7 @@ final class Crew implements Simulation.Voice {
     private final Map<Milestone, Integer> arrivals = new HashMap<>();
     private final CompletableFuture<Long> ready = new CompletableFuture<>();
 
-    Crew(Setup setup, int threads, PrintWriter out, PrintWriter err) {
+    FleetThreads(Setup setup, int threads, PrintWriter out, PrintWriter err) {
         this.setup = setup;
         this.out = out;
         this.err = err;
@@ -55,7 +56,7 @@ final class Crew implements Simulation.Voice {
                                 .filter(unit -> dealt[unit] == thread)
                                 .mapToObj(fleet::get)
                                 .toList(),
-                        new Inbox(),
+                        new FleetQueue(),
                         new CompletableFuture<>()))
                 .toList();
     }
@@ -63,13 +64,13 @@ final class Crew implements Simulation.Voice {
     /** Has each simulation do this on its own thread. Any thread may call it, also before they run. */
     void order(Consumer<Simulation> order) {
         for (Member member : members) {
-            member.inbox.post(() -> order.accept(member.simulation.join()));
+            member.queue.post(() -> order.accept(member.simulation.join()));
         }
     }
 
     /** Time 0 is when the last of them is ready. */
     void startWhenReady() {
-        // On a thread of its own, since a simulation that posts to a full inbox would wait for itself.
+        // On a thread of its own, since a simulation that posts to a full queue would wait for itself.
         var _ = ready.thenAcceptAsync(zeroMicros -> order(simulation -> simulation.start(zeroMicros)));
     }
 
@@ -80,7 +81,7 @@ final class Crew implements Simulation.Voice {
                                 () -> run(member), Thread.ofPlatform().name("fleet-" + member.name)::start)
                         .whenComplete((_, failure) -> {
                             if (failure != null) {
-                                member.inbox.close();
+                                member.queue.close();
                                 order(Simulation::stop);
                             }
                         }))
@@ -98,17 +99,18 @@ final class Crew implements Simulation.Voice {
     private void run(Member member) {
         long directUnits =
                 member.units.stream().filter(unit -> unit.nameplate().direct()).count();
-        Inbox inbox = member.inbox;
-        try (var dialer = new Dialer(inbox, setup.identities, directUnits);
+        FleetQueue queue = member.queue;
+        try (var dialer = new Dialer(queue, setup.identities, directUnits);
                 HistoryFiles files = setup.history == null ? null : new HistoryFiles(setup.history, member.name);
-                inbox) {
+                queue) {
             History history = files == null ? new History() {} : files;
             var links = new Links(
-                    inbox,
+                    queue,
                     dialer,
                     setup.nodes,
                     member.name,
-                    network -> new Fleet(setup.scenario.seed(), member.units, Inbox.nowMicros(), network, history));
+                    network ->
+                            new Fleet(setup.scenario.seed(), member.units, FleetQueue.nowMicros(), network, history));
             var simulation = new Simulation(setup.scenario, links, this);
             member.simulation.complete(simulation);
             simulation.run();
@@ -145,7 +147,7 @@ final class Crew implements Simulation.Voice {
             out.println(word);
             out.flush();
             if (word.equals(Simulation.READY)) {
-                ready.complete(Inbox.nowMicros());
+                ready.complete(FleetQueue.nowMicros());
             }
         }
     }

@@ -3,10 +3,10 @@ package tidewell.simulator;
 import java.util.random.RandomGenerator;
 
 /** Something that happens once in each period, at a phase of its own. Beat 0 is the first after the start. */
-record Cadence(long firstMicros, long periodMicros) {
-    static Cadence random(double periodMillis, long startMicros, RandomGenerator random) {
+record PhasedPeriod(long firstMicros, long periodMicros) {
+    static PhasedPeriod random(double periodMillis, long startMicros, RandomGenerator random) {
         long periodMicros = Math.max(1, Timeline.micros(periodMillis / 1000));
-        return new Cadence(startMicros + 1 + random.nextLong(periodMicros), periodMicros);
+        return new PhasedPeriod(startMicros + 1 + random.nextLong(periodMicros), periodMicros);
     }
 
     /** The number of the last beat at or before this time. */

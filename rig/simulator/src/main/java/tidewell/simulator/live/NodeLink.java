@@ -7,7 +7,7 @@ import tidewell.input.Address;
 import tidewell.simulator.Client;
 
 /** Keeps one client connected to one node: it dials, notices a dead connection, and dials again. */
-final class Link implements Connection.Listener {
+final class NodeLink implements Connection.Listener {
     private static final long FIRST_BACKOFF_MICROS = 250_000;
     private static final long MAX_CLOUD_BACKOFF_MICROS = 1_000_000;
     private static final long MAX_UNIT_BACKOFF_MICROS = 4_000_000;
@@ -19,7 +19,7 @@ final class Link implements Connection.Listener {
     private final Links links;
     private final Client client;
     private final String clientId;
-    private final Consumer<Link> onUp;
+    private final Consumer<NodeLink> onUp;
     private @Nullable Connection connection;
     private boolean up;
     private boolean pingOutstanding;
@@ -27,7 +27,7 @@ final class Link implements Connection.Listener {
     private long dialAtMicros;
     private long backoffMicros = FIRST_BACKOFF_MICROS;
 
-    Link(Links links, Client client, String clientId, Address address, Consumer<Link> onUp) {
+    NodeLink(Links links, Client client, String clientId, Address address, Consumer<NodeLink> onUp) {
         this.links = links;
         this.client = client;
         this.clientId = clientId;
@@ -80,7 +80,7 @@ final class Link implements Connection.Listener {
     @Override
     public void accepted() {
         up = true;
-        heard(Inbox.nowMicros());
+        heard(FleetQueue.nowMicros());
         onUp.accept(this);
     }
 
@@ -96,14 +96,14 @@ final class Link implements Connection.Listener {
 
     @Override
     public void pinged() {
-        heard(Inbox.nowMicros());
+        heard(FleetQueue.nowMicros());
     }
 
     @Override
     public void ended(String cause) {
         close();
         links.noteProblem(address + ": " + cause);
-        dialAtMicros = Inbox.nowMicros() + ThreadLocalRandom.current().nextLong(backoffMicros / 2, backoffMicros);
+        dialAtMicros = FleetQueue.nowMicros() + ThreadLocalRandom.current().nextLong(backoffMicros / 2, backoffMicros);
         backoffMicros =
                 Math.min(2 * backoffMicros, client.isCloud() ? MAX_CLOUD_BACKOFF_MICROS : MAX_UNIT_BACKOFF_MICROS);
     }

@@ -6,7 +6,7 @@ import tidewell.scenario.SimUnit;
  * How an inverter's delivery moves toward a goal, under its ramp limit. It settles as a first-order lag, or rings as a
  * second-order one with the same mean lag. Both are solved exactly, except for a ringing unit near its ramp limit.
  */
-final class Response {
+final class PowerStage {
     private static final double SETTLED_WATTS = 0.01;
     /** A ringing unit near its ramp limit is stepped by this much of its swing, and by no less than a millisecond. */
     private static final double RADIANS_PER_STEP = 0.1;
@@ -22,7 +22,7 @@ final class Response {
     private double watts;
     private double wattsPerSecond;
 
-    Response(SimUnit unit, double nameplateWatts) {
+    PowerStage(SimUnit unit, double nameplateWatts) {
         rampWattsPerSecond = nameplateWatts * unit.rampPctPerSecond() / 100;
         tauSeconds = unit.tauMillis() / 1000;
         // A step overshoots by exp(-pi z / sqrt(1 - z^2)), and its mean lag is 2 z / w.

@@ -9,7 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /** How other threads hand work to the one that owns the fleet, and the clock that they all stamp it with. */
-final class Inbox implements AutoCloseable {
+final class FleetQueue implements AutoCloseable {
     /** When it is full the sockets are not read, so the pressure reaches the nodes. */
     private static final int MAX_WAITING = 1 << 17;
 

@@ -6,7 +6,7 @@ import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 
 /** One client's reports for one pool. A direct unit's leave at once, and a cloud's in a batch for each bucket. */
-final class Outbox {
+final class ReportBatcher {
     static final long BATCH_MICROS = 50 * Timeline.MILLISECOND;
     /** Keeps a message under 1 MiB even if every report carries a full backlog. */
     static final int MAX_BATCH_REPORTS = 500;
@@ -22,7 +22,7 @@ final class Outbox {
     private long[] heartbeatDueMicros = new long[0];
     private long slotsVersion;
 
-    Outbox(Client client, PoolSites pool, World world) {
+    ReportBatcher(Client client, PoolSites pool, World world) {
         this.client = client;
         this.pool = pool;
         this.world = world;
