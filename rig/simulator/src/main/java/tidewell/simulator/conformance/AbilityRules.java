@@ -75,7 +75,11 @@ final class AbilityRules {
                     Probe.periodMillis(paced) == slowMillis,
                     "asked for " + slow.getPaceMs() + " ms, it states " + Probe.periodMillis(paced) + " and not "
                             + slowMillis);
-            LinkRules.requirePeriod(paced.getClockMs() - beforeMillis, paced);
+            // One gap has the jitter of both its ends, so it only shows how many turns were left out.
+            long gapMillis = paced.getClockMs() - beforeMillis;
+            require(
+                    Math.abs(gapMillis - slowMillis) < leastMillis / 2,
+                    "it states a period of " + slowMillis + " ms, but kept " + gapMillis);
             Report changed = probe.apply(probe.nextEpoch(0), probe.commandNow(1).setPaceMs(slowMillis));
             require(
                     changed.getAppliedAgeMs() <= leastMillis + SLACK_MILLIS,

@@ -60,7 +60,7 @@ final class LinkRules {
         requirePeriod(gapsMillis[gapsMillis.length / 2], reports.getLast());
     }
 
-    static void requirePeriod(long keptMillis, Report report) {
+    private static void requirePeriod(long keptMillis, Report report) {
         int statedMillis = Probe.periodMillis(report);
         require(
                 statedMillis >= Agent.REPORT_PERIOD_MILLIS && statedMillis <= Agent.MAX_PERIOD_MILLIS,

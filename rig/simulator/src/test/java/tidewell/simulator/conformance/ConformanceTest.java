@@ -50,6 +50,14 @@ class ConformanceTest {
             saying("meter-age", "from before", report -> report.setMeterAgeMs((int) report.getClockMs())),
             hearing("pace", "it states 500 and not 1500", (_, command) -> command.clearPaceMs()),
             hearing("pace", "did not bring back", (_, command) -> command.setPaceMs(1_500)),
+            new Flaw("pace", "but kept", unit -> {
+                int[] askedMillis = {0};
+                distortCommands(unit, (_, command) -> {
+                    askedMillis[0] = command.getPaceMs();
+                    command.clearPaceMs();
+                });
+                unit.saying = report -> report.setPeriodMs(askedMillis[0] / 500 * 500);
+            }),
             saying("gap", "a new setpoint within its gap", report -> report.setGapLeftMs(1)),
             saying("reports", "its period is 2000", report -> report.setPeriodMs(2_000)),
             new Flaw(
