@@ -25,6 +25,12 @@ class ClockPairsTest {
     }
 
     @Test
+    void aClockThatWrapsGetsNoDeadlineThatItWouldNeverReach() {
+        pairs.add(0, 7, 5, 22_000);
+        assertThat(pairs.applyByMillis(0, 22_001, 1_500)).isBetween(1_495L, 1_505L);
+    }
+
+    @Test
     void aRebootForgetsEveryPair() {
         pairs.add(0, 8, 5, 22_000);
         assertThat(pairs.applyByMillis(0, 22_000, 1_500)).isEqualTo(ClockPairs.EXPIRED);

@@ -38,6 +38,7 @@ final class Recording {
     final List<Sample> samples = new ArrayList<>();
     final List<Revision> revisions = new ArrayList<>();
     final Wear wear;
+    final Claims claims;
     long commands;
 
     /** Only accepted targets have an entry. */
@@ -52,6 +53,7 @@ final class Recording {
         this.pool = pool;
         this.settings = settings;
         this.clock = clock;
+        claims = new Claims(settings);
         wear = new Wear(pool.units().size());
     }
 

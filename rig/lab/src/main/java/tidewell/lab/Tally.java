@@ -11,7 +11,8 @@ import tidewell.input.Words;
 final class Tally {
     static final String HEADER =
             "| delivered % | worst pool % | energy error % | overshoot % | longest outside s | stray % "
-                    + "| silent | short unsaid | notice % | needless % | throughput | travel | turns/h | commands/unit/s | misses |";
+                    + "| silent | short unsaid | notice % | needless % | throughput | travel | turns/h | commands/unit/s "
+                    + "| false bounds % | misses |";
 
     private final Map<Miss, Integer> misses = new EnumMap<>(Miss.class);
     private int targets;
@@ -20,6 +21,8 @@ final class Tally {
     private int impossibleWithoutShort;
     private int needlessNotices;
     private int noticed;
+    private long claims;
+    private long falseClaims;
     private double strayShare;
     private double travelWatts;
     private double targetTravelWatts;
@@ -58,6 +61,8 @@ final class Tally {
         targetTravelWatts += pool.travelWatts();
         turns += recording.wear.turnsOfTheWorst();
         commands += recording.commands;
+        claims += recording.claims.count();
+        falseClaims += recording.claims.falseOnes(recording.samples);
         double seconds = recording.samples.getLast().micros() / 1e6
                 - pool.targets().getFirst().atSeconds();
         poolSeconds += seconds;
@@ -87,6 +92,10 @@ final class Tally {
         return silentMisses;
     }
 
+    long falseClaims() {
+        return falseClaims;
+    }
+
     int impossibleWithoutShort() {
         return impossibleWithoutShort;
     }
@@ -95,7 +104,7 @@ final class Tally {
     String row() {
         return String.format(
                 Locale.ROOT,
-                "| %6.2f | %5.1f | %5.2f | %5.1f | %4.1f | %4.1f | %d | %d | %4.1f | %4.1f | %.3f | %.2f | %3.0f | %.2f | %s |",
+                "| %6.2f | %5.1f | %5.2f | %5.1f | %4.1f | %4.1f | %d | %d | %4.1f | %4.1f | %.3f | %.2f | %3.0f | %.2f | %.1f | %s |",
                 percent(delivered, targets),
                 100 * worstRate,
                 percent(errorKwSeconds, wantedKwSeconds),
@@ -110,6 +119,7 @@ final class Tally {
                 travelWatts / Math.max(targetTravelWatts, 1),
                 3600 * turns / Math.max(poolSeconds, 1),
                 commands / Math.max(unitSeconds, 1),
+                percent((double) falseClaims, (double) claims),
                 misses.entrySet().stream()
                         .map(miss -> miss.getValue() + " " + Words.of(miss.getKey()))
                         .collect(Collectors.joining(", ")));

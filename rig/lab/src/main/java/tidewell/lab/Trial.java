@@ -68,6 +68,11 @@ final class Trial implements History {
             if (time.nowMillis() % 1000 == 0) {
                 weighWear();
             }
+            if (time.nowMillis() % Claims.EVERY_MILLIS == 0
+                    && nowMillis() > pool.dueMillis(0) + settings.getDeadlineMs()
+                    && coordinator().isRunning()) {
+                recording.claims.ask(coordinator(), nowMillis());
+            }
         }
         fleet.flushHistory();
         return recording;

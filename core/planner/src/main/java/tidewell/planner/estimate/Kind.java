@@ -14,6 +14,7 @@ public final class Kind {
     private static final int LAG_CLASS_MILLIS = 600;
     private static final int MOST_SPARE_RETESTS = 32;
     private static final double TELLING_SOONER_SHARE = 0.12;
+    private static final int TELLING_METERS = 3;
     private static final double SMOOTHING = 0.02;
 
     /** Its place among the maker's kinds. */
@@ -28,6 +29,7 @@ public final class Kind {
 
     private int stallsVersion;
     private double soonerShare;
+    private int noisyMeters;
     private int spareRetests;
     private double spanSeconds;
     private double roundingVariance;
@@ -82,6 +84,15 @@ public final class Kind {
     /** Whether its undated registers hold an instant's value, and not a mean. */
     boolean holdsSamples() {
         return soonerShare > TELLING_SOONER_SHARE;
+    }
+
+    void meterShowedNoise() {
+        noisyMeters++;
+    }
+
+    /** A unit that reports seldom would take a minute to show that by itself. */
+    boolean metersShowNoise() {
+        return noisyMeters >= TELLING_METERS;
     }
 
     /** How much its dead time differs from one command to the next. */

@@ -1,6 +1,7 @@
 package tidewell.planner.estimate;
 
 import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
 /**
@@ -50,6 +51,7 @@ final class Register {
     private static final int COARSEST_NOISES = 20;
 
     private static final int TELLING_WIGGLES = 2;
+    private static final int TELLING_AGREEMENTS = 2;
     private static final int TELLING_CHANGES = 4;
 
     private final float lagSeconds;
@@ -58,6 +60,7 @@ final class Register {
     private int watts;
     private int changes;
     private boolean dated;
+    private boolean repeated;
 
     /** The greatest common divisor of its changes. */
     private int stepWatts;
@@ -69,12 +72,14 @@ final class Register {
 
     private int baselineWatts;
     private long newestRecord;
+    private int agreements;
     private float refreshSeconds = (float) FIRST_REFRESH_SECONDS;
     private float spanSeconds;
 
     // On our clock: when the value first showed, when the last one used did, and when anything else last changed.
     private double changedSeconds = Double.NEGATIVE_INFINITY;
     private double usedSeconds = Double.NEGATIVE_INFINITY;
+    private double contradictedSeconds = Double.NEGATIVE_INFINITY;
     private double aliveSeconds = Double.NEGATIVE_INFINITY;
 
     Register(double lagSeconds, double noiseWatts) {
@@ -93,11 +98,11 @@ final class Register {
                 && spanSeconds == 0
                 && report.getDeliveredW() != watts
                 && showsNoise()
-                && !isSlowerThan(link.periodSeconds())
-                && atSeconds < changedSeconds + 1.5 * link.periodSeconds()) {
+                && !repeated
+                && !isSlowerThan(link.periodSeconds())) {
             // The short way for a meter that is always current.
             watts = report.getDeliveredW();
-            refreshSeconds = (float) link.periodSeconds();
+            refreshSeconds = (float) UnitLink.REPORT_PERIOD_SECONDS;
             usedSeconds = changedSeconds = atSeconds;
             return News.FRESH;
         }
@@ -106,13 +111,16 @@ final class Register {
                 || changes == 0
                 || (dated && atSeconds - ageSeconds > changedSeconds + 2 * LOOK_SECONDS);
         if (changed) {
-            count(report.getDeliveredW());
+            count(report.getDeliveredW(), kind);
         }
         if (dated) {
             takeSpan(report, kind);
         } else if (changed) {
-            learnRefresh(atSeconds - changedSeconds, link.periodSeconds(), kind);
+            // A value that changes with every report shows nothing of the refresh, however slow the pace.
+            learnRefresh(
+                    repeated ? atSeconds - changedSeconds : UnitLink.REPORT_PERIOD_SECONDS, link.periodSeconds(), kind);
         }
+        repeated = !changed;
         watchForLife(report, atSeconds);
         if (changed) {
             changedSeconds = dated ? atSeconds - ageSeconds : atSeconds;
@@ -135,7 +143,7 @@ final class Register {
         return News.FRESH;
     }
 
-    private void count(int newWatts) {
+    private void count(int newWatts, Kind kind) {
         int changeWatts = Math.clamp((long) newWatts - watts, -Integer.MAX_VALUE, Integer.MAX_VALUE);
         if (changes > 0 && !showsNoise()) {
             for (int rest = Math.abs(changeWatts); rest != 0; ) {
@@ -146,6 +154,11 @@ final class Register {
             boolean turned = Integer.signum(changeWatts) * Integer.signum(lastChangeWatts) < 0;
             wiggles += turned && Math.max(Math.abs(changeWatts), Math.abs(lastChangeWatts)) < 4 * noiseWatts ? 1 : 0;
             lastChangeWatts = changeWatts;
+            if (showsNoise()) {
+                kind.meterShowedNoise();
+            } else if (kind.metersShowNoise()) {
+                wiggles = TELLING_WIGGLES;
+            }
         }
         changes = Math.min(changes + 1, TELLING_CHANGES);
         watts = newWatts;
@@ -192,13 +205,26 @@ final class Register {
             aliveSeconds = atSeconds;
         }
         if (report.getRecordsCount() > 0 && !showsNoise()) {
-            var record = report.getRecords(report.getRecordsCount() - 1);
+            DeliveryRecord record = report.getRecords(report.getRecordsCount() - 1);
             long stamp = Stamp.of(record.getEpoch(), record.getRevision());
-            // Energy was counted, and about as much as the register says. A coarse counter agrees only now and then.
-            if (stamp != newestRecord && Math.abs((double) record.getDeliveredW() - watts) < Math.abs(watts / 2.0)) {
-                aliveSeconds = atSeconds;
+            if (stamp != newestRecord) {
+                newestRecord = stamp;
+                compareWith(record, atSeconds);
             }
-            newestRecord = stamp;
+        }
+    }
+
+    /** A coarse energy counter agrees only now and then. One that has agreed every time may contradict the register. */
+    private void compareWith(DeliveryRecord record, double atSeconds) {
+        boolean agrees = Math.abs((double) record.getDeliveredW() - watts) < Math.abs(watts / 2.0);
+        if (agrees) {
+            aliveSeconds = atSeconds;
+        }
+        if (changedSeconds < atSeconds - record.getInForceMs() * 1e-3) {
+            if (!agrees && agreements >= TELLING_AGREEMENTS) {
+                contradictedSeconds = atSeconds;
+            }
+            agreements = agrees ? Math.min(agreements + 1, TELLING_AGREEMENTS) : 0;
         }
     }
 
@@ -206,7 +232,11 @@ final class Register {
         if (atSeconds <= changedSeconds + FROZEN_BEATS * beatSeconds) {
             return false;
         }
-        return showsNoise() || atSeconds > Math.max(changedSeconds, aliveSeconds) + LONGEST_STILL_SECONDS;
+        boolean contradicted =
+                contradictedSeconds > changedSeconds && atSeconds > contradictedSeconds + lagSeconds + 2 * spanSeconds;
+        return showsNoise()
+                || contradicted
+                || atSeconds > Math.max(changedSeconds, aliveSeconds) + LONGEST_STILL_SECONDS;
     }
 
     /** When the register was last refreshed. */

@@ -5,8 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Report;
 
 class SentCommandsTest {
+    @Test
+    void aChangeWithinTheMakersGapIsRefusedAndNotLost() {
+        var commands = new SentCommands(5_000, 10);
+        var link = new UnitLink(new CommandDelays());
+        assertThat(commands.sent(Stamp.of(1, 0), 1_000, 9, 0, 0.1)).isTrue();
+        assertThat(commands.sent(Stamp.of(1, 1), 2_000, 9, 1, 0.1)).isFalse();
+        Report report = Report.newBuilder()
+                .setBootId(7)
+                .setEpoch(1)
+                .setSetpointW(1_000)
+                .setAppliedAgeMs(3_400)
+                .setHoldLeftMs(5_600)
+                .build();
+        link.heard(report, 3.5);
+
+        commands.reported(report, link);
+
+        assertThat(link.isDeaf()).isFalse();
+        assertThat(commands.steadyWatts(1, 4)).isEqualTo(1_000);
+        assertThat(commands.changeFromSeconds()).isBetween(10.1, 10.3);
+        assertThat(commands.sent(Stamp.of(1, 2), 1_000, 9, 4, 0.1)).isTrue();
+        assertThat(commands.sent(Stamp.of(1, 3), 0, 9, 5, 0.1)).isTrue();
+    }
+
     @Test
     void aSetpointIsSteadyOnlyWhereItsScheduleHasNoStep() {
         var random = new Random(1);

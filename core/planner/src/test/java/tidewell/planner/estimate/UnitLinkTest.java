@@ -34,6 +34,17 @@ class UnitLinkTest {
     }
 
     @Test
+    void silenceIsRelativeToAPeriodThatWasNeverStated() {
+        for (int seconds = 0; seconds <= 30; seconds += 3) {
+            report(seconds, seconds + 0.05);
+        }
+
+        assertThat(link.trusted(30)).isTrue();
+        assertThat(link.answering(33.2)).isTrue();
+        assertThat(link.answering(33.6)).isFalse();
+    }
+
+    @Test
     void aSteadyLinkIsSilentAfterLessThanASecond() {
         reportSteadily(0, 20);
 
