@@ -1,5 +1,11 @@
 package tidewell.planner.estimate;
 
+import static tidewell.planner.estimate.Tuning.LONGEST_STILL_SECONDS;
+import static tidewell.planner.estimate.Tuning.NOISE_DEVIATIONS;
+import static tidewell.planner.estimate.Tuning.RINGING_LAGS;
+import static tidewell.planner.estimate.Tuning.STEADY_RUN_SECONDS;
+import static tidewell.planner.estimate.Tuning.SWING_SHARE;
+
 import tidewell.protocol.unit.Report;
 
 /**
@@ -10,23 +16,8 @@ public final class Delivery {
     /** Commands are remembered this much longer than the dead time, which may itself be wrong. */
     static final double MEMORY_SECONDS = 1.5;
 
-    /** A reading within this many deviations of the meter's noise is no news. */
-    private static final double NOISE_DEVIATIONS = 3;
-
-    /** After so many steady seconds under load, a reading goes the long way, so that the gain is still learned. */
-    private static final double STEADY_RUN_SECONDS = 6;
-
     /** Between instant readings that are as near as this, a straight line is as good as the response. */
     private static final double STRAIGHT_SECONDS = 1.25;
-
-    /** An inverter that rings, or whose cycle has just passed, is off its course by up to this share of its last move. */
-    private static final double SWING_SHARE = 0.35;
-
-    /** Ringing dies away in about so many times the unit's lag. */
-    private static final double RINGING_LAGS = 3;
-
-    /** No response is so slow that nothing happens for this long. A slow one could otherwise explain any failure. */
-    private static final double LONGEST_STILL_SECONDS = 3.5;
 
     private final TrackedUnit unit;
 

@@ -1,5 +1,13 @@
 package tidewell.planner.estimate;
 
+import static tidewell.planner.estimate.Tuning.BREAKTHROUGH_SHARE;
+import static tidewell.planner.estimate.Tuning.FIRST_RETEST_SECONDS;
+import static tidewell.planner.estimate.Tuning.LONGEST_RETEST_SECONDS;
+import static tidewell.planner.estimate.Tuning.MOST_RETEST_SHARE;
+import static tidewell.planner.estimate.Tuning.RETEST_SHARE_PER_SECOND;
+import static tidewell.planner.estimate.Tuning.RETEST_SPREAD;
+import static tidewell.planner.estimate.Tuning.WILD_SHARE;
+
 /**
  * Judges one unit's meter readings against what its commands should have produced. A plausible reading is believed over
  * any claim, and one that falls short puts a ceiling on the unit. An implausible one is left out.
@@ -8,22 +16,7 @@ public final class Meter {
     /** Differences below this share of nameplate are never held against a unit. */
     static final double SLACK = 0.015;
 
-    private static final double WILD_SHARE = 0.1;
-    private static final double FIRST_RETEST_SECONDS = 8;
-    private static final double LONGEST_RETEST_SECONDS = 32;
-
-    /** Units that failed together are retested over this many times the wait, so that few fail again at once. */
-    private static final double RETEST_SPREAD = 5;
-
     private static final double DISTRUSTED_SECONDS = 64;
-
-    /** A retest asks for more than the ceiling little by little, so that a unit which still fails costs little. */
-    private static final double RETEST_SHARE_PER_SECOND = 0.06;
-
-    private static final double MOST_RETEST_SHARE = 0.3;
-
-    /** A unit that delivers this share of nameplate more than its ceiling has none. */
-    private static final double BREAKTHROUGH_SHARE = 0.04;
 
     private static final float NO_CEILING = Float.MAX_VALUE;
 

@@ -1,5 +1,8 @@
 package tidewell.planner.estimate;
 
+import static tidewell.planner.estimate.Tuning.FROZEN_BEATS;
+import static tidewell.planner.estimate.Tuning.LATE_BEATS;
+
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
@@ -29,11 +32,6 @@ final class Register {
             return this != NONE && this != LATE;
         }
     }
-
-    /** Noise repeats a value about one time in 50, and so three times running hardly ever. */
-    private static final double FROZEN_BEATS = 2.6;
-
-    private static final double LATE_BEATS = 1.3;
 
     /** A unit with a setpoint closes a delivery record at least once in its longest hold. */
     private static final double LONGEST_STILL_SECONDS = 10.5;

@@ -1,5 +1,11 @@
 package tidewell.planner.estimate;
 
+import static tidewell.planner.estimate.Tuning.READINGS_PER_LESSON;
+import static tidewell.planner.estimate.Tuning.SLOW_DEVIATIONS;
+import static tidewell.planner.estimate.Tuning.SURPRISE;
+import static tidewell.planner.estimate.Tuning.TELLING_MOVE;
+import static tidewell.planner.estimate.Tuning.WELL_TIMED_SECONDS;
+
 import java.nio.FloatBuffer;
 
 /**
@@ -25,20 +31,6 @@ public final class Response {
     public static final int LESSON_VALUES = TERMS * TERMS + TERMS;
 
     private static final double[] WANDER_PER_READING = {0.004, 0.008, 0.008, 0.0015};
-
-    /** A reading this many deviations from its prediction means that the filter was too sure. */
-    private static final double SURPRISE = 3;
-
-    /** Below this share of nameplate a movement is lost in the meter's noise, and teaches only the gain. */
-    private static final double TELLING_MOVE = 0.015;
-
-    /** A unit is not held to fall short while a response this many deviations slower would explain its reading. */
-    private static final double SLOW_DEVIATIONS = 2.75;
-
-    /** A lesson costs nine predictions, so a unit that is timed as well as this takes one from only some readings. */
-    private static final double WELL_TIMED_SECONDS = 0.12;
-
-    private static final int READINGS_PER_LESSON = 4;
 
     /** About the share of a move by which the prediction of such a unit is off. */
     private static final double UNTAUGHT_ERROR = 0.05;

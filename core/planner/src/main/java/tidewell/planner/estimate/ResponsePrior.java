@@ -1,6 +1,10 @@
 package tidewell.planner.estimate;
 
 import static tidewell.planner.estimate.Response.TERMS;
+import static tidewell.planner.estimate.Tuning.JITTER_LEARNING;
+import static tidewell.planner.estimate.Tuning.MISFIT_PER_JITTER_SECOND;
+import static tidewell.planner.estimate.Tuning.NEWS_DEVIATIONS;
+import static tidewell.planner.estimate.Tuning.WANDER_SHARE;
 
 /**
  * The mean response of a kind, from which each unit's own filter starts. It is the upper level of a hierarchical Kalman
@@ -13,17 +17,7 @@ final class ResponsePrior {
     /** A unit that is slow in one way tends to be in all. */
     private static final double[] SLOWNESS = {0.65, 0.65, -0.65, 0};
 
-    /** Early readings are judged by a guess that may be far off, so the filter must be able to leave them behind. */
-    private static final double WANDER_SHARE = 0.05;
-
-    /** Units follow the mean only once it has moved by this many deviations, which spares them most of the work. */
-    private static final double NEWS_DEVIATIONS = 0.06;
-
-    /** Readings cannot tell the two apart, so one figure is learned for both. */
-    private static final double MISFIT_PER_JITTER_SECOND = 0.3;
-
     private static final double MOST_MISFIT_SHARE = 0.25;
-    private static final double JITTER_LEARNING = 0.015;
     private static final double LEAST_JITTER_SECONDS = 0.01;
     private static final double MOST_JITTER_SECONDS = 1.5;
 

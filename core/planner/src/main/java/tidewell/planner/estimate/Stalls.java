@@ -1,5 +1,8 @@
 package tidewell.planner.estimate;
 
+import static tidewell.planner.estimate.Tuning.UNANSWERED_SECONDS;
+import static tidewell.planner.estimate.Tuning.UNSEEN_REST_SECONDS;
+
 /**
  * When one inverter's total power stays at zero although more is asked: while it wakes, while it rests before a change
  * of sign, and under its minimum power. Nobody states these, so they are learned from the readings that show a stall.
@@ -15,14 +18,8 @@ final class Stalls {
 
     private static final double IDLE_WATTS = 20;
 
-    /** A shorter stall is put down to a slow unit. */
-    private static final double UNANSWERED_SECONDS = 3;
-
     /** A meter shows a start about this much after it. */
     private static final double SHOWS_SECONDS = 0.3;
-
-    /** A rest of up to this long may be too short for a meter to have shown it, and is no sign of a minimum. */
-    private static final double UNSEEN_REST_SECONDS = 3;
 
     /** The newest occasion for a pause. A unit that does not pause has them too, with a length of zero. */
     private enum Pause {

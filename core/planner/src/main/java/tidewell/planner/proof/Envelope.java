@@ -1,13 +1,13 @@
 package tidewell.planner.proof;
 
+import static tidewell.planner.proof.Margins.SLOWER;
+
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.estimate.TrackedUnit;
 
 /** The furthest that one unit's power may have gone since a report, whichever commands it obeyed. Scratch space. */
 final class Envelope {
-    /** A unit may settle this much slower than was learned. */
-    private static final double SLOWER = 1.25;
 
     private static final double SETTLED_TAUS = 7;
 

@@ -1,5 +1,7 @@
 package tidewell.planner.proof;
 
+import static tidewell.planner.proof.Margins.CURVE_SHARE;
+import static tidewell.planner.proof.Margins.CURVE_TAU_SECONDS;
 import static tidewell.planner.proof.Ticks.index;
 
 import tidewell.planner.estimate.Evidence;
@@ -9,13 +11,6 @@ import tidewell.planner.estimate.Trajectory;
 
 /** The pool's power at each recent tick, summed over the units whose readings have got that far. */
 final class MeteredPower implements Evidence {
-    /**
-     * How far power strays from a straight line between two readings, as a share of the ground that it covers. A unit
-     * that settles at once strays by the whole of this, and one with this time constant by half.
-     */
-    private static final double CURVE_SHARE = 0.45;
-
-    private static final double CURVE_TAU_SECONDS = 0.17;
 
     /** A line between two readings has about this share of the variance of one. */
     private static final double LINE_VARIANCE_SHARE = 0.7;

@@ -1,5 +1,10 @@
 package tidewell.planner.proof;
 
+import static tidewell.planner.proof.Margins.CHANCE_REPEATS;
+import static tidewell.planner.proof.Margins.COMMON_ERROR;
+import static tidewell.planner.proof.Margins.SURPRISE_DEVIATIONS;
+import static tidewell.planner.proof.Margins.SURPRISE_GROWTH;
+import static tidewell.planner.proof.Margins.UNSEEN_UNITS;
 import static tidewell.planner.proof.Ticks.index;
 
 import java.util.Arrays;
@@ -12,19 +17,6 @@ import java.util.Arrays;
  */
 @SuppressWarnings("EnumOrdinal") // The ordinals are only places in an array that lives as long as the process.
 final class Sample {
-    /** A fault that the sample has missed hits more than this many units for each one sampled only once in 20 times. */
-    private static final double UNSEEN_UNITS = 3;
-
-    /** The units of a kind share an error in their response of up to this share of their movement since a reading. */
-    private static final double COMMON_ERROR = 0.1;
-
-    /** A register's first reading after a fault shows only a part of it. */
-    private static final double SURPRISE_GROWTH = 1.5;
-
-    private static final double SURPRISE_DEVIATIONS = 3;
-
-    /** Up to this share of the load, meters that have repeated a value have done so by chance. */
-    private static final double CHANCE_REPEATS = 0.1;
 
     enum Column {
         /** The load of units that reported after the tick, and were due to. */

@@ -1,5 +1,7 @@
 package tidewell.planner.proof;
 
+import static tidewell.planner.proof.Margins.LEAST_TIMING_TICKS;
+import static tidewell.planner.proof.Margins.RESPONSE_ERROR;
 import static tidewell.planner.proof.Ticks.index;
 
 import tidewell.planner.estimate.Response;
@@ -7,11 +9,6 @@ import tidewell.planner.estimate.TrackedUnit;
 
 /** The columns of a proof while it is being added up, by {@link Ticks#index}. */
 final class Sums {
-    /** A learned response may be wrong by this share of the way that it has gone since a reading. */
-    private static final double RESPONSE_ERROR = 0.15;
-
-    /** However well a unit is timed, its power at a tick is in doubt by this share of a tick's movement. */
-    private static final double LEAST_TIMING_TICKS = 0.5;
 
     final double[] least = new double[Ticks.KEPT];
     final double[] most = new double[Ticks.KEPT];
