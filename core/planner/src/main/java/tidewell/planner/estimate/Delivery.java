@@ -185,6 +185,10 @@ public final class Delivery {
         surpriseWatts = (float) (reading - expected.watts());
         surpriseVariance = (float) Math.pow(expected.deviationWatts(), 2);
         if (stalled) {
+            double setpointWatts = trajectory.schedule.watts(step);
+            if (setpointWatts != 0 && unit.stalls.hasOutlastedAnyPause(seconds - response.deadSeconds())) {
+                unit.meter.fellShort(setpointWatts > 0 ? 1 : -1, 0, unit.link.reportSeconds());
+            }
             believe(-unit.charge.baselineWatts());
             return 0;
         }

@@ -246,6 +246,12 @@ final class Stalls {
         return untilSeconds > atSeconds ? untilSeconds - atSeconds : isAsleep(atSeconds) ? wakeSeconds : 0;
     }
 
+    /** Whether the pause that a reading for this time of the schedule has shown is too long to be one. */
+    boolean hasOutlastedAnyPause(double onScheduleSeconds) {
+        return pause != Pause.NONE
+                && length().exceeds(onScheduleSeconds - originSeconds - UNANSWERED_SECONDS, LONGEST_PAUSE_SECONDS);
+    }
+
     /** It has been asked in vain, and neither it nor its kind has been seen to get going from such a stall. */
     boolean isUnanswered() {
         return Math.max(wake.unexplained(), rest.unexplained()) > UNANSWERED_SECONDS

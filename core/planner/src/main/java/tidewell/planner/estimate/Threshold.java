@@ -77,6 +77,11 @@ final class Threshold {
             return isBounded() || (least <= value && bounded) ? 0 : least;
         }
 
+        /** Whether a bound from below is beyond anything that this unit can be excused by, given the longest there is. */
+        boolean exceeds(double bound, double longest) {
+            return least > longest && bound > (bounded ? Math.min(value, longest) : 0);
+        }
+
         private boolean isBounded() {
             return most < Float.POSITIVE_INFINITY;
         }
