@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import tidewell.protocol.log.Entry;
+import tidewell.protocol.unit.Report;
 
 /** Keeps a pool's record for good. It is part of the replicated state, and is called on the replica's loop. */
 public interface Ledger {
@@ -12,6 +13,9 @@ public interface Ledger {
 
     /** Asked of the coordinator about once a second. What it gives may come back as an entry's {@code ledger}. */
     Optional<ByteString> proposal();
+
+    /** Takes each fresh report of a unit that this log steers. */
+    default void heard(Report report) {}
 
     /** Why the pool must take no new target, while its record has no room for one. */
     default Optional<String> refusal() {

@@ -90,7 +90,7 @@ public final class PoolReplica implements StateMachine {
         groups = new Groups(shard, groupWire);
         this.ledger = ledger;
         ticks = new Ticks(world, this::tick);
-        feed = new ReportFeed(state, unitPlanner, this::takeRecords);
+        feed = new ReportFeed(state, unitPlanner, ledger, this::takeRecords);
         clients = new Clients(state, ledger);
         fence = new FenceWait(world.nowMillis());
         dating = new Dating(world);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tidewell.planner.Planner;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
@@ -21,6 +22,7 @@ final class ReportFeed {
 
     private final PoolState state;
     private final Planner planner;
+    private final Ledger ledger;
     private final Consumer<Report> withRecords;
     private final RecentBatches recent = new RecentBatches();
     private long[] rows = {};
@@ -28,7 +30,8 @@ final class ReportFeed {
     /** How many holders have lost their link to the unit since it was last heard. */
     private byte[] linksClosed = {};
 
-    ReportFeed(PoolState state, Planner planner, Consumer<Report> withRecords) {
+    ReportFeed(PoolState state, Planner planner, Ledger ledger, Consumer<Report> withRecords) {
+        this.ledger = ledger;
         this.state = state;
         this.planner = planner;
         this.withRecords = withRecords;
@@ -63,6 +66,7 @@ final class ReportFeed {
             if (state.roster().has(report.getSlot()) && advance(report)) {
                 if (!state.heirs().maySteer(report.getSlot())) {
                     planner.heard(report, heardMillis);
+                    ledger.heard(report);
                 }
                 if (report.getRecordsCount() > 0) {
                     DeliveryRecord newest = report.getRecords(report.getRecordsCount() - 1);

@@ -21,6 +21,7 @@ public enum Document {
     REVISIONS("revisions.csv", Response.CSV),
     NOTICES("notices.csv", Response.CSV),
     UNMATCHED("unmatched.csv", Response.CSV),
+    AVAILABILITY("availability.csv", Response.CSV),
     STATEMENT("statement.csv", Response.CSV),
     OWNERS("owners.csv", Response.CSV),
     EPOCH("epochs/{epoch}", Response.JSON);
@@ -57,6 +58,7 @@ public enum Document {
             case REVISIONS -> CsvExport.revisions(scanner.scan(question.selection()), edition, out);
             case NOTICES -> CsvExport.notices(scanner.scan(question.selection()), edition, out);
             case UNMATCHED -> CsvExport.unmatched(scanner.scan(question.selection()), out);
+            case AVAILABILITY -> CsvExport.availability(scanner.scan(question.selection()), out);
             case STATEMENT -> PoolStatement.write(scanner, question.day(), out);
             case OWNERS -> OwnerStatement.write(scanner, question.day(), question.text("owner"), out);
             case EPOCH -> out.write(epoch(scanner, question));

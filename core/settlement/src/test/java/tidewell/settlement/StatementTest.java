@@ -27,6 +27,7 @@ import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
 import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.query.Times;
 
@@ -175,6 +176,39 @@ class StatementTest {
                 .containsExactly("0 ");
     }
 
+    @Test
+    void eachMinuteShowsHowAUnitStoodAndItsOwnerIsCreditedWithWhatWasAvailable() throws IOException, SQLException {
+        var replicas = new Replicas(root, NothingIsLostTest.SHORT);
+        enrol(replicas, Unit.newBuilder().setOwner("Ash").setDischargeW(9_000).setChargeW(9_000));
+        for (int epoch = 1; epoch <= 130; epoch++) {
+            int minute = (epoch - 1) / 30;
+            var report = Report.newBuilder()
+                    .setBaselineW(-epoch)
+                    .setDischargeLimitW(minute == 3 ? 900_000 : 8_000)
+                    .setChargeLimitW(4_000)
+                    .setWithdrawn(minute == 2);
+            if (minute != 1) {
+                replicas.ledger(0).heard((minute == 0 ? report.setChargePct(55) : report).build());
+            }
+            command(replicas, epoch);
+            replicas.pass(2_000);
+        }
+        replicas.sealAll();
+        try (var desk = new Desk(replicas)) {
+            desk.run("query", "availability", "--pool=p01", "--unit=u0", "--out", root.resolve("minutes.csv"));
+            desk.run("query", "owners", "--pool=p01", "--day=2027-01-15", "--out", root.resolve("owners.csv"));
+        }
+
+        assertThat(Files.readAllLines(root.resolve("minutes.csv")).stream().skip(1))
+                .containsExactly(
+                        "p01,2027-01-15T08:00:00Z,u0,Ash,available,-30,55,8000,4000",
+                        "p01,2027-01-15T08:01:00Z,u0,Ash,silent,,,,",
+                        "p01,2027-01-15T08:02:00Z,u0,Ash,withdrawn,-90,,8000,4000",
+                        "p01,2027-01-15T08:03:00Z,u0,Ash,available,-120,,900000,4000");
+        assertThat(sql("select available_kw_h from '" + root.resolve("owners.csv") + "'"))
+                .containsExactly("0.25 ");
+    }
+
     /** Up to 0.3.0 the coordinator's own clock went into the record. */
     @ParameterizedTest
     @ValueSource(longs = {3_600, -3_600})
@@ -228,7 +262,7 @@ class StatementTest {
         assertThat(lines.get(first + 1)).startsWith("p01," + (first + 1) + "," + after + figures);
         assertThat(Files.readAllLines(issued.resolve("owners.csv")).get(1))
                 .isEqualTo("p01," + first + "," + before
-                        + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0");
+                        + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0,0");
     }
 
     @Test
@@ -253,7 +287,7 @@ class StatementTest {
             report(replicas, 1, 90_000);
             assertThat(desk.run(issue).text()).contains("correction-1");
 
-            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0\n");
+            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0,0\n");
             assertThat(issues.resolve("statement/owners.csv")).hasContent(first);
             assertThat(issues.resolve("correction-1/owners.csv")).content().contains(",u0,0.055556,0,0.05,0,2,0,");
             String asOf =

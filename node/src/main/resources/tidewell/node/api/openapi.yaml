@@ -490,6 +490,27 @@ paths:
           content: {text/csv: {}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/availability.csv:
+    get:
+      operationId: availability
+      tags: [record]
+      x-access: read
+      summary: How each unit stood, minute by minute
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/unitQuery"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: Streamed. It is complete as of the request, or the connection breaks.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/impossible.csv:
     get:
       operationId: impossible

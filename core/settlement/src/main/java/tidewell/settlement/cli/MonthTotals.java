@@ -34,7 +34,9 @@ final class MonthTotals {
             "commands",
             "without_record",
             "impossible_records",
-            "time_in_doubt");
+            "time_in_doubt",
+            "available_kw_h");
+    private static final int AVAILABLE = SUMMED.indexOf("available_kw_h");
     private static final int DELIVERED_UP = SUMMED.indexOf("delivered_up_kwh");
     private static final int DELIVERED_DOWN = SUMMED.indexOf("delivered_down_kwh");
     /** The pool, the quarter and its start. None of them holds a comma. */
@@ -61,11 +63,19 @@ final class MonthTotals {
                     totals);
         }
         BigDecimal allKwh = totals.values().stream().map(MonthTotals::energy).reduce(BigDecimal.ZERO, BigDecimal::add);
+        BigDecimal allAvailable =
+                totals.values().stream().map(sums -> sums[AVAILABLE]).reduce(BigDecimal.ZERO, BigDecimal::add);
+        int columns = byOwner ? SUMMED.size() : AVAILABLE;
         var text = new OutputStreamWriter(out, UTF_8);
-        text.write("pool," + (byOwner ? "owner," : "day,") + String.join(",", SUMMED) + ",energy_share\n");
+        text.write("pool," + (byOwner ? "owner," : "day,") + String.join(",", SUMMED.subList(0, columns))
+                + (byOwner ? ",capacity_share" : "") + ",energy_share\n");
         for (var row : totals.entrySet()) {
-            String figures = Stream.concat(
-                            Arrays.stream(row.getValue()), Stream.of(share(energy(row.getValue()), allKwh)))
+            String figures = Stream.of(
+                            Arrays.stream(row.getValue(), 0, columns),
+                            Stream.of(share(row.getValue()[AVAILABLE], allAvailable))
+                                    .filter(_ -> byOwner),
+                            Stream.of(share(energy(row.getValue()), allKwh)))
+                    .flatMap(part -> part)
                     .map(value -> value.stripTrailingZeros().toPlainString())
                     .collect(Collectors.joining(","));
             text.write(pool + "," + row.getKey() + "," + figures + "\n");

@@ -108,6 +108,21 @@ public final class CsvExport {
         table.flush();
     }
 
+    public static void availability(Scan scan, OutputStream out) throws IOException {
+        var table = TableWriter.to(
+                out, "pool,minute,unit,owner,state,baseline_w,charge_pct,discharge_limit_w,charge_limit_w");
+        scan.availability((row, _) -> {
+            table.text(scan.pool())
+                    .text(Times.text(row.minuteMicros()))
+                    .text(row.unit())
+                    .text(row.owner())
+                    .text(Words.of(row.state()));
+            row.values().forEach(value -> wholeIf(value.isPresent(), value.orElse(0), table));
+            table.endRow();
+        });
+        table.flush();
+    }
+
     public static void unmatched(Scan scan, OutputStream out) throws IOException {
         var table = TableWriter.to(out, "pool,epoch,revision,unit,delivered_w,in_force_ms,owner");
         scan.unmatched(row -> {

@@ -20,6 +20,7 @@ import tidewell.protocol.Loop;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.Wire;
 import tidewell.protocol.log.Entry;
+import tidewell.protocol.unit.Report;
 import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFolder;
@@ -64,6 +65,7 @@ public final class PoolLedger implements Ledger {
     private final Keeper keeper;
     private final Holdings holdings;
     private final SealWatch sealing;
+    private final RollCaller rollCaller = new RollCaller();
     private final Offenders offenders = new Offenders();
 
     private @Nullable ReplicatedLog log;
@@ -138,6 +140,14 @@ public final class PoolLedger implements Ledger {
         long nowMillis = around.clock().nowMillis();
         book.apply(entry, encoded, nowMillis);
         offenders.check(entry.getDeliveries(), book.roster(), nowMillis);
+        if (entry.hasLedger()) {
+            book.pending().ifPresent(pending -> rollCaller.logged(pending.cut()));
+        }
+    }
+
+    @Override
+    public void heard(Report report) {
+        rollCaller.heard(report);
     }
 
     @Override
@@ -272,6 +282,7 @@ public final class PoolLedger implements Ledger {
         }
         long nowMillis = around.clock().nowMillis();
         sealing.look(book, nowMillis);
+        rollCaller.tick(around.clock().wallMicros(), replicatedLog.leads(), book.roster());
         if (book.unsealedBytes() > 0 && nowMillis >= nextAnnouncementMillis) {
             nextAnnouncementMillis = nowMillis + ANNOUNCE_MILLIS;
             tellAll(LedgerMessage.newBuilder().setFormat(Segment.FORMAT).build());
@@ -306,7 +317,7 @@ public final class PoolLedger implements Ledger {
                 .setSalt(random());
         // No pool is given shards while a node of 0.3.0 is left.
         if (!shards.isEmpty() || tail.settings().hasShard() || holdings.majorityBuilds(Segment.FORMAT, members())) {
-            cut.setFormat(Segment.FORMAT).setSecret(random());
+            cut.setFormat(Segment.FORMAT).setSecret(random()).addAllRollCalls(rollCaller.waiting());
         }
         return Optional.of(Bookkeeping.newBuilder().setCut(cut).build().toByteString());
     }

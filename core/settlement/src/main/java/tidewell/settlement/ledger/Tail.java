@@ -154,7 +154,7 @@ public final class Tail {
     /** Gives the same link on every replica. */
     Built build(Cut cut) throws IOException {
         var builder = new SegmentBuilder(this, new Range(0, cut.getThroughStamp()), SegmentBuilder.Purpose.SEAL);
-        Draft plain = builder.build(cut.getSalt(), cut.getFormat());
+        Draft plain = builder.build(cut.getSalt(), cut.getFormat()).withRollCalls(cut.getRollCallsList());
         List<Names> names = IntStream.range(0, plain.blocks())
                 .mapToObj(plain::names)
                 .map(block -> block.getHandoversCount() == 0

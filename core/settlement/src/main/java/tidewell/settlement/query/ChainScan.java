@@ -103,12 +103,18 @@ public final class ChainScan {
         return lowestConsulted;
     }
 
-    /** The sealed segments whose rows or evidence the scan reads. */
-    public NavigableSet<Long> segments() {
+    /** The sealed segments whose rows the scan reads. */
+    NavigableSet<Long> selected() {
         var numbers = new TreeSet<Long>();
         for (long number = first; number <= last; number++) {
             numbers.add(number);
         }
+        return numbers;
+    }
+
+    /** Those, and the ones whose evidence it reads. */
+    public NavigableSet<Long> segments() {
+        NavigableSet<Long> numbers = selected();
         reaches.forEach(reach -> numbers.add(reach.number()));
         return numbers;
     }

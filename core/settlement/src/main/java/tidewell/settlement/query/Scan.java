@@ -87,6 +87,14 @@ public final class Scan {
         }
     }
 
+    public void availability(Availability.Visitor visitor) throws IOException {
+        for (String log : record.logs()) {
+            if (record.concerns(log, selection)) {
+                Availability.read(record.log(log), selection, visitor);
+            }
+        }
+    }
+
     /** Shards raise none. */
     public void notices(Visitor<Notice> visitor) throws IOException {
         scanOf(pool()).notices(visitor);

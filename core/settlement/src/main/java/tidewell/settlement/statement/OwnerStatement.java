@@ -12,18 +12,22 @@ import tidewell.input.InputException;
 import tidewell.input.TableWriter;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.settlement.query.Availability;
 import tidewell.settlement.query.Part;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Scanner;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.wire.RollCall;
 
-/** The owners' statement: a row for each quarter-hour and each owner whose units had a command in it. */
+/** The owners' statement: a row for each quarter-hour and each owner whose units had a command or were available in it. */
 public final class OwnerStatement {
     private static final String HEADER = "pool,quarter,start,owner,requested_up_kwh,requested_down_kwh,"
             + "delivered_up_kwh,delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record,"
-            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,metered_up_kwh,metered_down_kwh";
+            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,metered_up_kwh,metered_down_kwh,available_kw_h";
+
+    private static final int MINUTE_MILLIS = 60_000;
 
     /** Times are summed over the owner's units. */
     private static final class Account {
@@ -37,6 +41,7 @@ public final class OwnerStatement {
         long withoutRecord;
         long impossible;
         long timeInDoubt;
+        double availableWattMillis;
     }
 
     private final Map<String, Account> accounts = new HashMap<>();
@@ -58,9 +63,10 @@ public final class OwnerStatement {
             statement.accounts.clear();
             scan.slices(part -> statement.begin(part, part.selected()));
             statement.fleet.finish();
+            scan.availability(statement::addAvailable);
             String label = quarters.label(quarter);
             for (var entry : new TreeMap<>(statement.accounts).entrySet()) {
-                if (entry.getValue().commands > 0) {
+                if (entry.getValue().commands > 0 || entry.getValue().availableWattMillis > 0) {
                     write(
                             entry.getValue(),
                             table.text(scan.pool())
@@ -84,6 +90,7 @@ public final class OwnerStatement {
         new Energy().write(table);
         table.whole(account.impossible).whole(account.timeInDoubt);
         account.metered.write(table);
+        table.number(Energy.kwh(account.availableWattMillis));
         table.endRow();
     }
 
@@ -121,7 +128,21 @@ public final class OwnerStatement {
         if (!selected[slice.block().revision()[row]]) {
             return Optional.empty();
         }
-        String owner = slice.owner(unit, row);
+        return account(slice.owner(unit, row));
+    }
+
+    /** The mean of its two limits, for a minute. */
+    private void addAvailable(Availability.Row row, int spanWatts) {
+        if (row.state() == RollCall.State.AVAILABLE) {
+            long bothWatts = Integer.toUnsignedLong(row.call().getDischargeLimitW(row.slot()))
+                    + Integer.toUnsignedLong(row.call().getChargeLimitW(row.slot()));
+            account(row.owner())
+                    .ifPresent(account ->
+                            account.availableWattMillis += (double) Math.min(bothWatts, spanWatts) / 2 * MINUTE_MILLIS);
+        }
+    }
+
+    private Optional<Account> account(String owner) {
         return onlyOwner.isEmpty() || onlyOwner.get().equals(owner)
                 ? Optional.of(accounts.computeIfAbsent(owner, _ -> new Account()))
                 : Optional.empty();
