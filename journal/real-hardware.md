@@ -85,3 +85,6 @@ agent writes the setpoint that is in force until that works. The other holder's 
 
 In the first two, a hash of every reading, record and power sample was the same to the bit. A unit draws a phase only for hardware that it has, and a report that
 a pace leaves out still draws its noise and delay, so two planners on one seed meet the same baselines and silences.
+
+With sockets and history, a drill of 200,000 real units took about one core for each 100,000, on a machine loaded to nearly three times its cores. No line had over 15% of the
+profile. Checking its 40 s took 17 s and 63 CPU seconds, half of that wall time reading the largest pool's settlement on one thread.

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidewell.input.InputException;
 import tidewell.input.Numbers;
 import tidewell.input.PoolRow;
@@ -141,10 +142,21 @@ public final class Recipe {
         }
     }
 
+    /** Outside scorers know nothing of sites, so a site is written as the list of its nodes. */
+    private static Yaml withSitesListed(Yaml written, Event event) {
+        return event instanceof Event.OnNodes onNodes
+                        && onNodes.node() instanceof NodeSelector.Numbered(List<Integer> nodes)
+                        && written.get("node").isMapping()
+                ? written.with("node", Yaml.literal("node", nodes.toString()).parsed())
+                : written;
+    }
+
     private String scenarioText(Scenario scenario) {
-        String events = yaml.find("events").stream()
-                .flatMap(list -> list.items().stream())
-                .map(event -> "\n  - " + event.inline())
+        List<Yaml> written = yaml.find("events").map(Yaml::items).orElse(List.of());
+        String events = IntStream.range(0, written.size())
+                .mapToObj(i -> "\n  - "
+                        + withSitesListed(written.get(i), scenario.events().get(i))
+                                .inline())
                 .collect(Collectors.joining());
         return """
                 name: %s

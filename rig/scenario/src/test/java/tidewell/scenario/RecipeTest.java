@@ -204,6 +204,7 @@ class RecipeTest {
         Recipe recipe =
                 Recipe.parse("{units: 50, nodes: 7, sites: 3, events: [{at_s: 1, do: pause, node: {site: 1}}]}");
         Scenario scenario = Scenario.load(recipe.writeTo(folder));
+        assertThat(folder.resolve("scenario.yaml")).content().contains("node: [1, 4]");
         assertThat(scenario.sites()).isEqualTo(3);
         assertThat(scenario.nodeEvents().getFirst().node()).isEqualTo(new NodeSelector.Numbered(List.of(1, 4)));
         assertThatThrownBy(recipe.with("sites", 8)::generate).hasMessageContaining("7 nodes cannot fill 8 sites");
