@@ -74,6 +74,18 @@ class SecureClusterTest {
     }
 
     @Test
+    void anOperatorListsItsPoolsUnitsWithoutTheirOwners() {
+        try (var operator = new NodeClient(cluster.address(1), issue(Role.OPERATOR, "day", "up"));
+                var viewer = new NodeClient(cluster.address(1), issue(Role.VIEWER, "desk"))) {
+            assertThat(viewer.get("/v1/pools/up/units", JsonNode.class).findValues("owner"))
+                    .hasSize(2);
+            JsonNode listed = operator.get("/v1/pools/up/units", JsonNode.class);
+            assertThat(listed.findValuesAsString("unit")).containsExactly("u1", "u2");
+            assertThat(listed.findValues("owner")).isEmpty();
+        }
+    }
+
+    @Test
     void aMakerIsAdmittedOnlyForItsUnitsAndIsCutOffWhenRevoked() throws Exception {
         try (var cloud = mqtt(issue(Role.MAKER, "acme"))) {
             cloud.connect(RawClient.connecting("cloud"));
