@@ -1,6 +1,7 @@
 package tidewell.mqtt;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
@@ -14,14 +15,16 @@ import tidewell.protocol.unit.Reports;
  * Cuts a large payload into messages of the same type that each cost a pool's thread about a millisecond. It looks only
  * at the lengths of fields. The cuts depend on the bytes alone, so all holders get the same pieces.
  *
- * @param entryField the repeated field, whose entries are shared out. Every piece gets all other fields
+ * @param entryField the repeated field, whose entries are shared out. Every piece gets all other known fields
  * @param minEntryBytes an entry outside these sizes cannot be a real one, and is left out
  */
-record Pieces(int entryField, int minEntryBytes, int maxEntryBytes, int entriesPerPiece, int bytesPerPiece) {
+record Pieces(
+        Descriptor type, int entryField, int minEntryBytes, int maxEntryBytes, int entriesPerPiece, int bytesPerPiece) {
     /** An entry counts with its tag and length. A name has up to 64 characters, and a report at least a boot id. */
-    static final Pieces HELLO = new Pieces(Hello.UNITS_FIELD_NUMBER, 3, 260, 4_096, 256 << 10);
+    static final Pieces HELLO = new Pieces(Hello.getDescriptor(), Hello.UNITS_FIELD_NUMBER, 3, 260, 4_096, 256 << 10);
 
-    static final Pieces REPORTS = new Pieces(Reports.REPORTS_FIELD_NUMBER, 11, 8 << 10, 1_024, 32 << 10);
+    static final Pieces REPORTS =
+            new Pieces(Reports.getDescriptor(), Reports.REPORTS_FIELD_NUMBER, 11, 8 << 10, 1_024, 32 << 10);
 
     /** What a packet holds of real names or reports. */
     static final int MAX_ENTRIES = 400_000;
@@ -40,11 +43,13 @@ record Pieces(int entryField, int minEntryBytes, int maxEntryBytes, int entriesP
                 throw new InvalidProtocolBufferException("it has a group");
             }
             ByteString field = payload.substring(start, in.getTotalBytesRead());
-            boolean isEntry = WireFormat.getTagFieldNumber(tag) == entryField;
-            entries += isEntry ? 1 : 0;
-            if (!isEntry) {
+            int number = WireFormat.getTagFieldNumber(tag);
+            boolean isShared = number != entryField && type.findFieldByNumber(number) != null;
+            // A field that this release does not know counts as an entry, and is left out.
+            entries += isShared ? 0 : 1;
+            if (isShared) {
                 others = others.concat(field);
-            } else if (field.size() >= minEntryBytes && field.size() <= maxEntryBytes) {
+            } else if (number == entryField && field.size() >= minEntryBytes && field.size() <= maxEntryBytes) {
                 if (kept == entriesPerPiece || piece.size() >= bytesPerPiece) {
                     pieces.add(piece.toByteString());
                     piece.reset();

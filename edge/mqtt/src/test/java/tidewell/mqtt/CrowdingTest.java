@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,6 +56,17 @@ class CrowdingTest {
             heard.addAll(some);
         }
         assertThat(heard).isEqualTo(names);
+    }
+
+    @Test
+    void aLargeUnknownFieldIsLeftOutAndNotRefused() throws IOException {
+        var hello = Hello.newBuilder().addUnits("u1").build();
+        var field = UnknownFieldSet.Field.newBuilder().addLengthDelimited(ByteString.copyFrom(new byte[15 << 10]));
+        var newer = hello.toBuilder()
+                .setUnknownFields(
+                        UnknownFieldSet.newBuilder().addField(15, field.build()).build());
+
+        assertThat(Pieces.HELLO.of(newer.build().toByteString())).containsExactly(hello.toByteString());
     }
 
     @Test
