@@ -44,6 +44,14 @@ In virtual time (`ElectionsTest`), from the fault until a successor has applied 
 | silence within 8 s of a start | the same | 814, 835 ms |
 | the round trip jumps to 990 ms | the leader steps down | no election in 20 seeds |
 
+On real processes (3,000 units, c3c801a, a shared machine), a jump to 800 ms caused no election, and a coordinator killed at that round trip had a successor proposing after 4.0 s.
+
+## Commits on slow links
+
+That run still lost two targets at the jump. MicroRaft keeps one request open to a follower, so an entry that comes meanwhile takes up to two round trips, and a pool
+always has one open. From 10 ms on, entries now follow the open request at once, and MicroRaft's next request is cut down to what is new. Sending them twice would have been
+simpler, and would double the traffic between sites. On quicker links waiting is better, since it makes batches.
+
 ## Wrong guesses
 
 - Giving way alone left a worst case of 238 ms. MicroRaft grants a pre-vote for the very term in which it is a candidate itself, so messages that

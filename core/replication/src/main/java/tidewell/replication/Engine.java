@@ -112,7 +112,7 @@ final class Engine implements RaftNodeExecutor, Transport {
                 .build();
         state = node.state();
         elections = new Elections(node, parts, outcome, damaged);
-        followers = new Followers(node, parts.time, post);
+        followers = new Followers(node, parts.time, parts.roundTrip, post);
         watchdog = new Watchdog(node, elections, followers, parts, random);
     }
 

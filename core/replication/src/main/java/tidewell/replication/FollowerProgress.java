@@ -2,6 +2,7 @@ package tidewell.replication;
 
 import io.microraft.impl.state.FollowerState;
 import tidewell.replication.format.Envelope;
+import tidewell.replication.format.LogItem;
 
 /** What has passed between a leader and one follower in one term. MicroRaft keeps one request open at a time. */
 final class FollowerProgress {
@@ -21,6 +22,8 @@ final class FollowerProgress {
     private final RaftTime time;
     private long flow;
     private long reachIndex;
+    private long aheadIndex;
+    private boolean inStep;
     private long largeSentMillis = NEVER;
     private long allowanceMillis = LEAST_ALLOWANCE_MILLIS;
     private long toldCommitIndex;
@@ -41,9 +44,35 @@ final class FollowerProgress {
 
     void opened(Envelope request) {
         flow = request.getFlow();
+        inStep = !request.hasSnapshot();
         reachIndex = request.getLogIndex() + request.getEntriesCount();
         largeSentMillis = request.getSerializedSize() >= LARGE_BYTES ? time.runMillis() : NEVER;
         toldCommitIndex = 0;
+    }
+
+    /** Entries may follow the open request without waiting, unless the follower has refused something since. */
+    boolean maySendAhead() {
+        return open() && inStep;
+    }
+
+    void wentAhead(long index) {
+        aheadIndex = index;
+        reachIndex = index;
+    }
+
+    /** If those entries were lost, the follower refuses this, and the next request has them all. */
+    Envelope withoutWhatWentAhead(Envelope request) {
+        int sent = Math.clamp(aheadIndex - request.getLogIndex(), 0, request.getEntriesCount());
+        if (sent == 0) {
+            return request;
+        }
+        LogItem last = request.getEntries(sent - 1);
+        return request.toBuilder()
+                .setLogTerm(last.getTerm())
+                .setLogIndex(last.getIndex())
+                .clearEntries()
+                .addAllEntries(request.getEntriesList().subList(sent, request.getEntriesCount()))
+                .build();
     }
 
     void sent(Envelope request) {
@@ -56,6 +85,10 @@ final class FollowerProgress {
     }
 
     void answered(Envelope reply) {
+        if (reply.hasMismatchAtNextIndex()) {
+            aheadIndex = 0;
+            inStep = false;
+        }
         unansweredSinceMillis = NEVER;
         if (largeSentMillis != NEVER && reply.getFlow() == flow) {
             if (time.runMillis() - largeSentMillis < allowanceMillis / 4) {

@@ -22,13 +22,23 @@ final class Followers {
     /** The log is no longer kept for a follower that has been silent for this long. */
     private static final long GONE_MILLIS = 3_000;
 
+    /** On quicker links it is cheaper to wait for the answer, and send all that has come since in one request. */
+    private static final long SEND_AHEAD_FROM_MILLIS = 10;
+
+    /** Of all that is unanswered. A follower that is further behind is limited by its wire or disk, not by the delay. */
+    private static final int MAX_AHEAD_ENTRIES = 64;
+
+    private static final long MAX_AHEAD_BYTES = 2 << 20;
+
     private final RaftNodeImpl node;
     private final RaftState state;
     private final RaftTime time;
+    private final RoundTrip roundTrip;
     private final Post post;
     private final Map<RaftEndpoint, FollowerProgress> progressByPeer = new HashMap<>();
 
-    Followers(RaftNodeImpl node, RaftTime time, Post post) {
+    Followers(RaftNodeImpl node, RaftTime time, RoundTrip roundTrip, Post post) {
+        this.roundTrip = roundTrip;
         this.node = node;
         this.state = node.state();
         this.time = time;
@@ -42,8 +52,9 @@ final class Followers {
     void send(RaftEndpoint peer, Envelope request) {
         FollowerProgress progress = progressOf(peer);
         if (progress != null && request.getFlow() != 0) {
-            progress.opened(request);
-            send(peer, progress, request);
+            Envelope rest = progress.withoutWhatWentAhead(request);
+            progress.opened(rest);
+            send(peer, progress, rest);
         }
     }
 
@@ -61,6 +72,7 @@ final class Followers {
             if (progress.heartbeatDue(tickNumber) && !progress.open()) {
                 node.sendAppendEntriesRequest(peer);
             }
+            sendAhead(peer, progress);
             long committedIndex = Math.min(state.commitIndex(), progress.reachIndex());
             if (progress.heartbeatDue(tickNumber)) {
                 // With no request open, it names the leader's last entry, so that a follower which has lost it says so.
@@ -75,6 +87,30 @@ final class Followers {
                         emptyAppend(committedIndex).setWantsNoReply(true).build());
             }
         }
+    }
+
+    /** Without this, an entry that comes while a request is open would take up to two round trips to commit. */
+    private void sendAhead(RaftEndpoint peer, FollowerProgress progress) {
+        var log = state.log();
+        long lastIndex = log.lastLogOrSnapshotIndex();
+        long heldIndex = progress.follower.matchIndex();
+        long sentIndex = progress.reachIndex();
+        if (!progress.maySendAhead()
+                || sentIndex >= lastIndex
+                || sentIndex < heldIndex
+                || roundTrip.millis() < SEND_AHEAD_FROM_MILLIS
+                || lastIndex - heldIndex > MAX_AHEAD_ENTRIES
+                || !log.containsLogEntry(heldIndex)
+                || log.getLogEntriesBetween(heldIndex + 1, lastIndex).stream()
+                                .mapToLong(Codec::bytes)
+                                .sum()
+                        > MAX_AHEAD_BYTES) {
+            return;
+        }
+        Envelope.Builder request = emptyAppend(sentIndex);
+        log.getLogEntriesBetween(sentIndex + 1, lastIndex).forEach(entry -> request.addEntries(Codec.item(entry)));
+        progress.wentAhead(lastIndex);
+        send(peer, progress, request.build());
     }
 
     /** Notes a reply, and gives what to hand to MicroRaft for it. */

@@ -10,13 +10,14 @@ import tidewell.verification.world.Cluster;
 import tidewell.verification.world.NodeFaults;
 import tidewell.verification.world.Run;
 import tidewell.verification.world.Timeline;
+import tidewell.verification.world.Weather;
 
 /** The log alone, under faults that come far thicker than a pool could work through. */
 public final class LogWorld {
     private static final long FAULTS_MILLIS = 20_000;
     private static final long RECOVERY_MILLIS = 30_000;
 
-    private static final long SETTLING_MILLIS = 2_000;
+    private static final long SETTLING_MILLIS = 5_000;
     private static final long REST_MILLIS = 17_000;
 
     private LogWorld() {}
@@ -53,6 +54,9 @@ public final class LogWorld {
                         .filter(leader ->
                                 leader.log.voters().size() < cluster.wanted().size())
                         .ifPresent(_ -> counts.merge("looks with a voter removed", 1L, Long::sum)));
+        if (timeline.chance(0.25)) {
+            cluster.weather(Weather.slow(timeline.spread(10, 300)));
+        }
         var faults = new NodeFaults(cluster);
         // An even number of voters keeps its dead.
         boolean oneStaysDead = timeline.chance(0.3) && cluster.wanted().size() % 2 == 1;
@@ -75,6 +79,8 @@ public final class LogWorld {
             counts.put("runs with one dead throughout", 1L);
             cluster.wanted().forEach(cluster::start);
         }
+        // On slow links the followers are never level with a leader that keeps writing.
+        cluster.weather(Weather.LAN);
         boolean recovered = timeline.runUntil(
                 () -> cluster.chronicle.sequence().size() > before && cluster.settled(), RECOVERY_MILLIS);
         timeline.require(recovered, Check.RECOVERS, "%s", statuses(cluster));

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.verification.world.Cluster.Packet;
+import tidewell.verification.world.Weather;
 
 /** Every message wakes threads on two nodes, so their number is much of a small pool's cost. */
 class TrafficTest {
@@ -56,6 +59,29 @@ class TrafficTest {
 
         assertThat(stage.committed()).isEqualTo(100);
         assertThat(packets).hasSize(FOLLOWERS * 3 * 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 200, 800})
+    void onSlowLinksEveryEntryCommitsInOneRoundTripAndTravelsOnce(int roundTripMillis) {
+        stage.cluster.weather(Weather.slow(roundTripMillis));
+        stage.time.run(3_000);
+        packets.clear();
+        var proposedMillis = new ArrayList<Long>();
+        for (int entry = 0; entry < 50; entry++) {
+            stage.cluster.replica(0).tenant.write();
+            proposedMillis.add(stage.time.nowMillis());
+            stage.time.run(roundTripMillis / 7 + 1);
+            long dueMillis = stage.time.nowMillis() - roundTripMillis - 10;
+            assertThat((long) stage.committed())
+                    .isGreaterThanOrEqualTo(
+                            proposedMillis.stream().filter(at -> at < dueMillis).count());
+        }
+
+        assertThat(packets.stream()
+                        .mapToInt(packet -> Stage.open(packet).getEntriesCount())
+                        .sum())
+                .isEqualTo(FOLLOWERS * 50);
     }
 
     @Test
