@@ -13,14 +13,14 @@ a battery's fall to zero after a hold runs out is in no record. That was one cau
 3. **Slow crossings.** Energy is signed by each epoch's sum, but an epoch's records outlast it. Near zero that sum can have the
    wrong sign. A pool with 47 kWh up and 4,799 down was 3.9% low upward, and still 2.9% with the first two estimated.
 
-## Options
+## The first answer: estimates in columns of their own
 
 | option | why not, or why |
 | --- | --- |
 | Keep the record open until the battery is at rest | A record is the mean while its command was in force, and outside scorers rely on that. |
 | Command zero instead of letting holds run out | A silent unit's hold runs out whatever is sent. |
 | Meter the gap, and each direction, in new fields of the record | The only way to a *measured* figure. It changes every maker's agent, the journal, the leaf hash and the proofs, and a unit's two directions are still not the pool's. Not built. |
-| **Estimate from the record, in columns of their own** | Works on every agent and on all that is already sealed. The metered columns stay what DuckDB sums from an export. |
+| Estimate from the record, in columns of their own (0.3.0) | Works on every agent and on all that is already sealed. The metered columns stay what DuckDB sums from an export. |
 
 The fall uses the gain and lag that the row coding already learns from a unit's own records. A reversal is taken as a straight
 ramp between the neighbouring epochs' levels, placed so that it gives the metered mean. Its width is the one fitted constant: of
@@ -29,7 +29,7 @@ ramp between the neighbouring epochs' levels, placed so that it gives the metere
 Adding the crossings first counted reversals twice (+2.3% and +3.2% on the sharp signal), because later revisions of an epoch
 already show part of one. That part is now taken off.
 
-## Results
+### Its results
 
 Error against true energy, up and down. The virtual runs are 300 units for 900 s. They and the backlog run were used to shape
 the estimate. The last drill was not: it has a sharp signal, a silent maker, a flapping maker and a paused coordinator.
@@ -49,3 +49,49 @@ Single pools still miss. In the backlog run 21 of the 22 pool directions over 1 
 above, at -1.65%. In the sharp drill 21 of 24 are, where none is by its metered energy, and the worst is -1.38% of 81 kWh.
 The lag model has one shape and sees one segment, which probably explains the slow fleet's miss. In undisturbed pools the
 estimate overshoots by about 0.06%. The open record that a trip loses is not estimated, and an owner's statement has only the falls.
+
+## The second answer: rebuild each unit's power
+
+The column that is paid was still the metered one, 2.6% low on sharp targets. And the three patches assumed that a record is about one epoch long. On real
+batteries a record spans up to five, each unit at its own phase, and signing by the epoch's sum put one pool's upward energy 9.4% low.
+
+All three causes are one: a record gives the energy between two instants, and not its shape. So `UnitPower` draws the shape from the unit's commands and a fitted
+response, and adds to each record's span whatever makes it equal the metered energy. A wrong model then moves energy by a second or two, and makes none, but for the fall after a hold.
+The other candidate was to log the coordinator's own view of pool power. That rests on late meters, and says nothing of a sealed record.
+
+| step, on 500 units in two pools for 300 s | worst of 36 pool directions | all links down half of the time, 200 units |
+| --- | --- | --- |
+| metered | -11.2% | -10% |
+| a lag and a gain for each unit, from its first 40 records | +1.70% | |
+| the same from 200 changes, with six parts to a step | +0.86% | -1.6% |
+| a longer tail in the response | worse on real hardware, up to +3.2% | -1.3% |
+| **a ramp limit as a third parameter** | -0.91% | -0.6% |
+
+The falls came out a sixth too small, and the guess was a tail that was too short. It was the ramp limit: slow units move 17 to 40% of their rating a second, so a
+fall from full power lags far more than the small steps that the fit saw. A coarser grid (48 models for 70) cost 0.2 points there.
+
+The first version paid a fall to a unit that delivered nothing, since a gain of zero looked like no evidence. That has a test.
+
+Errors, up and down. Seed 1 shaped the model. Seeds 2 and 3 were looked at, and changed nothing.
+
+| run | metered | paid |
+| --- | --- | --- |
+| virtual, 3 seeds of 2 pools: smooth and sharp | to -4.5% | within 0.07% |
+| the same, reports every 5 s with a 4 s period | to -4.6% | within 0.19% |
+| the same, real hardware | to -4.9% | 23 of 24 within 0.36%. The other is +0.71% of 1.7 kWh, from 46 units whose meters are up to 1.5% off |
+| the same, 120 silences an hour and 60% slow units | to -7.3% | within 0.37% |
+| the same, all links down half of the time | to -11.5% | 10 of 12 within 0.5%, worst -0.91% |
+| that with only slow units | -27%, -31% | -3.1%, -3.5% |
+| real nodes, 6,000 real units in 4 pools, sharp, 150 s (`117b9af`) | -1.3 to -9.4% | within 0.22% |
+| real nodes, 900 units in 3 shards, sharp, 80 s | -2.4%, -1.5% | -0.05%, -0.02% |
+
+```sh
+./tidewell test -DskipTests
+java -cp "cli/target/test-classes:cli/target/classes:rig/testkit/target/classes:$(cat cli/target/classpath)" \
+    tidewell.cli.archive.EnergyFigures runs "units: 500, pools: 2, duration_s: 300, seed: 2, hardware: real, shape: sharp"
+```
+
+A fit costs about a millisecond of CPU for each unit, so it is made once for a statement, on the decoders' threads, and from fewer changes in a large log.
+The record that a trip loses is still not paid: nobody metered it, and nobody knows when it ended.
+
+The estimate went into `delivered_*` and not into new columns, because that is the one that programs pay. `estimated_*` stays, at 0, so that those which added it do not count twice.
