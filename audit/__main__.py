@@ -21,14 +21,21 @@ def parse() -> argparse.Namespace:
     modes = parser.add_subparsers(dest="mode", required=True)
     local = modes.add_parser("local", help="start a cluster on this machine, and put load and faults on it")
     staged = modes.add_parser("staged", help="the same, with faults aimed at targets, and the runbook's cases")
+    answers = modes.add_parser("answers", help="the same, with what could draw a wrong notice, status or statement")
+    rejoin = modes.add_parser("rejoin", help="the same, with quick failovers, and dead nodes that come back")
+    upgrade = modes.add_parser("upgrade", help="start an earlier release, and upgrade it in turn under load")
+    upgrade.add_argument("--earlier", type=Path, required=True, help="the launcher in a checkout of that release")
+    here = [local, staged, answers, rejoin, upgrade]
     remote = modes.add_parser("remote", help="use a running cluster, whose faults are yours to cause")
     again = modes.add_parser("judge", help="judge a saved history again")
-    for mode in local, staged, remote:
+    for mode in *here, remote:
         mode.add_argument("--tidewell", type=Path, default=Path("tidewell"), help="the launcher")
         mode.add_argument("--seed", type=int, required=True)
         mode.add_argument("--duration-s", type=int, default=150, help="how long targets are sent")
-    for mode in local, staged:
+        mode.add_argument("--shards", type=int, default=0, help="how many shards each of the audit's pools has")
+    for mode in here:
         mode.add_argument("--replicas", type=int, choices=[3, 4, 5], default=3)
+        mode.add_argument("--split", type=int, default=0, help="split the running pools into this many shards")
         mode.add_argument("--load-units", type=int, default=1500, help="simulated units in other pools")
     remote.add_argument("--nodes", required=True, help="HTTP addresses, as HOST:PORT,...")
     remote.add_argument("--iec104", default="", help="IEC 104 addresses, in the same form")
@@ -36,7 +43,7 @@ def parse() -> argparse.Namespace:
     remote.add_argument("--pki", type=Path, required=True, help="the folder of `tidewell pki init`, with its authority")
     for mode in remote, again:
         mode.add_argument("--faults", type=Path, help="a table of do,node,start_us,end_us, read at the end")
-    for mode in local, staged, remote, again:
+    for mode in *here, remote, again:
         mode.add_argument("--out", type=Path, required=True, help="the folder for the history and logs")
     return parser.parse_args()
 
@@ -47,11 +54,10 @@ def record(options: argparse.Namespace) -> History:
         raise RuntimeError(f"{options.out} is not empty: give a new folder")
     tidewell = Launcher(options.tidewell, options.out.resolve())
     if options.mode != "remote":
-        history = audit_here(tidewell, options.seed, options.replicas, options.load_units, options.duration_s,
-                             options.mode == "staged")
+        history = audit_here(tidewell, options)
     else:
         stations = options.iec104.split(",") if options.iec104 else []
-        run = Run(tidewell, options.pki, options.nodes.split(","), stations, options.seed)
+        run = Run(tidewell, options.pki, options.nodes.split(","), stations, options.seed, options.shards)
         run.prepare()
         run.dispatch(options.duration_s, lambda: options.until and await_true(options.until.exists, MAX_WAIT_S))
         history = run.collect()

@@ -12,6 +12,9 @@ SAMPLE_S = 0.1
 SLOW_SYNC_S = 1.5
 # In place of an HTTP status.
 NOT_SENT, NO_ANSWER = -1, -2
+OWNER_PREFIX = "owner-"
+# What one record says after a blip of the unit's counter.
+BLIP_W = 200_000_000
 _ORIGIN_S = time.time() - time.monotonic()
 
 
@@ -25,7 +28,8 @@ def fields(text: str) -> dict[str, str]:
 
 
 def owner_of(unit: str) -> str:
-    return f"owner-{unit[-1]}"
+    """As it was enrolled."""
+    return f"{OWNER_PREFIX}{unit[-1]}"
 
 
 class Pool(NamedTuple):
@@ -78,6 +82,8 @@ class Notice(NamedTuple):
     kind: str
     raised: float
     received: float
+    seq: int | None
+    kw: float
 
 
 class LoggedNotice(NamedTuple):
@@ -101,6 +107,8 @@ class Command(NamedTuple):
     expires: float
     outcome: str
     sender: str
+    shard: int
+    shard_token: int
 
 
 class Delivery(NamedTuple):
@@ -157,6 +165,14 @@ class Departure(NamedTuple):
     confirmed: float
 
 
+class Handover(NamedTuple):
+    """A unit got a new owner at some moment from earliest to latest."""
+    unit: str
+    owner: str
+    earliest: float
+    latest: float
+
+
 class Setpoint(NamedTuple):
     """One sent by IEC 104. Each has a value of its own, and the valid ones rise."""
     kw: float
@@ -196,7 +212,7 @@ class Probe(NamedTuple):
 
 
 class Revision(NamedTuple):
-    """A row of the cluster's revisions.csv."""
+    """A row of the cluster's revisions.csv. The shard is -1 in the pool's own."""
     pool: str
     epoch: int
     revision: int
@@ -207,6 +223,7 @@ class Revision(NamedTuple):
     short_kw: float
     node: int
     proposed: float
+    shard: int
 
 
 class Row(NamedTuple):
@@ -222,6 +239,7 @@ class Row(NamedTuple):
     in_force_ms: int | None
     outcome: str
     proposed: float
+    owner: str
 
 
 @dataclass
@@ -232,6 +250,7 @@ class History:
     held: list[Held] = field(default_factory=list)
     silences: list[Silence] = field(default_factory=list)
     notices: list[Notice] = field(default_factory=list)
+    verdicts: list[Notice] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
     receipts: list[Receipt] = field(default_factory=list)
@@ -240,10 +259,12 @@ class History:
     readings: list[Reading] = field(default_factory=list)
     suspensions: list[Suspension] = field(default_factory=list)
     departures: list[Departure] = field(default_factory=list)
+    handovers: list[Handover] = field(default_factory=list)
     setpoints: list[Setpoint] = field(default_factory=list)
     confirmations: list[Confirmation] = field(default_factory=list)
     probes: list[Probe] = field(default_factory=list)
     revisions: list[Revision] = field(default_factory=list)
+    shard_revisions: list[Revision] = field(default_factory=list)
     rows: list[Row] = field(default_factory=list)
     logged_notices: list[LoggedNotice] = field(default_factory=list)
     station_revisions: list[Revision] = field(default_factory=list)

@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .client import limits, master, mistakes, rights
+from .client import limits, master, mistakes, privacy, rights
 from .client.desk import Desk
 from .client.fleet import MAKERS, Fleet, units_table
 from .client.operators import Operators
@@ -20,6 +20,8 @@ from .launcher import Launcher
 from .threads import spawn, together
 
 PATIENCE_S = 90
+# The longest stall of a unit's link, so that the pools wind down with no fault left.
+CALM_S = 15
 PROOFS = 6
 MAX_FETCHES = 5
 
@@ -29,8 +31,9 @@ def say(text: str) -> None:
 
 
 class Run:
-    def __init__(self, tidewell: Launcher, pki: Path, addresses: list[str], stations: list[str], seed: int) -> None:
-        self.tidewell, self.pki, self.stations = tidewell, pki, stations
+    def __init__(self, tidewell: Launcher, pki: Path, addresses: list[str], stations: list[str], seed: int,
+                 shards: int = 0) -> None:
+        self.tidewell, self.pki, self.stations, self.shards = tidewell, pki, stations, shards
         self.history = History()
         self.fleet = Fleet(seed, self.history)
         self.station_pool = f"audit{seed}-iec104"
@@ -48,8 +51,8 @@ class Run:
             raise RuntimeError("no node lists the cluster: are the addresses and the PKI folder right?")
         if any(pool["pool"] in self.fleet.pools for pool in self.nodes.listing("pools")):
             raise RuntimeError("this cluster was audited with that seed already: give another")
-        self.nodes.post("/v1/pools", f"pool,sold_kw\n{self.station_pool},{master.SOLD_KW}\n" + "".join(
-            f"{name},{self.fleet.pool(name, 0).sold_kw}\n" for name in self.fleet.pools))
+        self.nodes.post("/v1/pools", self.pools_table([self.fleet.pool(name, 0) for name in self.fleet.pools]))
+        self.nodes.post("/v1/pools", f"pool,sold_kw\n{self.station_pool},{master.SOLD_KW}\n")
         listed = self._await_pools()
         self.history.pools = [self.fleet.pool(name, listed[name]["replicas"]) for name in self.fleet.pools]
         self.master = master.Master(self.stations, identity(self.pki / f"operator-{self.station_pool}"),
@@ -60,6 +63,10 @@ class Run:
         if not await_true(lambda: all(unit.slot is not None for unit in self.desk.early) and self.nodes.all_ready(),
                           PATIENCE_S):
             raise RuntimeError("the units were not admitted, or a node did not become ready")
+
+    def pools_table(self, pools: list[Pool]) -> str:
+        heading, cell = (",shards", f",{self.shards}") if self.shards else ("", "")
+        return f"pool,sold_kw{heading}\n" + "".join(f"{pool.name},{pool.sold_kw}{cell}\n" for pool in pools)
 
     @contextmanager
     def targets(self, pools: list[Pool], *chores: Callable[[threading.Event], None]) -> Iterator[None]:
@@ -81,6 +88,7 @@ class Run:
             self.fleet.troubled = True
             together(*(partial(work, duration_s) for work in [time.sleep, self.desk.work, self.fleet.lag]), *beside)
             self.fleet.troubled = False
+            time.sleep(CALM_S)
 
     def collect(self) -> History:
         """Gives the history up to the fetching of the record. Only probes are added to it later."""
@@ -94,6 +102,7 @@ class Run:
         self.desk.compare_slots()
         self.records.compare_nodes()
         self.records.verify_copies()
+        privacy.search(self.records, self.pki / f"operator-{self.operator_names[0]}", seen.rows[-1])
         seen.probes = self.history.probes
         return seen
 
@@ -155,11 +164,13 @@ class Run:
 
     def _try_refusals(self) -> None:
         unit = self.fleet.units[0]
-        rival = next(each for each in self.desk.serving() if each.pool == unit.pool and each.maker != unit.maker)
+        buckets = next(each for each in self.fleet.gateways if unit in each.units.values()).layouts[unit.pool][1]
+        rival = next(each for each in self.desk.serving()
+                     if each.pool == unit.pool and each.maker != unit.maker and (each.slot or 0) % len(buckets) == 0)
         operator = f"operator-{self.operator_names[0]}"
         rights.try_http(self.pki, self.nodes, unit.pool, unit, operator, self.history)
         holder = next(node for node in self.nodes.listing("nodes") if unit.pool in node["pools"])
-        http, mqtt = (f"{holder['host']}:{holder[port]}" for port in ["http_port", "mqtt_port"])
+        http, mqtt = f"{holder['host']}:{holder['http_port']}", buckets[0][0]
         rights.try_mqtt(self.pki, mqtt, unit, rival, operator, self.history)
         mistakes.try_http(self.operators.first, self.nodes.admin, http, unit.pool, self.history)
         limits.try_http(self.operators.first, self.nodes.admin, http, unit.pool, self.history)

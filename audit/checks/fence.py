@@ -14,9 +14,11 @@ MOVE_S = 14
 
 
 def _fenced_at(history: History, moment: Callable[[Command], float]) -> Iterator[tuple[Command, float]]:
-    """Each command that has a successor, with the first moment of any higher token in its pool."""
-    for commands in grouped(history.commands, lambda each: each.pool).values():
-        by_token = grouped(commands, lambda each: each.token)
+    """Each command that has a successor, with the first moment of any higher token in its pool, or in its shard."""
+    pools = grouped(history.commands, lambda each: each.pool).values()
+    shards = grouped((each for each in history.commands if each.shard >= 0), lambda each: (each.pool, each.shard))
+    for by_token in [*(grouped(commands, lambda each: each.token) for commands in pools),
+                     *(grouped(commands, lambda each: each.shard_token) for commands in shards.values())]:
         fenced = math.inf
         for token in sorted(by_token, reverse=True):
             if fenced < math.inf:

@@ -2,7 +2,7 @@
 from bisect import bisect_left, bisect_right
 from itertools import pairwise
 
-from ..history import Attempt, History, Notice, Span
+from ..history import Attempt, History, Notice, Revision, Span
 from .cases import KILLS, Cases, accepted, grouped, own_stall, same_kw, stopped
 
 DEADLINE_S = 4
@@ -23,10 +23,14 @@ def targets(history: History) -> list[Attempt]:
     return [min(attempts, key=lambda each: each.answered) for attempts in by_epoch.values()]
 
 
+def powers_kw(history: History, pool: str, start: float, end: float) -> list[float]:
+    first = bisect_left(history.samples, start, key=lambda each: each.at)
+    last = bisect_right(history.samples, end, key=lambda each: each.at)
+    return [each.true_kw for each in history.samples[first:last] if each.pool == pool]
+
+
 def reached(history: History, target: Attempt) -> bool:
-    first = bisect_left(history.samples, target.due, key=lambda each: each.at)
-    last = bisect_right(history.samples, target.due + DEADLINE_S, key=lambda each: each.at)
-    powers = [each.true_kw for each in history.samples[first:last] if each.pool == target.pool]
+    powers = powers_kw(history, target.pool, target.due, target.due + DEADLINE_S)
     band = band_kw(history, target.pool, target.target_kw)
     return bool(powers) and min(powers) <= target.target_kw + band and max(powers) >= target.target_kw - band
 
@@ -49,8 +53,15 @@ def can_be_warned(history: History, target: Attempt) -> bool:
 
 
 def allocated_short(history: History) -> list[Attempt]:
-    short = {(each.pool, each.epoch) for each in history.revisions if each.revision == 0
-             and abs(each.allocated_kw - each.target_kw) > band_kw(history, each.pool, each.target_kw)}
+    """In a pool that had shards throughout, their first allocations must sum to the target too."""
+    def outside(first: Revision, allocated_kw: float) -> bool:
+        return abs(allocated_kw - first.target_kw) > band_kw(history, first.pool, first.target_kw)
+
+    whole = {each.pool for each in history.commands if each.shard < 0}
+    shares = grouped((each for each in history.shard_revisions if each.revision == 0), lambda each: each[:2])
+    short = {(each.pool, each.epoch) for each in history.revisions if each.revision == 0 and (
+        outside(each, each.allocated_kw)
+        or each.pool not in whole and outside(each, sum(share.allocated_kw for share in shares.get(each[:2], []))))}
     return [target for target in targets(history) if (target.pool, target.epoch) in short]
 
 

@@ -3,8 +3,8 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, NamedTuple
 
-from ..history import History
-from . import fence, notices, proofs, settlement, statements, targets
+from ..history import History, Revision
+from . import fence, notices, power, proofs, settlement, statements, targets, verdicts
 from .cases import Cases, Check
 
 Doctor = Callable[[History], History]
@@ -61,6 +61,12 @@ def _one_watt_more(history: History) -> History:
     return replace(history, deliveries=[each._replace(delivered_w=each.delivered_w + 1) for each in history.deliveries])
 
 
+def _an_hour_later(history: History) -> History:
+    def moved(revisions: list[Revision]) -> list[Revision]:
+        return [each._replace(proposed=each.proposed + 3600) for each in revisions]
+    return replace(history, revisions=moved(history.revisions), shard_revisions=moved(history.shard_revisions))
+
+
 FAR_FUTURE = 1e12
 
 PROMISES = [
@@ -91,6 +97,11 @@ PROMISES = [
             notices.excused_are_told_late, _emptied("notices")),
     Promise("3e", "A target that waited in a paused node's socket is met, told in time, or takes no effect",
             notices.held_targets_are_told_or_dropped, _changed("notices", received=FAR_FUTURE)),
+    Promise("3f", "Every target has a verdict within 4 s, which names its seq",
+            verdicts.every_target_has_one, _emptied("verdicts")),
+    Promise("3g", "No met or restored is false", verdicts.good_news_is_true, _changed("samples", true_kw=1e6)),
+    Promise("3h", "Power that stays off its target for 4 s is told within 4 s, however old the target is",
+            power.lapses_are_told, _changed("notices", received=FAR_FUTURE)),
     Promise("4a", "Every command is in the record once", settlement.commands_are_recorded, _without("rows")),
     Promise("4b", "Every delivery is in the record once, with its values",
             settlement.deliveries_are_recorded, _changed("rows", in_force_ms=1)),
@@ -101,6 +112,10 @@ PROMISES = [
             settlement.receipts_are_for_records, _changed("receipts", received=0)),
     Promise("4f", "A notice is in the record, unless its node was cut off or stopped",
             notices.notices_are_recorded, _emptied("logged_notices")),
+    Promise("owners", "A command is booked to the owner of its time",
+            settlement.owners_are_those_of_the_time, _changed("rows", owner="another")),
+    Promise("times", "The record's times are true, whatever one node's clock says",
+            settlement.times_are_true, _an_hour_later),
     Promise("5a", "A minority accepts nothing and sends nothing",
             targets.minority_accepts_nothing, _changed("attempts", answer="accepted")),
     Promise("5b", "No command leaves a node over 1 s after it lost its majority",
@@ -124,6 +139,8 @@ PROMISES = [
             targets.setpoints_keep_their_order, _changed("setpoints", valid=False)),
     Promise("figures", "The newest statements equal the sums of the units' own records",
             statements.statements_match, _one_watt_more),
+    Promise("paid", "A pool is paid no more than it truly delivered, and little less",
+            statements.paid_energy_is_true, _changed("figures", value=1e6)),
     Promise("signed", "An owner's proof is signed by the pool's key",
             proofs.proofs_are_signed, _forged("segments ", "segments 1")),
     Promise("hashes", "Its hashes lead to the checkpoint", proofs.proofs_lead_to_the_checkpoint,
@@ -136,6 +153,8 @@ PROMISES = [
             notices.streams_have_a_heartbeat, _heartbeats_skip),
     Promise("silence", "A pool whose operator falls silent says so, and goes to zero",
             notices.silence_ends_at_zero, _changed("samples", true_kw=100)),
+    Promise("stray", "On the way there, power strays by under 1% of what was sold",
+            power.winding_down_does_not_stray, _changed("samples", true_kw=1e6)),
     Promise("stream", "An operator hears only of its own pools",
             notices.only_own_pools_are_streamed, _changed("notices", pool="another")),
     _probed("rights", "Each role can do what it may, and no more"),
@@ -152,5 +171,15 @@ PROMISES = [
     _probed("full", "A full disk is reported, and is mended without a restart"),
     _probed("vouch", "A restarted node waits for a dead one, until a person vouches"),
     _probed("replace", "One command replaces a dead node"),
+    _probed("standing", "A standing target's shortfall is told with its size, again and again, and so is its end"),
+    _probed("slow-links", "Targets are accepted at round trips of up to 0.8 s"),
+    _probed("seq", "Accepted does not mislead, and an operator can start again"),
+    _probed("clock", "A wall clock that disagrees is an alarm"),
+    _probed("impossible", "A record that cannot be true is listed"),
+    _probed("privacy", "The grid operator can read no owner's name"),
+    _probed("status", "Condition, cover and the list of troubles are true"),
+    _probed("awards", "An award is listed, shown, and kept to where that is set"),
+    _probed("rejoin", "Dispatch outlives a dead member, and takes it back with any disk"),
+    _probed("upgrade", "What the earlier release stored opens whole, and its programs and commands work"),
     _probed("recovery", "Every node comes back, and every record gets its receipt"),
 ]

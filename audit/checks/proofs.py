@@ -35,7 +35,8 @@ def proofs_hold_the_records(history: History) -> Cases:
                for each in history.deliveries if each[:2] == proof[:2]}
         owners = {leaf["owner"] for leaf in json.loads(proof.document)["leaves"]}
         differences = own ^ _proved_records(proof)
-        yield not differences and owners == {owner_of(proof.unit)}, (proof[:2], owners, differences)
+        rightful = {owner_of(proof.unit), *(each.owner for each in history.handovers if each.unit == proof.unit)}
+        yield not differences and bool(owners) and owners <= rightful, (proof[:2], owners, differences)
 
 
 def _proved_records(proof: Proof) -> set[tuple[int, int, int, int]]:

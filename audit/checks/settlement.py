@@ -1,6 +1,9 @@
 """Promises about the settlement record."""
-from ..history import History
+from ..history import History, owner_of
 from .cases import Cases, address, grouped
+
+# The docs give no bound. A wrong clock in the audit is an hour off.
+STAMP_S = 1
 
 
 def commands_are_recorded(history: History) -> Cases:
@@ -30,6 +33,27 @@ def outcomes_are_true(history: History) -> Cases:
     for row in history.rows:
         yield ((row.outcome == "applied") == (row.delivered_w is not None)
                and not (row.outcome == "refused" and address(row) in applied)), row
+
+
+def owners_are_those_of_the_time(history: History) -> Cases:
+    handovers = {each.unit: each for each in history.handovers}
+    for row in history.rows:
+        handover, owners = handovers.get(row.unit), {owner_of(row.unit)}
+        if handover and row.proposed > handover.earliest - STAMP_S:
+            owners = {handover.owner} | (owners if row.proposed < handover.latest + STAMP_S else set())
+        yield row.owner in owners, (row, handover)
+
+
+def times_are_true(history: History) -> Cases:
+    """A revision was proposed after its target was first sent, and before any of its commands arrived."""
+    sent = {key: min(each.sent for each in attempts)
+            for key, attempts in grouped(history.attempts, lambda each: (each.pool, each.seq)).items()}
+    arrived = {key: min(each.arrived for each in commands) for key, commands in grouped(
+        history.commands, lambda each: (each.pool, each.shard, each.epoch, each.revision)).items()}
+    for each in history.revisions + history.shard_revisions:
+        if latest := arrived.get((each.pool, each.shard, each.epoch, each.revision)):
+            earliest = sent.get((each.pool, each.seq), latest)
+            yield earliest - STAMP_S <= each.proposed <= latest + STAMP_S, (each, "sent", earliest, "arrived", latest)
 
 
 def receipts_are_for_records(history: History) -> Cases:

@@ -1,14 +1,17 @@
 """The statements, worked out again from what the audit's own units recorded."""
 from collections import defaultdict
+from itertools import pairwise
 
-from ..history import History, owner_of
+from ..history import BLIP_W, History
 from .cases import Cases, address
 
 QUARTER_S, DAY_S = 900, 86_400
 WATT_MS_IN_KWH = 3.6e9
 # Figures are printed with six decimals.
 ROUNDING = 1e-6
-POOL_COLUMNS = ["delivered_up_kwh", "delivered_down_kwh", "commands", "without_record"]
+# Less is paid where a unit that trips loses its open record.
+PAID_SHARES = 0.9, 1.005
+POOL_COLUMNS = ["metered_up_kwh", "metered_down_kwh", "commands", "without_record"]
 OWNER_COLUMNS = [*POOL_COLUMNS, "requested_up_kwh", "requested_down_kwh", "requested_s"]
 
 
@@ -23,18 +26,30 @@ def own_sums(history: History) -> dict[tuple[str, str, float, str], float]:
     setpoints_w = {address(each): each.setpoint_w for each in history.commands}
     for row in history.rows:
         quarter, delivery = row.proposed // QUARTER_S * QUARTER_S, deliveries.get(address(row))
-        owners = (row.pool, owner_of(row.unit), quarter)
+        owners = (row.pool, row.owner, quarter)
         for whose in owners, (row.pool, "", quarter):
             sums[*whose, "commands"] += 1
             sums[*whose, "without_record"] += delivery is None
-        if delivery:
+        if delivery and delivery.delivered_w != BLIP_W:
             sums[*owners, "requested_s"] += delivery.in_force_ms / 1000
             add_energy(owners, "requested", setpoints_w[address(row)] * delivery.in_force_ms)
-            add_energy(owners, "delivered", delivery.delivered_w * delivery.in_force_ms)
+            add_energy(owners, "metered", delivery.delivered_w * delivery.in_force_ms)
             epoch_sums[row.pool, quarter, row.epoch] += delivery.delivered_w * delivery.in_force_ms
     for (pool, quarter, _), watt_ms in epoch_sums.items():
-        add_energy((pool, "", quarter), "delivered", watt_ms)
+        add_energy((pool, "", quarter), "metered", watt_ms)
     return sums
+
+
+def paid_energy_is_true(history: History) -> Cases:
+    for pool in history.pools:
+        samples = [each for each in history.samples if each.pool == pool.name]
+        for way, sign in ("up", 1), ("down", -1):
+            true_kwh = sum(max(0, sign * (earlier.true_kw + later.true_kw) / 2) * (later.at - earlier.at)
+                           for earlier, later in pairwise(samples)) / 3600
+            paid_kwh = sum(each.value for each in history.figures
+                           if (each.pool, each.owner, each.column) == (pool.name, "", f"delivered_{way}_kwh"))
+            if true_kwh > pool.sold_kw / 3600 and samples[0].at // DAY_S == samples[-1].at // DAY_S:
+                yield PAID_SHARES[0] <= paid_kwh / true_kwh <= PAID_SHARES[1], (pool, way, paid_kwh, "true", true_kwh)
 
 
 def statements_match(history: History) -> Cases:

@@ -113,16 +113,16 @@ def setpoints_keep_their_order(history: History) -> Cases:
 
 
 def minority_accepts_nothing(history: History) -> Cases:
-    first_arrivals = {key: min(each.arrived for each in commands) for key, commands in
-                      grouped(history.commands, lambda each: (each.pool, each.epoch, each.revision)).items()}
+    first_arrivals = {key: min(each.arrived for each in commands) for key, commands in grouped(
+        history.commands, lambda each: (each.pool, each.shard, each.epoch, each.revision)).items()}
     for span in history.spans:
         if "partition" in span.fault and len(span.nodes) < _majority(history):
             for attempt in history.attempts:
                 if attempt.node in span.nodes and span.start < attempt.due and attempt.answered < span.end:
                     yield attempt.answer != "accepted", (span, attempt)
-            for revision in history.revisions:
+            for revision in history.revisions + history.shard_revisions:
                 if span.start + CLOCK_OFFSET_S < revision.proposed < span.end:
-                    arrived = first_arrivals.get((revision.pool, revision.epoch, revision.revision), span.end)
+                    arrived = first_arrivals.get((revision.pool, revision.shard, *revision[1:3]), span.end)
                     yield revision.node not in span.nodes or arrived >= span.end, (span, revision)
 
 

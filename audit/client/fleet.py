@@ -75,6 +75,9 @@ class Fleet:
         self.gateways = gateways
         asyncio.run(self._live(gateways))
 
+    def of(self, pool: str) -> list[Unit]:
+        return [unit for unit in self.agents if unit.pool == pool]
+
     def downlinks(self, pool: str) -> list[DelayLine]:
         return [gateway.down[name] for gateway in self.gateways for name, unit in gateway.units.items()
                 if unit.pool == pool]

@@ -130,7 +130,8 @@ class Gateway:
         for commands in downlink.messages(2):
             for fields in commands.messages(4):
                 if unit := self._addressee(pool, fields.uint(1)):
-                    order = Order(commands.uint(1), (commands.uint(2), commands.uint(3)), fields, arrived, sender)
+                    order = Order(commands.uint(1), (commands.uint(2), commands.uint(3)), fields, arrived, sender,
+                                  commands.uint(14) if 14 in commands.numbers else -1, commands.uint(15))
                     self.down[unit.name].carry(partial(unit.handle, order))
         for receipts in downlink.messages(3):
             for receipt in receipts.messages(1):

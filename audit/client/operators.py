@@ -2,12 +2,14 @@
 import http.client
 import itertools
 import json
+import queue
 import random
 import ssl
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from datetime import datetime
 from typing import NamedTuple
 
@@ -36,7 +38,6 @@ class Operators:
         self.listened: set[int] = set()
         self.listening = True
         self.periods: Counter[str] = Counter()
-        # While a pool is listed here, its targets are handed over and not sent.
         self.diverted: dict[str, Callable[[Target], object]] = {}
 
     def drive(self, pool: Pool, start: float, over: threading.Event) -> None:
@@ -56,9 +57,20 @@ class Operators:
                 divert(target)
                 continue
             sent.append(target)
-            self.sending.append(spawn(self._insist, target))
+            self.send(target)
             for delay_s, rival in self._rivals(sent, pool, chance):
                 self.sending.append(spawn(self._interfere, delay_s, rival))
+
+    def send(self, target: Target) -> None:
+        self.sending.append(spawn(self._insist, target))
+
+    @contextmanager
+    def diversion(self, pool: str) -> Iterator["queue.Queue[Target]"]:
+        """The pool's targets are handed over, and not sent."""
+        targets: queue.Queue[Target] = queue.Queue()
+        self.diverted[pool] = targets.put
+        yield targets
+        del self.diverted[pool]
 
     def send_once(self, target: Target, node: int) -> None:
         self.sending.append(spawn(self._attempt, self.first, target, node, self.nodes.http[node], threading.Event()))
@@ -72,6 +84,7 @@ class Operators:
             if node not in self.listened:
                 self.listened.add(node)
                 spawn(self._listen, "steady", self.first.tls, node, address, float("inf"))
+                spawn(self._listen, "verdicts", self.first.tls, node, address, float("inf"))
                 spawn(self._listen, "fitful", self.second.tls, node, address, 2)
 
     @staticmethod
@@ -116,11 +129,13 @@ class Operators:
 
     def _listen(self, listener: str, tls: ssl.SSLContext, node: int, address: str, hang_up_s: float) -> None:
         last_id = event_id = ""
+        path, heard = ("/v1/verdicts", self.history.verdicts) if listener == "verdicts" else (
+            "/v1/notices", self.history.notices)
         while self.listening:
             connection = http.client.HTTPSConnection(address, timeout=STREAM_TIMEOUT_S, context=tls)
             beat = None
             try:
-                connection.request("GET", "/v1/notices", headers={"Last-Event-ID": last_id} if last_id else {})
+                connection.request("GET", path, headers={"Last-Event-ID": last_id} if last_id else {})
                 stream = connection.getresponse()
                 until = now() + hang_up_s
                 while stream.status == 200 and now() < until and (line := stream.readline().decode()).endswith("\n"):
@@ -132,14 +147,14 @@ class Operators:
                     elif field == "data" and "pool" in (said := json.loads(value)):
                         last_id = event_id
                         raised = datetime.fromisoformat(said["raised"]).timestamp()
-                        self.history.notices.append(
-                            Notice(listener, node, event_id, said["pool"], said["epoch"], said["kind"], raised, now()))
+                        heard.append(Notice(listener, node, event_id, said["pool"], said["epoch"], said["kind"], raised,
+                                            now(), said.get("seq"), said["kw"]))
             except TimeoutError:
                 self._end_silence(node, beat)
             except WEB_ERRORS:
                 pass
             connection.close()
-            time.sleep(0.2 if listener == "steady" else 2)
+            time.sleep(2 if listener == "fitful" else 0.2)
 
     def _end_silence(self, node: int, since: float | None) -> float:
         if since is not None:

@@ -4,14 +4,24 @@ import random
 import shutil
 import threading
 from pathlib import Path
+from typing import NamedTuple
 
 from ..history import History, LoggedNotice, Proof, Reading, Revision, Row, fields, now
 from ..launcher import Launcher
 from .web import Directory, Reply, await_true
 
 
-def digest(reply: Reply) -> str:
-    return hashlib.sha256(reply.body).hexdigest()[:16] if reply.status == 200 else str(reply)
+class Digest(NamedTuple):
+    columns: int
+    text: str
+
+
+def digest(reply: Reply, columns: int | None = None) -> Digest:
+    """Of the first columns, since a later release may add more."""
+    if reply.status != 200:
+        return Digest(0, str(reply))
+    rows = [line.split(b",")[:columns] for line in reply.body.splitlines()]
+    return Digest(len(rows[0]), hashlib.sha256(b"\n".join(map(b",".join, rows))).hexdigest()[:16])
 
 
 class Records:
@@ -20,7 +30,7 @@ class Records:
         self.backup = tidewell.out / "backup"
         self.checkpoints: dict[Path, str] = {}
         self.exports: dict[Path, str] = {}
-        self.sealed_answers: dict[str, str] = {}
+        self.sealed_answers: dict[str, Digest] = {}
 
     def keep_reading(self, over: threading.Event) -> None:
         while not over.wait(0.3):
@@ -44,7 +54,8 @@ class Records:
         return self.tidewell.run(*arguments, "--node", self.nodes.any(), "--tls", self.pki / "admin")
 
     def fetch(self, pool: str, seen: History) -> None:
-        seen.revisions += self.revisions(pool)
+        for revision in self.revisions(pool):
+            (seen.revisions if revision.shard < 0 else seen.shard_revisions).append(revision)
         seen.rows += self.rows(pool)
         seen.logged_notices += [LoggedNotice(pool, int(row["epoch"]), row["kind"])
                                 for row in self.nodes.get(f"/v1/pools/{pool}/notices.csv").table()]
@@ -52,7 +63,7 @@ class Records:
     def revisions(self, pool: str) -> list[Revision]:
         return [Revision(pool, int(row["epoch"]), int(row["revision"]), int(row["seq"]), float(row["target_kw"]),
                          float(row["allocated_kw"]), float(row["held_kw"]), float(row["short_kw"]), int(row["node"]),
-                         int(row["proposed_us"]) / 1e6)
+                         int(row["proposed_us"]) / 1e6, int(row.get("shard") or -1))
                 for row in self.nodes.get(f"/v1/pools/{pool}/revisions.csv").table()]
 
     def rows(self, pool: str) -> list[Row]:
@@ -60,7 +71,7 @@ class Records:
                     int(row["setpoint_w"]), int(row["hold_ms"]),
                     int(row["delivered_w"]) if row["delivered_w"] else None,
                     int(row["in_force_ms"]) if row["in_force_ms"] else None,
-                    row["outcome"], int(row["proposed_us"]) / 1e6)
+                    row["outcome"], int(row["proposed_us"]) / 1e6, row["owner"])
                 for row in self.nodes.get(f"/v1/pools/{pool}/settlement.csv").table()]
 
     def proof(self, pool: str, unit: str) -> Proof:
@@ -83,7 +94,7 @@ class Records:
     def compare_sealed(self, promise: str) -> None:
         for path, answer in self.sealed_answers.items():
             got = self.nodes.insist(lambda address: self.nodes.admin.get(address, path), 30)
-            self.history.probe(promise, f"{path} later", answer, digest(got))
+            self.history.probe(promise, f"{path} later", answer, digest(got, answer.columns))
 
     def verify_copies(self) -> None:
         self.history.probe("backup", "backup after the faults exits with", 0, self.command("backup", self.backup))

@@ -22,8 +22,9 @@ def try_http(pki: Path, nodes: Directory, pool: str, unit: Unit, operator: str, 
         ("/v1/pools?dry_run=true", f"pool,sold_kw\n{pool},1\n", 200, {"admin"}),
         ("/v1/nodes/rebalance?dry_run=true", "", 200, {"admin"}),
         *((f"/v1/pools/{pool}/{page}", None, 200, readers | {operator})
-          for page in ["revisions.csv", "notices.csv", "roster.csv", "units", f"settlement.csv?unit={unit.name}"]),
-        *((path, None, 200, readers) for path in ["/v1/nodes", "/v1/overview", "/metrics"])]
+          for page in ["revisions.csv", "notices.csv", "units", f"settlement.csv?unit={unit.name}"]),
+        *((path, None, 200, readers)
+          for path in ["/v1/nodes", "/v1/overview", "/metrics", f"/v1/pools/{pool}/roster.csv"])]
     for role in ["admin", "viewer", operator, STRANGER, f"maker-{unit.maker}", f"unit-{unit.name}"]:
         web = Web(identity(pki / role))
         for path, body, status, allowed in requests:
@@ -42,7 +43,7 @@ def try_http(pki: Path, nodes: Directory, pool: str, unit: Unit, operator: str, 
 
 
 def try_mqtt(pki: Path, holder: str, unit: Unit, rival: Unit, operator: str, history: History) -> None:
-    """The rival is another maker's unit, in the same pool."""
+    """The rival is another maker's unit of the same pool. It is in bucket 0, which the holder holds."""
     for role, named, admitted in [(f"maker-{unit.maker}", rival, False), (f"unit-{unit.name}", rival, False),
                                   ("viewer", unit, False), ("admin", unit, False), (operator, unit, False),
                                   (f"maker-{unit.maker}", unit, True), (f"unit-{unit.name}", unit, True)]:

@@ -19,6 +19,11 @@ class Statements:
         self.folder = records.tidewell.out / "statements"
         self.day = time.strftime("%Y-%m-%d", time.gmtime())
         self.first_seen: dict[Path, bytes] = {}
+        self.of_earlier_release: set[Path] = set()
+
+    def note_upgrade(self) -> None:
+        """Only the release that made a statement can make it again."""
+        self.of_earlier_release = {issue for pool in self.records.pools for issue in self._issues(pool)}
 
     def issue(self, pool: str) -> int:
         code = self.records.command("statement", "--pool", pool, "--day", self.day, "--out", self.folder)
@@ -38,7 +43,9 @@ class Statements:
             as_of = (issue / "as-of.txt").read_text().strip()
             for table in TABLES:
                 again = self.records.nodes.get(f"/v1/pools/{pool}/{table}?day={self.day}&as_of={as_of}")
-                same = self.first_seen[issue / table] == (issue / table).read_bytes() == again.body
+                kept = (issue / table).read_bytes()
+                same = kept == self.first_seen[issue / table] and (
+                    issue in self.of_earlier_release or kept == again.body)
                 probe("statements", f"{issue / table} is as first seen, and as made again", True, same)
         seen.figures += [
             Figure(pool, row.get("owner", ""), datetime.fromisoformat(row["start"]).timestamp(), column, float(value))

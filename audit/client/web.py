@@ -150,11 +150,14 @@ class Directory:
     def listing(self, kind: str) -> list[dict[str, Any]]:
         return list(self.get(f"/v1/{kind}").json()[kind])
 
-    def coordinator(self, pool: str, asked: int) -> int | None:
-        """As one node sees it."""
-        reply = self.admin.get(self.http[asked], "/v1/status", 1)
+    def view(self, pool: str, asked: int, path: str = "/v1/status", timeout_s: float = 5) -> dict[str, Any]:
+        """As one node sees it. Empty if it does not say."""
+        reply = self.admin.get(self.http[asked], path, timeout_s)
         views = reply.json()["pools"] if reply.status == 200 else []
-        return next((view["coordinator"] for view in views if view["pool"] == pool), None)
+        return next((view for view in views if view["pool"] == pool), {})
+
+    def coordinator(self, pool: str, asked: int) -> int | None:
+        return self.view(pool, asked, timeout_s=1).get("coordinator")
 
     def all_ready(self) -> bool:
         return all(self.admin.get(address, "/v1/ready", 2).status == 200 for address in self.http.values())

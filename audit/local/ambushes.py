@@ -2,9 +2,10 @@
 import queue
 import random
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 
+from ..checks.cases import grouped
+from ..checks.targets import ANSWER_S
 from ..client.operators import PERIOD_S, Target
 from ..history import Held, now
 from ..run import say
@@ -15,6 +16,7 @@ DEAF_S = 4.2
 # Under a node's limit for a stall, around an election, and around the deadline.
 PAUSES_S = [(0.36, 0.48), (0.6, 1.6), (2.2, 3.6), (4.1, 6)]
 CUT_S = 3.5
+ROUND_TRIPS_S = [0.3, 0.8]
 
 
 class Ambushes:
@@ -39,12 +41,42 @@ class Ambushes:
                 ambush(self.harm.coordinator_first())
                 time.sleep(CALM_S)
 
-    @contextmanager
-    def _diverted(self) -> Iterator["queue.Queue[Target]"]:
-        targets: queue.Queue[Target] = queue.Queue()
-        self.run.operators.diverted[self.pool.name] = targets.put
-        yield targets
-        del self.run.operators.diverted[self.pool.name]
+    def hiccup_twice(self) -> None:
+        """One node stands still for under its limit while the target lies in its socket, and again at the last call."""
+        for way in ["coordinator", "follower", "forwarded"] * 2:
+            nodes = self.harm.coordinator_first()
+            sick = nodes[1:2] if way == "follower" else nodes[:1]
+            pause_s = self.chance.uniform(0.25, 0.48)
+            due = self._hold(f"{way}, twice, {pause_s:.2f} s", nodes[way != "coordinator"], sick, pause_s)
+            time.sleep(max(0, due + self.chance.uniform(2.6, 3.5) - now()))
+            with self.harm.paused(sick):
+                time.sleep(max(0, due + DEAF_S - now()))
+            time.sleep(CALM_S)
+
+    def slow_the_links(self) -> None:
+        """The round trip jumps. Targets must still be taken, and one that is missed must be told in time."""
+        for round_trip_s in ROUND_TRIPS_S:
+            nodes, start = self.harm.coordinator_first(), now()
+            with self.harm.slow_links(round_trip_s):
+                time.sleep(2 * PERIOD_S)
+                for node, pauses in (nodes[1], False), (nodes[0], False), (nodes[1], True):
+                    due = self._hold(f"a round trip of {round_trip_s} s", node, [], 0)
+                    time.sleep(max(0, due + 3 - now()))
+                    if pauses:
+                        self._probe_acceptance(round_trip_s, start)
+                    with self.harm.paused(nodes[:1]) if pauses else nullcontext():
+                        time.sleep(max(0, due + DEAF_S - now()))
+            time.sleep(CALM_S)
+
+    def _probe_acceptance(self, round_trip_s: float, start: float) -> None:
+        periods = grouped((each for each in self.run.history.attempts if start < each.due < now() - ANSWER_S),
+                          lambda each: (each.pool, each.due))
+        self.run.history.probe(
+            "slow-links", f"of {len(periods)} periods at a round trip of {round_trip_s} s, those not accepted", [],
+            [each[-1] for each in periods.values() if all(attempt.answer != "accepted" for attempt in each)])
+
+    def _diverted(self) -> AbstractContextManager["queue.Queue[Target]"]:
+        return self.run.operators.diversion(self.pool.name)
 
     def _next(self, targets: "queue.Queue[Target]") -> Target:
         """Its value is far from the pool's power, so that every unit must move."""
@@ -52,8 +84,11 @@ class Ambushes:
         power_kw = next(each.true_kw for each in reversed(self.run.history.samples) if each.pool == self.pool.name)
         return target._replace(kw=round(self.pool.sold_kw * self.chance.uniform(0.5, 0.9) * (-1) ** (power_kw > 0), 3))
 
-    def _hold(self, how: str, node: int, paused: list[int], pause_s: float) -> None:
-        """The units hear nothing meanwhile. So a target that is taken is missed, which shows only at its last call."""
+    def _hold(self, how: str, node: int, paused: list[int], pause_s: float) -> float:
+        """
+        The units hear nothing meanwhile. So a target that is taken is missed, which shows only at its last call.
+        Gives the due time of the last target held.
+        """
         operators, history = self.run.operators, self.run.history
         say(f"holding a target: {how}")
         followed = self.chance.random() < 0.5
@@ -62,7 +97,7 @@ class Ambushes:
             target = self._next(targets)
             for line in self.run.fleet.downlinks(self.pool.name):
                 line.stall(DEAF_S)
-            with self.harm.paused(paused):
+            with self.harm.paused(paused) if paused else nullcontext():
                 end = now() + pause_s
                 while True:
                     history.held.append(Held(*target[:3], how))
@@ -71,6 +106,7 @@ class Ambushes:
                         break
                     target = self._next(targets)
                 time.sleep(max(0, end - now()))
+        return target.due
 
     def _cut_with_unread_commit(self, nodes: list[int]) -> None:
         """A holder wakes up cut off, and finds a committed revision in its socket."""

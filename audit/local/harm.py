@@ -52,6 +52,13 @@ class Harm:
             yield
         self.cluster.relays.cut(links, False)
 
+    @contextmanager
+    def slow_links(self, round_trip_s: float) -> Iterator[None]:
+        delay_s = self.cluster.relays.delay_s
+        with self.span("slow_links", [self.cluster.founders], partial(setattr, delay_s, "value", round_trip_s / 2)):
+            yield
+        delay_s.value = 0
+
     def revive_crashed(self) -> None:
         crashed = self.cluster.ended_by_themselves()
         self.run.history.probe("recovery", "exit codes of nodes that ended by themselves", {}, crashed)

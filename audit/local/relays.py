@@ -3,11 +3,13 @@ import asyncio
 import multiprocessing
 import signal
 import socket
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 
 Link = tuple[int, int]
+MAX_PIECES = 1024
 
 
 class Relays:
@@ -18,6 +20,7 @@ class Relays:
         self.listeners = {(source, sink): socket.create_server(("127.0.0.1", 0))
                           for source in peer_ports for sink in peer_ports if source != sink}
         self.cuts = {link: multiprocessing.RawValue("b", 0) for link in self.listeners}
+        self.delay_s = multiprocessing.RawValue("d", 0)
         multiprocessing.get_context("fork").Process(target=self._run, daemon=True).start()
 
     def routes(self, source: int) -> dict[int, str]:
@@ -45,13 +48,27 @@ class Relays:
         writer.close()
 
     async def _pump(self, link: Link, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        on_the_way: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(MAX_PIECES)
+        reading = asyncio.create_task(self._read(reader, on_the_way))
         with suppress(OSError):
-            while data := await reader.read(1 << 16):
+            while True:
+                arrival, data = await on_the_way.get()
+                await asyncio.sleep(arrival - time.monotonic())
                 await self._open(link)
+                if not data:
+                    break
                 writer.write(data)
                 await writer.drain()
+        reading.cancel()
         await self._open(link)
         writer.close()
+
+    async def _read(self, reader: asyncio.StreamReader, on_the_way: "asyncio.Queue[tuple[float, bytes]]") -> None:
+        """An empty piece is the hang-up."""
+        with suppress(OSError):
+            while data := await reader.read(1 << 16):
+                await on_the_way.put((time.monotonic() + self.delay_s.value, data))
+        await on_the_way.put((time.monotonic() + self.delay_s.value, b""))
 
     async def _open(self, link: Link) -> None:
         while self.cuts[link].value:

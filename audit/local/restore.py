@@ -18,7 +18,7 @@ def restore(cluster: Cluster, run: Run) -> None:
     late = run.fleet.pool(run.fleet.late_pool, len(cluster.founders))
     pools, probe = [*run.history.pools, late], run.history.probe
     pools_csv, units_csv = run.tidewell.out / "pools.csv", run.tidewell.out / "units.csv"
-    pools_csv.write_text(f"pool,sold_kw\n{late.name},{late.sold_kw}\n")
+    pools_csv.write_text(run.pools_table([late]))
     # The other order gives the newcomers other slots than they had.
     units_csv.write_text(units_table(run.fleet.newcomers[::-1]))
 

@@ -28,7 +28,7 @@ def _victims(harm: Harm, majority: bool) -> list[int]:
     return nodes[minority:] if majority else nodes[:minority]
 
 
-def _dispatches(run: Run, since: float) -> bool:
+def dispatches(run: Run, since: float) -> bool:
     return {each.pool for each in accepted(run.history) if each.due > since} >= {*run.fleet.pools}
 
 
@@ -59,7 +59,7 @@ def full_disks(harm: Harm, disks: LiveDisks) -> None:
             probe(f"the overview names the disk of node {nodes[0]}", True, reported())
             probe(f"/v1/ready on node {nodes[0]}", 503, _status(run, nodes[0], "/v1/ready"))
         disks.fill(nodes, False)
-        probe("targets are accepted soon after", True, await_true(partial(_dispatches, run, now()), SOON_S))
+        probe("targets are accepted soon after", True, await_true(partial(dispatches, run, now()), SOON_S))
         probe("the critical finding ends soon after", True, await_true(lambda: not reported(), SOON_S))
         probe("nodes that ended", {}, harm.cluster.ended_by_themselves())
         log = (run.tidewell.out / f"node{nodes[0]}.log").read_text(errors="replace")
@@ -68,11 +68,12 @@ def full_disks(harm: Harm, disks: LiveDisks) -> None:
 
 
 def lose_a_machine(harm: Harm) -> None:
-    """One node dies for good. Just enough others restart to stop the pools, and are vouched for. It is replaced."""
+    """
+    One node dies for good. Just enough others go down with it to stop the pools, and are vouched for. It is replaced.
+    """
     nodes = harm.coordinator_first()
     dead, restarted = nodes[0], nodes[1:1 + (len(nodes) - 1) // 2]
-    with harm.span("kill", [[dead]], partial(harm.cluster.kill, [dead])):
-        time.sleep(CALM_S)
+    with harm.span("kill", [[dead]], partial(_die_together, harm, dead, restarted)):
         with harm.killed("kill", restarted):
             stopped = now()
         _vouch(harm.run, restarted, stopped)
@@ -80,8 +81,14 @@ def lose_a_machine(harm: Harm) -> None:
     survivor = harm.run.nodes.http.keys() - {harm.cluster.spare}
     with harm.killed("kill", sorted(survivor)[:len(restarted)]):
         harm.run.history.probe("replace", "the new node stands in for a further loss", True,
-                               await_true(partial(_dispatches, harm.run, now()), SOON_S))
+                               await_true(partial(dispatches, harm.run, now()), SOON_S))
     harm.run.await_ready()
+
+
+def _die_together(harm: Harm, dead: int, others: list[int]) -> None:
+    """The others stand still first. Given a moment, they would take the dead one off their roster."""
+    harm.cluster.pause(others, True)
+    harm.cluster.kill([dead])
 
 
 def _vouch(run: Run, restarted: list[int], stopped: float) -> None:
@@ -101,7 +108,7 @@ def _vouch(run: Run, restarted: list[int], stopped: float) -> None:
         say(f"vouching for node {node}")
         probe("vouch exits with", 0,
               run.tidewell.run("vouch", node, "--node", run.nodes.http[node], "--tls", run.pki / "admin"))
-    probe("targets are accepted soon after", True, await_true(partial(_dispatches, run, now()), SOON_S))
+    probe("targets are accepted soon after", True, await_true(partial(dispatches, run, now()), SOON_S))
     for node in restarted:
         log = (run.tidewell.out / f"node{node}.log").read_text(errors="replace")
         probe(f"node {node} logs who vouched", True,

@@ -1,6 +1,8 @@
 """A whole audit on one machine: a cluster, its load, the faults, and a restore from the backup."""
 import subprocess
 import time
+from argparse import Namespace
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -8,13 +10,15 @@ from ..history import History
 from ..launcher import Launcher
 from ..run import Run
 from ..threads import together
-from . import ambushes, runbook, upkeep
+from . import ambushes, rejoining, runbook, upkeep, wrong_answers
 from .cluster import HOST, Cluster
 from .faults import Faults
 from .harm import Harm
 from .live_disks import LiveDisks
 from .restore import restore
 from .revocation import revoke
+from .upgrade import Upgrade
+from .wall_clocks import WallClocks
 
 LOAD_POOLS = 3
 LOAD_LEAD_S = 10
@@ -22,32 +26,36 @@ UPKEEP_S = 50
 STAGES_S = 400
 
 
-def audit_here(tidewell: Launcher, seed: int, replicas: int, load_units: int, duration_s: int, staged: bool) -> History:
+def audit_here(tidewell: Launcher, options: Namespace) -> History:
+    mode, seed, replicas, duration_s = options.mode, options.seed, options.replicas, options.duration_s
     pki, scenario = tidewell.out / "pki", tidewell.out / "load"
     cluster = Cluster(tidewell, pki, replicas)
-    disks = LiveDisks(cluster) if staged else None
+    upgrade = Upgrade(tidewell, options.earlier) if mode == "upgrade" else None
+    trouble = upgrade.play if upgrade else _trouble(cluster, mode, seed, duration_s)
     load: list[subprocess.Popen[bytes]] = []
     try:
-        tidewell.must("generate", "--out", scenario, "--seed", seed, "--units", load_units, "--pools", LOAD_POOLS,
-                      "--duration-s", STAGES_S if staged else duration_s + UPKEEP_S,
+        tidewell.must("generate", "--out", scenario, "--seed", seed, "--units", options.load_units,
+                      "--pools", LOAD_POOLS, "--duration-s", duration_s + UPKEEP_S if mode == "local" else STAGES_S,
                       "--nodes", replicas, "--replicas", replicas, "--direct-share", 0.02)
         tidewell.must("pki", "init", pki, "--hosts", ",".join([HOST] * len(cluster.ports)),
                       "--pools", scenario / "pools.csv", "--fleet", scenario / "fleet.csv")
         for node in cluster.founders:
             cluster.start(node)
         stations = [f"{HOST}:{port}" for port in cluster.station_ports.values()]
-        run = Run(tidewell, pki, cluster.addresses("http_port"), stations, seed)
+        run = Run(tidewell, pki, cluster.addresses("http_port"), stations, seed, options.shards)
         run.prepare()
         load = _start_load(tidewell, cluster, pki, scenario / "scenario.yaml")
         harm = Harm(cluster, run)
-        run.dispatch(duration_s,
-                     partial(_stage, harm, disks, seed) if disks else partial(_disturb, harm, seed, duration_s))
+        splitting = [partial(upkeep.split_pools, run, options.split)] if options.split else []
+        run.dispatch(duration_s, partial(trouble, harm), *splitting)
         history = run.collect()
         history.save(tidewell.out)
         harm.revive_crashed()
         for process in load:
             process.kill()
-        if not staged:
+        if upgrade:
+            upgrade.open_what_was_stored(cluster, run)
+        elif mode == "local":
             restore(cluster, run)
         revoke(cluster, run)
         run.stop()
@@ -58,13 +66,22 @@ def audit_here(tidewell: Launcher, seed: int, replicas: int, load_units: int, du
         cluster.kill_all()
 
 
-def _disturb(harm: Harm, seed: int, duration_s: float) -> None:
+def _trouble(cluster: Cluster, mode: str, seed: int, duration_s: float) -> Callable[[Harm], None]:
+    """Some need a library in the nodes, so this comes before they start."""
+    if mode == "staged":
+        return partial(_stage, LiveDisks(cluster), seed)
+    if mode == "answers":
+        return partial(wrong_answers.provoke, WallClocks(cluster), seed)
+    return partial(rejoining.play, seed) if mode == "rejoin" else partial(_disturb, seed, duration_s)
+
+
+def _disturb(seed: int, duration_s: float, harm: Harm) -> None:
     together(partial(Faults(harm, seed).inject, duration_s),
              partial(upkeep.change_membership, harm.cluster, harm.run, seed, duration_s))
     upkeep.restart_in_turn(harm.cluster, harm.run)
 
 
-def _stage(harm: Harm, disks: LiveDisks, seed: int) -> None:
+def _stage(disks: LiveDisks, seed: int, harm: Harm) -> None:
     time.sleep(LOAD_LEAD_S)
     aimed = ambushes.Ambushes(harm, seed)
     aimed.hold_targets()

@@ -11,6 +11,8 @@ from ..threads import spawn
 from .cluster import Cluster
 
 RESTARTED_NODES = 2
+SPLIT_AFTER_S = 15
+SPLIT_S = 300
 
 
 def change_membership(cluster: Cluster, run: Run, seed: int, duration_s: float) -> None:
@@ -35,11 +37,23 @@ def change_membership(cluster: Cluster, run: Run, seed: int, duration_s: float) 
         lambda: nodes.refresh() and leaver not in nodes.http and cluster.spare in nodes.http, PATIENCE_S))
 
 
-def restart_in_turn(cluster: Cluster, run: Run) -> None:
+def split_pools(run: Run, shards: int) -> None:
+    """A split waits while a node is down, so the faults may draw it out."""
+    def done() -> bool:
+        return all(len({each.shard for each in run.history.commands[-5000:] if each.pool == pool} - {-1}) >= shards
+                   for pool in run.fleet.pools)
+
+    time.sleep(SPLIT_AFTER_S)
+    say(f"splitting the pools into {shards} shards")
+    run.nodes.post("/v1/pools", "pool,shards\n" + "".join(f"{pool},{shards}\n" for pool in run.fleet.pools))
+    run.history.probe("membership", "every new shard commands its units", True, await_true(done, SPLIT_S))
+
+
+def restart_in_turn(cluster: Cluster, run: Run, count: int = RESTARTED_NODES) -> None:
     """`tidewell nodes restart` asks for each restart by making a file, since the processes are the audit's."""
     await_true(run.nodes.all_ready, PATIENCE_S)
     busiest = sorted(run.nodes.listing("nodes"), key=lambda node: -len({*node["coordinates"]} & {*run.fleet.pools}))
-    named = [node["id"] for node in busiest if node["id"] in run.nodes.http][:RESTARTED_NODES]
+    named = [node["id"] for node in busiest if node["id"] in run.nodes.http][:count]
     say(f"rolling restart of {named}")
     start, restarted = now(), []
     ask = f"touch {shlex.quote(str(run.tidewell.out))}/restart-$NODE_ID"
@@ -48,6 +62,7 @@ def restart_in_turn(cluster: Cluster, run: Run) -> None:
     while command.is_alive():
         for node in named:
             if node not in restarted and (run.tidewell.out / f"restart-{node}").exists():
+                (run.tidewell.out / f"restart-{node}").unlink()
                 cluster.kill([node], signal.SIGTERM)
                 cluster.start(node)
                 restarted.append(node)

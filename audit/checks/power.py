@@ -1,0 +1,59 @@
+"""Promises about true power after a target's own deadline."""
+from collections.abc import Iterator
+from itertools import groupby
+from math import inf
+
+from ..history import Attempt, History
+from .cases import KILLS, Cases, grouped, own_stall
+from .notices import DEADLINE_S, LAST_CALL_S, band_kw, powers_kw, targets
+
+MAX_STRAY_SHARE = 0.01
+
+
+def _in_force(taken: list[Attempt], start: float, end: float) -> list[Attempt]:
+    ends = [*(each.due for each in taken[1:]), inf]
+    return [each for each, replaced in zip(taken, ends) if each.due <= end and replaced >= start]
+
+
+def _lapses(history: History, taken: list[Attempt]) -> Iterator[tuple[float, float]]:
+    """The times for which power stayed outside the corridor for longer than a deadline."""
+    def outside(at: float, true_kw: float) -> bool:
+        bounds = [each.target_kw + sign * band_kw(history, each.pool, each.target_kw)
+                  for each in _in_force(taken, at - DEADLINE_S, at) for sign in (-1, 1)]
+        return not min(bounds) <= true_kw <= max(bounds)
+
+    samples = (each for each in history.samples if each.pool == taken[0].pool and each.at > taken[0].due)
+    for is_outside, stretch in groupby(samples, lambda each: outside(each.at, each.true_kw)):
+        times = [each.at for each in stretch]
+        if is_outside and times[-1] - times[0] > DEADLINE_S:
+            yield times[0], times[-1]
+
+
+def _told_otherwise(history: History, pool: str, start: float) -> bool:
+    """A target was not accepted, every stream fell silent, or the pool still ran a release with no such promise."""
+    periods = grouped((each for each in history.attempts
+                       if each.pool == pool and abs(each.due - start) <= DEADLINE_S), lambda each: each.due)
+    down = {node for span in history.spans if span.fault in KILLS | {"pause"} for node in span.nodes
+            if span.earliest < start + DEADLINE_S and span.end > start - LAST_CALL_S}
+    return (any(all(each.answer != "accepted" for each in attempts) for attempts in periods.values())
+            or len(down) >= next(each.replicas for each in history.pools if each.name == pool)
+            or any(span.fault == "earlier_release" and start < span.end for span in history.spans))
+
+
+def lapses_are_told(history: History) -> Cases:
+    for pool, taken in grouped(sorted(targets(history), key=lambda each: each.epoch), lambda each: each.pool).items():
+        for start, end in _lapses(history, taken):
+            near = {each.epoch for each in _in_force(taken, start - DEADLINE_S, start + DEADLINE_S)}
+            told = [each for each in history.notices
+                    if each.pool == pool and each.epoch in near and each.received >= start - DEADLINE_S]
+            in_time = any(each.received <= start + DEADLINE_S for each in told)
+            if in_time or not _told_otherwise(history, pool, start):
+                yield in_time, (pool, start, end, told[:1], own_stall(history, start, start + DEADLINE_S))
+
+
+def winding_down_does_not_stray(history: History) -> Cases:
+    for pool in history.pools:
+        last = max((each for each in targets(history) if each.pool == pool.name), key=lambda each: each.epoch)
+        powers = powers_kw(history, pool.name, last.due + DEADLINE_S, inf)
+        stray_kw = max(max(powers) - max(last.target_kw, 0), min(last.target_kw, 0) - min(powers))
+        yield stray_kw < MAX_STRAY_SHARE * pool.sold_kw, (last, "strays by", stray_kw, "of", pool.sold_kw)

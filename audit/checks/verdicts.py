@@ -1,0 +1,37 @@
+"""Promises about the stream of verdicts."""
+from ..history import Attempt, History
+from .cases import Cases, grouped, own_stall
+from .notices import DEADLINE_S, band_kw, can_be_warned, powers_kw, reached, targets
+
+
+def _has_the_stream(history: History, target: Attempt) -> bool:
+    return not any(span.fault == "earlier_release" and target.due < span.end for span in history.spans)
+
+
+def every_target_has_one(history: History) -> Cases:
+    heard = grouped(history.verdicts, lambda each: (each.pool, each.epoch))
+    for target in targets(history):
+        if can_be_warned(history, target) and _has_the_stream(history, target):
+            verdicts = sorted(heard.get((target.pool, target.epoch), []), key=lambda each: each.received)
+            yield (any(each.seq == target.seq and each.received <= target.due + DEADLINE_S for each in verdicts),
+                   (target, verdicts[:1], own_stall(history, target.due, target.due + DEADLINE_S)))
+
+
+def good_news_is_true(history: History) -> Cases:
+    """A met target was reached. A restored pool was in the span of its recent targets within the last deadline."""
+    taken = targets(history)
+    by_epoch = {(each.pool, each.epoch): each for each in taken}
+    heard = grouped(history.verdicts, lambda each: (each.pool, each.epoch, each.kind))
+    for (pool, epoch, kind), copies in heard.items():
+        target = by_epoch.get((pool, epoch))
+        if target and kind == "met":
+            powers = powers_kw(history, pool, target.due, target.due + DEADLINE_S)
+            yield reached(history, target), (target, copies[0], [round(kw, 1) for kw in powers])
+        elif target and kind == "restored":
+            for verdict in copies:
+                recent_kw = [target.target_kw, *(each.target_kw for each in taken if each.pool == pool
+                                                 and -3 * DEADLINE_S < each.due - verdict.received < 0)]
+                low_kw, high_kw = min(recent_kw), max(recent_kw)
+                powers = powers_kw(history, pool, min(verdict.raised, verdict.received) - DEADLINE_S, verdict.received)
+                yield (max(powers) >= low_kw - band_kw(history, pool, low_kw)
+                       and min(powers) <= high_kw + band_kw(history, pool, high_kw)), (target, verdict, powers)

@@ -1,0 +1,124 @@
+"""Targets that stand for long, on the audit's first pool, while its units or nodes fail."""
+import re
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+
+from ..checks.notices import DEADLINE_S, band_kw, powers_kw
+from ..client.operators import Target
+from ..client.web import await_true
+from ..history import Notice, now
+from ..run import say
+from .harm import Harm
+
+SETTLED_S = 7
+LAPSE_S = 10
+HOLD_S = 10
+# A unit that failed is tried again slowly.
+RECOVERY_S = 60
+# A notice's size lags a little, and counts silent units with a margin.
+SIZE_SHARE = 0.25
+
+
+class Standing:
+    def __init__(self, harm: Harm) -> None:
+        self.harm, self.run, self.history = harm, harm.run, harm.run.history
+        self.pool = self.history.pools[0]
+        self.units = self.run.fleet.of(self.pool.name)
+        self.probe = partial(self.history.probe, "standing")
+
+    @contextmanager
+    def target(self, share: float) -> Iterator[Target]:
+        """No other is sent until the block ends."""
+        self.run.await_ready()
+        self.run.nodes.post("/v1/pools", f"pool,keep_target_ms\n{self.pool.name},300000\n")
+        with self.run.operators.diversion(self.pool.name) as targets:
+            targets.get()
+            target = targets.get()._replace(kw=round(self.pool.sold_kw * share, 3))
+            say(f"a target of {target.kw} kW stands")
+            self.run.operators.send(target)
+            time.sleep(SETTLED_S)
+            yield target
+        self.run.nodes.post("/v1/pools", f"pool,keep_target_ms\n{self.pool.name},10000\n")
+
+    def lose_units(self) -> None:
+        with self.target(0.8) as target:
+            with self._lapse(target, "every unit is derated"):
+                self._weaken(0.12, admitted=True)
+            with self._lapse(target, "every unit is derated as the coordinator dies"):
+                with self.harm.killed("kill", self.harm.coordinator_first()[:1]):
+                    self._weaken(0.12, admitted=True)
+                    time.sleep(DEADLINE_S)
+            with self._lapse(target, "every unit fails, and reports its old limits"):
+                self._weaken(0.12, admitted=False)
+
+    def trip_units(self) -> None:
+        with self.target(-0.8) as target:
+            start = now()
+            with self.harm.span("trip", [[]], partial(self._trip, LAPSE_S)):
+                time.sleep(LAPSE_S - 1)
+                self._probe_conditions("every unit has tripped", {"short", "unconfirmed"})
+            self._probe_repeats(target, start, "every unit has tripped")
+
+    def restart_all(self) -> None:
+        with self.target(0.6) as target:
+            with self.harm.killed("kill", list(self.harm.cluster.processes)):
+                time.sleep(1)
+            self.run.await_ready()
+            start = now()
+            time.sleep(HOLD_S)
+            self._probe_repeats(target, start, "all nodes have restarted")
+            self._probe_conditions("all nodes have restarted", {"short"})
+
+    @contextmanager
+    def _lapse(self, target: Target, why: str) -> Iterator[None]:
+        say(why)
+        yield
+        start = now()
+        time.sleep(LAPSE_S)
+        self._probe_repeats(target, start, why)
+        self._probe_conditions(why, {"short"})
+        lack_kw = target.kw - powers_kw(self.history, target.pool, now() - 1, now())[-1]
+        last = self._heard(target, start, {"short"})[-1:]
+        self.probe(f"when {why}, {last} gives the lack of {lack_kw:.0f} kW", True,
+                   any(abs(each.kw - lack_kw) <= SIZE_SHARE * lack_kw for each in last))
+        self._weaken(1, admitted=True)
+        if await_true(partial(self._on_target, target), RECOVERY_S):
+            self.probe(f"when {why} and has recovered, restored is told", True,
+                       await_true(lambda: self._heard(target, start + LAPSE_S, {"restored"}), 2 * DEADLINE_S))
+        time.sleep(DEADLINE_S)
+
+    def _on_target(self, target: Target) -> bool:
+        band = band_kw(self.history, target.pool, target.kw)
+        return all(abs(kw - target.kw) < band for kw in powers_kw(self.history, target.pool, now() - 1, now()))
+
+    def _heard(self, target: Target, since: float, kinds: set[str]) -> list[Notice]:
+        return [each for each in self.history.verdicts
+                if (each.pool, each.seq) == target[:2] and each.received > since and each.kind in kinds]
+
+    def _probe_repeats(self, target: Target, start: float, why: str) -> None:
+        times = [start, *(each.received for each in self._heard(target, start, {"short", "unconfirmed"})), now()]
+        longest_s = max(later - earlier for earlier, later in zip(times, times[1:]))
+        self.probe(f"when {why}, a warning comes each deadline (the longest wait was {longest_s:.2f} s)", True,
+                   longest_s <= DEADLINE_S)
+
+    def _probe_conditions(self, why: str, any_of: set[str]) -> None:
+        nodes, name = self.run.nodes, self.pool.name
+        for node, address in nodes.http.items():
+            metrics = nodes.admin.get(address, "/metrics").body.decode()
+            measured = [re.findall(r'condition="(\w+)"', line)[0] for line in metrics.splitlines()
+                        if line.startswith("tidewell_pool_condition") and f'"{name}"' in line
+                        and float(line.split()[-1])]
+            for where, said in [("/metrics", measured), *((path, nodes.view(name, node, path).get("conditions", []))
+                                                          for path in ["/v1/status", "/v1/overview"])]:
+                self.history.probe("status", f"when {why}, {where} of node {node} says {said}: one of {any_of}", True,
+                                   bool(any_of & {*said}) and "normal" not in said)
+
+    def _weaken(self, share: float, admitted: bool) -> None:
+        for unit in self.units:
+            unit.weaken(share, admitted)
+
+    def _trip(self, off_s: float) -> None:
+        for unit in self.units:
+            unit.reboot(now(), off_s)

@@ -1,0 +1,130 @@
+"""Starts on an earlier release, upgrades by docs/operating/runbook.md under load, and uses what that release left."""
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+from ..client.fleet import MAKERS
+from ..client.web import await_true
+from ..history import Span, now
+from ..launcher import Launcher
+from ..run import PATIENCE_S, Run, say
+from . import disks, upkeep
+from .cluster import Cluster
+from .harm import Harm
+
+EARLIER_S = 40
+MIXED_S = 10
+AGENT_S = 20
+
+
+class Upgrade:
+    """Until the upgrade, the launcher that everybody shares starts the earlier release."""
+
+    def __init__(self, tidewell: Launcher, earlier: Path) -> None:
+        self.tidewell, self.later = tidewell, tidewell.program
+        self.earlier = Launcher(earlier, tidewell.out)
+        self.stored = tidewell.out / "earlier"
+        self.day = time.strftime("%Y-%m-%d", time.gmtime())
+        tidewell.program = self.earlier.program
+
+    def play(self, harm: Harm) -> None:
+        run, cluster, start = harm.run, harm.cluster, now()
+        with self._example_agent(run):
+            time.sleep(EARLIER_S)
+            self._store(run)
+            say("upgrading")
+            self.tidewell.program = self.later
+            upkeep.restart_in_turn(cluster, run, 1)
+            self._fail_over_between_releases(harm)
+            upkeep.restart_in_turn(cluster, run, len(cluster.founders))
+            run.history.spans.append(Span("earlier_release", cluster.founders, start, start, now()))
+            run.statements.note_upgrade()
+            self._use_documented_commands(run)
+            with harm.killed("empty_disk", nodes := harm.coordinator_first()[:1]):
+                disks.empty_disk(cluster.data(nodes[0]), run.fleet.chance)
+            run.await_ready()
+
+    def open_what_was_stored(self, cluster: Cluster, run: Run) -> None:
+        probe, pool = partial(run.history.probe, "upgrade"), run.fleet.pools[0]
+        for copy in "backup", "csv", "parquet":
+            probe(f"verify of the earlier {copy} exits with", 0,
+                  self.tidewell.run("verify", self.stored / copy, "--checkpoint", self.stored / "kept.txt"))
+        probe("a backup into the earlier one's folder, and its verify, exit with", [0, 0], [
+            run.records.command("backup", continued := shutil.copytree(self.stored / "backup", self.stored / "more")),
+            self.tidewell.run("verify", continued, "--checkpoint", self.stored / "kept.txt")])
+        say("restoring the earlier release's backup")
+        cluster.kill_all()
+        for node in cluster.founders:
+            shutil.rmtree(cluster.data(node))
+            cluster.start(node)
+        run.await_ready()
+        probe("its restore exits with", 0, run.records.command("restore", self.stored / "backup"))
+        run.await_ready()
+        restored = {(row.unit, row.epoch, row.revision): row for row in run.records.rows(pool)}
+        probe(f"of {len(self.rows)} reported commands from before the backup, those missing or changed", [],
+              [row for row in self.rows if restored.get((row.unit, row.epoch, row.revision)) != row][:3])
+
+    def _store(self, run: Run) -> None:
+        self.stored.mkdir()
+        pool = run.fleet.pools[0]
+        self.rows = [row for row in run.records.rows(pool) if row.delivered_w is not None]
+        for command in [["checkpoint", "--pool", pool, "--out", self.stored / "kept.txt"],
+                        ["backup", self.stored / "backup"],
+                        *(["export", "--pool", pool, "--format", form, "--out", self.stored / form]
+                          for form in ["csv", "parquet"])]:
+            run.history.probe("upgrade", f"the earlier {command[0]} exits with", 0, run.records.command(*command))
+
+    def _fail_over_between_releases(self, harm: Harm) -> None:
+        """Each node is lost once while the releases are mixed, so that each release leads the other."""
+        for node in harm.cluster.founders:
+            with harm.paused([node]):
+                time.sleep(3)
+            time.sleep(MIXED_S)
+
+    def _use_documented_commands(self, run: Run) -> None:
+        """As the earlier docs give them, with today's launcher and with the earlier one."""
+        pool, unit = run.fleet.pools[0], self.rows[0].unit
+        for name, launcher in ("later", self.tidewell), ("earlier", self.earlier):
+            out = self.stored / f"by-{name}"
+            out.mkdir()
+            for line in ["pools list --csv", f"pools set {pool} ramp_down_ms=4000", f"units show {unit}",
+                         f"units list {pool}", f"units change {unit} owner=Ada --dry-run", "nodes list",
+                         "nodes rebalance", f"query epoch --pool {pool} --epoch 7",
+                         f"query commands --pool {pool} --unit {unit}", f"query unreported --pool {pool}",
+                         f"statement --pool {pool} --day {self.day} --out {out}/statements",
+                         f"checkpoint --pool {pool} --out {out}/kept.txt",
+                         f"prove --pool {pool} --unit {unit} --day {self.day} --out {out}/proof.json"]:
+                run.history.probe("upgrade", f"the {name} launcher's `{line}` exits with", 0, launcher.run(
+                    *line.split(), "--node", run.nodes.any(), "--tls", run.pki / "admin"))
+
+    @contextmanager
+    def _example_agent(self, run: Run) -> Iterator[None]:
+        """The earlier release's, in a pool of the load, from before the upgrade until after it."""
+        def applied() -> int:
+            return sum(row.unit == "garage" and row.outcome == "applied" for row in run.records.rows("p01"))
+
+        home, folder = self.earlier.program.parent, self.tidewell.out / "agent"
+        folder.mkdir()
+        subprocess.run(["protoc", "-I", home / "protocol/src/main/protobuf/tidewell/v1", f"--python_out={folder}",
+                        "unit.proto"], check=True)
+        run.tidewell.must("pki", "issue", run.pki, "unit", "garage")
+        run.nodes.post("/v1/units", "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\n"
+                                    f"garage,p01,{MAKERS[0]},direct,5,5,10\n")
+        with (folder / "log").open("wb") as log:
+            agent = subprocess.Popen(
+                ["/usr/bin/python3", home / "examples/agent/agent.py", "--nodes", run.nodes.mqtt[0], "--pool", "p01",
+                 "--unit", "garage", "--journal", folder / "journal.db", "--tls", run.pki / "unit-garage"],
+                stdout=log, stderr=log, env={**os.environ, "PYTHONPATH": str(folder), "PYTHONDONTWRITEBYTECODE": "1"})
+        try:
+            yield
+            before = applied()
+            time.sleep(AGENT_S)
+            run.history.probe("upgrade", f"the earlier example agent, with {before} records, is still dispatched", True,
+                              before > 0 and await_true(lambda: applied() > before, PATIENCE_S))
+        finally:
+            agent.kill()
