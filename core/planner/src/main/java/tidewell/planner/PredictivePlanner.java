@@ -121,7 +121,10 @@ final class PredictivePlanner implements Planner {
             prover.advanceTo(atSeconds);
         }
         TrackedUnit unit = units.get(report.getSlot());
-        surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, prover.evidence(), suddenLoss);
+        if (unit.link.everHeard() && atSeconds > unit.link.heardSeconds() + 2 * unit.link.patienceSeconds()) {
+survey.absentees.trips.returned(unit.link.isNewBoot(report), units.size(), atSeconds);
+}
+surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, prover.evidence(), suddenLoss);
         table.changed(unit, atSeconds);
     }
 

@@ -267,6 +267,19 @@ loss-of-quick-makers:
     - {at_s: 80, do: trip, units: {maker: m2}, for_s: 8}
     - {at_s: 100, do: silence, units: {maker: m1}, for_s: 8}
     - {at_s: 120, do: silence, units: {maker: m2}, for_s: 8}
+loss-of-the-quick-maker:
+  nameplate_ratio: 1.6
+  maker_shares: [35, 20, 15, 15, 15]
+  quick_makers: 1
+  duration_s: 140
+  activations: [{from_s: 0, to_s: 140, level: 0.9}]
+  events:
+    - {at_s: 20, do: silence, units: {maker: m1}, for_s: 6}
+    - {at_s: 40, do: silence, units: {maker: m1}, for_s: 6}
+    - {at_s: 60, do: disconnect, units: {maker: m1}, for_s: 6}
+    - {at_s: 80, do: trip, units: {maker: m1}, for_s: 6}
+    - {at_s: 100, do: silence, units: {maker: m1}, for_s: 6}
+    - {at_s: 120, do: silence, units: {maker: m1}, for_s: 6}
 loss-in-a-tight-fleet:
   duration_s: 150
   nameplate_ratio: 1.35

@@ -21,7 +21,10 @@ public final class Absentees {
     /** Those that may hear, and that are deaf or whose newest command is not what they are presumed to do. */
     final Slots astray = new Slots();
 
-    private final Substitution substitution;
+    public final TripRecord trips = new TripRecord();
+private static final double PRESUMES = 1;
+
+private final Substitution substitution;
     private final UnitTable table;
     private final Silences silences = new Silences();
     private final Blindness blindness = new Blindness();
@@ -141,7 +144,7 @@ public final class Absentees {
         return switch (substitution) {
             case AT_ONCE -> true;
             case AT_HOLD_END -> false;
-            case BY_EVIDENCE -> !unit.link.isClosed() && unit.maker.hasLostItsUnits();
+            case BY_EVIDENCE -> !unit.link.isClosed() && (unit.maker.hasLostItsUnits() || (PRESUMES > 0 && trips.areTripsLikely(nowSeconds) && !unit.maker.isQuiet() && !unit.maker.isCloudDown()));
         };
     }
 

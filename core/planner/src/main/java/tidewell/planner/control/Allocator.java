@@ -37,7 +37,7 @@ final class Allocator {
 
     Allocator(Survey survey, Targets targets, CommandDelays delays) {
         this.survey = survey;
-        var holds = new Holds(delays);
+        var holds = new Holds(survey, delays);
         split = new Split(survey.table, commands, holds);
         outreach = new Outreach(commands, holds);
         this.targets = targets;

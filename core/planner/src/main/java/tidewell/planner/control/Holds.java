@@ -29,7 +29,17 @@ public final class Holds {
 
     private final CommandDelays delays;
 
-    Holds(CommandDelays delays) {
+    private final Survey survey;
+private static final double LARGE_WATTS = 12000;
+private static final double LARGE_CYCLE_SECONDS = 1.75;
+private static final double TRIP_CYCLE_SECONDS = 1.75;
+
+private double cycleSeconds(int slot, double nowSeconds) {
+return survey.absentees.trips.areTripsLikely(nowSeconds) ? TRIP_CYCLE_SECONDS : survey.table.value(slot, UnitTable.NAMEPLATE_WATTS) > LARGE_WATTS ? LARGE_CYCLE_SECONDS : CYCLE_SECONDS;
+}
+
+Holds(Survey survey, CommandDelays delays) {
+this.survey = survey;
 
         this.delays = delays;
     }
@@ -37,8 +47,9 @@ public final class Holds {
     /** The hold for a command that leaves now. It lasts past the unit's next turn in a later round. */
     double seconds(int slot, double nowSeconds) {
         double phase = Stagger.phase(slot);
-        double turns = (nowSeconds + ROUND_SECONDS) * (1 / CYCLE_SECONDS) - phase;
-        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * CYCLE_SECONDS - nowSeconds + delays.fenceSeconds();
+        double cycleSeconds = cycleSeconds(slot, nowSeconds);
+double turns = (nowSeconds + ROUND_SECONDS) / cycleSeconds - phase;
+        return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * cycleSeconds - nowSeconds + delays.fenceSeconds();
     }
 
     /** When the command that renews this hold should leave. */

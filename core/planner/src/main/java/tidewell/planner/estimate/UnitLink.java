@@ -70,7 +70,7 @@ public final class UnitLink {
         this.delays = delays;
     }
 
-    boolean isNewBoot(Report report) {
+    public boolean isNewBoot(Report report) {
         return report.getBootId() != bootId;
     }
 
