@@ -122,7 +122,7 @@ final class PredictivePlanner implements Planner {
         }
         TrackedUnit unit = units.get(report.getSlot());
         if (unit.link.everHeard() && atSeconds > unit.link.heardSeconds() + 2 * unit.link.patienceSeconds()) {
-survey.absentees.trips.returned(unit.link.isNewBoot(report), units.size(), atSeconds);
+survey.absentees.tripRecord.returned(unit.link.isNewBoot(report), units.size(), atSeconds);
 }
 surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, prover.evidence(), suddenLoss);
         table.changed(unit, atSeconds);

@@ -21,8 +21,8 @@ public final class Absentees {
     /** Those that may hear, and that are deaf or whose newest command is not what they are presumed to do. */
     final Slots astray = new Slots();
 
-    public final TripRecord trips = new TripRecord();
-private static final double PRESUMES = 1;
+    public final TripRecord tripRecord = new TripRecord();
+
 
 private final Substitution substitution;
     private final UnitTable table;
@@ -140,11 +140,15 @@ private final Substitution substitution;
         }
     }
 
-    private boolean seemsTripped(TrackedUnit unit) {
+    TripRecord.Trips trips() {
+return tripRecord.trips(nowSeconds);
+}
+
+private boolean seemsTripped(TrackedUnit unit) {
         return switch (substitution) {
             case AT_ONCE -> true;
             case AT_HOLD_END -> false;
-            case BY_EVIDENCE -> !unit.link.isClosed() && (unit.maker.hasLostItsUnits() || (PRESUMES > 0 && trips.areTripsLikely(nowSeconds) && !unit.maker.isQuiet() && !unit.maker.isCloudDown()));
+            case BY_EVIDENCE -> !unit.link.isClosed() && (unit.maker.hasLostItsUnits() || (trips() == TripRecord.Trips.LIKELY && !unit.maker.isQuiet() && !unit.maker.isCloudDown()));
         };
     }
 

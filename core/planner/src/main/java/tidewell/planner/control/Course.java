@@ -37,6 +37,8 @@ public final class Course {
     /** The furthest that the aim leans, in bands, toward covering units that may have tripped. */
     private static final double HEDGE = 0.3;
 
+private static final double HEDGE_AFTER_A_TRIP = 0.65;
+
     /**
      * The aim goes ahead to where the next target is expected by so many bands at most, and so long after it is due.
      */
@@ -77,10 +79,11 @@ public final class Course {
         target = targets.newest();
         double unseenLossWatts = suddenLoss.unseenWatts(survey.nowSeconds());
         double furthest = 1;
+double hedge = survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? HEDGE : HEDGE_AFTER_A_TRIP;
         for (int step = 0; step <= STEPS; step++) {
             double atSeconds = survey.nowSeconds() + step * STEP_SECONDS + EARLY_SECONDS;
             free[step] = bands(survey.watts()[step] - unseenLossWatts);
-            aim[step] = Math.clamp(survey.doubtfulWatts()[step] / target.bandWatts / 2, -HEDGE, HEDGE);
+            aim[step] = Math.clamp(survey.doubtfulWatts()[step] / target.bandWatts / 2, -hedge, hedge);
             low[step] = bands(targets.edgeWatts(-1, BAND_SHARE, atSeconds)) + Math.min(0, aim[step]);
             high[step] = bands(targets.edgeWatts(1, BAND_SHARE, atSeconds)) + Math.max(0, aim[step]);
             furthest = Math.max(furthest, step <= LAST_FIXED_STEP ? 0 : Math.abs(free[step]));

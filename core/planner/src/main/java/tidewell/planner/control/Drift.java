@@ -13,12 +13,12 @@ final class Drift {
     private static final double ROUND_SHARE = 0.2;
 
     /** How far one tier's drift may put the sum ahead of power, in bands. */
-    private static final double AHEAD_BANDS = 0.3;
+    private static final double AHEAD_BANDS = 0.2;
 
     /** Load is shed this much faster, since what is left when the target has gone works against the other tiers. */
-    private static final double SHEDDING_HASTE = 1.5;
+    private static final double SHEDDING_HASTE = 2;
 
-    private static final double RESERVE_HASTE = 1;
+    private static final double RESERVE_HASTE = 3;
 
     /** Power may trail a ramp by this long for the sake of the slow tiers, and still reach each target in time. */
     private static final double TRAILING_SECONDS = 1.5;

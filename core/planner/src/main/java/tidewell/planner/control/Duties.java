@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  */
 final class Duties {
     /** Beyond this share of their power, units keep the rest for the next move of the target. */
-    private static final double FOLLOWING_LOAD = 0.7;
+    private static final double FOLLOWING_LOAD = 0.8;
 
     /** Units on probation get only what the others cannot carry with this share of their power. */
     private static final double TRUSTED_LOAD = 0.9;

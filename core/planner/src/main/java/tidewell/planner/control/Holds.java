@@ -17,6 +17,9 @@ public final class Holds {
 
     private static final double CYCLE_SECONDS = 1.75;
 
+/** After a trip. It costs half as many commands again. */
+private static final double SHORT_CYCLE_SECONDS = 1;
+
     /** A renewal that is this late does not wait for a round. */
     static final double OVERDUE_SECONDS = 0.35;
 
@@ -30,13 +33,7 @@ public final class Holds {
     private final CommandDelays delays;
 
     private final Survey survey;
-private static final double LARGE_WATTS = 12000;
-private static final double LARGE_CYCLE_SECONDS = 1.75;
-private static final double TRIP_CYCLE_SECONDS = 1.75;
 
-private double cycleSeconds(int slot, double nowSeconds) {
-return survey.absentees.trips.areTripsLikely(nowSeconds) ? TRIP_CYCLE_SECONDS : survey.table.value(slot, UnitTable.NAMEPLATE_WATTS) > LARGE_WATTS ? LARGE_CYCLE_SECONDS : CYCLE_SECONDS;
-}
 
 Holds(Survey survey, CommandDelays delays) {
 this.survey = survey;
@@ -47,7 +44,7 @@ this.survey = survey;
     /** The hold for a command that leaves now. It lasts past the unit's next turn in a later round. */
     double seconds(int slot, double nowSeconds) {
         double phase = Stagger.phase(slot);
-        double cycleSeconds = cycleSeconds(slot, nowSeconds);
+        double cycleSeconds = survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? CYCLE_SECONDS : SHORT_CYCLE_SECONDS;
 double turns = (nowSeconds + ROUND_SECONDS) / cycleSeconds - phase;
         return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * cycleSeconds - nowSeconds + delays.fenceSeconds();
     }

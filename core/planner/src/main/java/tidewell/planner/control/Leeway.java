@@ -8,7 +8,7 @@ import tidewell.planner.estimate.Stagger;
  */
 final class Leeway {
     /** A unit that needs longer than this to wake or to reverse is no use to a plan until it has done so. */
-    private static final double LONGEST_WAIT_SECONDS = 2.5;
+    private static final double LONGEST_WAIT_SECONDS = 1.5;
 
     /** A minimum shows only once a unit has been asked for less, so loads keep above the largest that is sold. */
     private static final double PRUDENT_MIN_WATTS = 550;

@@ -9,10 +9,7 @@ final class Split {
     /** A unit's step in a small move, as a share of nameplate: well above its meter's noise, and within its ramp. */
     private static final double STRIDE = 0.14;
 
-    /** A slow unit's. Its ramp limit is further off, and its meter shows only a large step clearly. */
-    private static final double SLOW_STRIDE = 0.3;
-
-    private static final double SLOW_LAG_SECONDS = 1.5;
+    
 
     /** A rationed unit is nearly full or off, since it may be switched off at any time, and changed only seldom. */
     private static final double RATIONED_STRIDE = 0.8;
@@ -20,12 +17,12 @@ final class Split {
     /** However small a move is, about this many units share it, so that the errors in what was learned cancel. */
     private static final double FEWEST_MOVED = 32;
 
-    private static final double FEWEST_SLOW_MOVED = 4;
+    
 
     /** How far the units of a tier are moved toward their fair shares in one round, in all, as a share of the band. */
     private static final double LEVELLING_BANDS = 0.25;
 
-    private static final double ASTRAY_STRIDES = 1;
+    
 
     /** Less than this share of the band is not worth a command. */
     private static final double LEAST_MOVE_BANDS = 0.004;
@@ -84,7 +81,7 @@ final class Split {
         double levelWatts = tier.levelWatts + moveWatts;
         levelSign = levelWatts > 0 ? 1 : -1;
         fill = Fill.of(Math.abs(levelWatts), tier.side(levelSign).preferredWatts, tier.side(levelSign).usableWatts);
-        strideShare = tier.kind == Tier.Kind.RATIONED ? RATIONED_STRIDE : isSlow() ? SLOW_STRIDE : STRIDE;
+        strideShare = tier.kind == Tier.Kind.RATIONED ? RATIONED_STRIDE :  STRIDE;
         double leftWatts = moveWatts - renew(upkeep);
         if (upkeep == Upkeep.ROUND) {
             leftWatts -= level() + readying.wake(tier, draft);
@@ -105,9 +102,7 @@ final class Split {
         return draft.send(nowSeconds);
     }
 
-    private boolean isSlow() {
-        return tier.lagSeconds() > SLOW_LAG_SECONDS;
-    }
+    
 
     private double renew(Upkeep upkeep) {
         int due = upkeep == Upkeep.OVERDUE ? Tier.DUE_NOW : Tier.DUE_IN_ROUND;
@@ -142,7 +137,7 @@ final class Split {
             int row = rowInTurn(turn);
             double goalWatts = draft.goalWatts(row);
             double offWatts = fairWatts(row) - goalWatts;
-            boolean astray = levelSign * goalWatts < 0 || Math.abs(offWatts) > ASTRAY_STRIDES * strideWatts(row);
+            boolean astray = levelSign * goalWatts < 0 || Math.abs(offWatts) >  strideWatts(row);
             if (astray && (draft.isCommanded(row) || goalWatts == 0)) {
                 double mostWatts = Math.min(strideWatts(row), Math.min(leftWatts, bandWatts / 4));
                 double watts = shift(row, Math.clamp(offWatts, -mostWatts, mostWatts), leftWatts, true);
@@ -156,7 +151,7 @@ final class Split {
     /** Returns what is left of the move. Both are positive. */
     private double move(int sign, double moveWatts) {
         boolean inSteps = tier.kind == Tier.Kind.RATIONED || moveWatts < strideShare * tier.swingWatts() / 4;
-        double fewest = tier.kind == Tier.Kind.RATIONED ? 1 : isSlow() ? FEWEST_SLOW_MOVED : FEWEST_MOVED;
+        double fewest = tier.kind == Tier.Kind.RATIONED ? 1 :  FEWEST_MOVED;
         double stepWatts = Math.max(leastMoveWatts(), moveWatts / Math.min(fewest, Math.max(1, tier.count / 2)));
         double leftWatts = moveWatts;
         if (inSteps) {

@@ -5,27 +5,49 @@ package tidewell.planner.control;
  * a unit that tripped comes back with a new boot id.
  */
 public final class TripRecord {
-    /** The record follows the last returns of about this share of the units, so that one incident rewrites it. */
-    private static final double RECALLED_SHARE = 0.015;
+    /** What is made of units that fall silent while their clouds stay up. */
+    enum Trips {
+        /** They are taken to deliver until their holds end. */
+        UNLIKELY,
+        /** The last such incident was a trip. Holds are short, and steering leans as far as the band allows. */
+        POSSIBLE,
+        /** So was the one before it. They are replaced at once, which overshoots if only their links have failed. */
+        LIKELY
+    }
 
-    private static final double FEWEST_RECALLED = 8;
+    /** An incident is so many units, and this share of the pool, that come back within a short time. */
+    private static final int FEWEST_UNITS = 4;
 
-    /** A wrong guess either way costs about the same, so the likelier one is made. */
-    private static final double LIKELY_SHARE = 0.5;
+    private static final double LEAST_SHARE = 0.01;
+    private static final double INCIDENT_SECONDS = 6;
 
     /** A cause that has not struck for this long has been mended. */
-    private static final double RECALLED_SECONDS = 900;
+    private static final double RECALLED_SECONDS = 600;
 
-    private double tripShare;
+    private double countedFromSeconds = Double.NEGATIVE_INFINITY;
+    private int rebooted;
+    private int reconnected;
+    private Trips trips = Trips.UNLIKELY;
     private double trippedSeconds = Double.NEGATIVE_INFINITY;
 
     /** A unit of a pool of this size is heard again after a silence. */
-    public void returned(boolean rebooted, int units, double nowSeconds) {
-        tripShare += ((rebooted ? 1 : 0) - tripShare) / Math.max(FEWEST_RECALLED, RECALLED_SHARE * units);
-        trippedSeconds = rebooted ? nowSeconds : trippedSeconds;
+    public void returned(boolean newBoot, int units, double nowSeconds) {
+        if (nowSeconds > countedFromSeconds + INCIDENT_SECONDS) {
+            countedFromSeconds = nowSeconds;
+            rebooted = reconnected = 0;
+        }
+        double incidentUnits = Math.max(FEWEST_UNITS, LEAST_SHARE * units);
+        if (newBoot && ++rebooted >= incidentUnits) {
+            if (nowSeconds > trippedSeconds + INCIDENT_SECONDS) {
+                trips = trips(nowSeconds) == Trips.UNLIKELY ? Trips.POSSIBLE : Trips.LIKELY;
+            }
+            trippedSeconds = nowSeconds;
+        } else if (!newBoot && ++reconnected >= incidentUnits) {
+            trips = Trips.UNLIKELY;
+        }
     }
 
-    boolean areTripsLikely(double nowSeconds) {
-        return tripShare > LIKELY_SHARE && nowSeconds < trippedSeconds + RECALLED_SECONDS;
+    Trips trips(double nowSeconds) {
+        return nowSeconds < trippedSeconds + RECALLED_SECONDS ? trips : Trips.UNLIKELY;
     }
 }
