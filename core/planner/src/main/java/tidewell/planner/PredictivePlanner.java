@@ -76,9 +76,9 @@ final class PredictivePlanner implements Planner {
     /** How far the readings since the last survey were from their predictions, summed. */
     private double surprisedWatts;
 
-    PredictivePlanner(Substitution substitution) {
+    PredictivePlanner(Substitution substitution, boolean keepsReserve) {
         survey = new Survey(substitution, table);
-        controller = new Controller(survey, targets, suddenLoss, makers, delays);
+        controller = new Controller(survey, targets, suddenLoss, makers, delays, keepsReserve);
     }
 
     @Override

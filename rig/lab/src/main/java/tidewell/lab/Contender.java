@@ -13,7 +13,9 @@ enum Contender {
     AT_ONCE,
     /** The product's planner, taking every silence for a failed link. */
     AT_HOLD_END,
-    /** The product's planner. */
+    /** The product's planner, moving no load to free a reserve. */
+NO_RESERVE,
+/** The product's planner. */
     TIDEWELL;
 
     Planner create() {
@@ -22,7 +24,8 @@ enum Contender {
             case PROPORTIONAL -> new PlainPlanner(true);
             case AT_ONCE -> Planner.create(Substitution.AT_ONCE);
             case AT_HOLD_END -> Planner.create(Substitution.AT_HOLD_END);
-            case TIDEWELL -> Planner.create();
+            case NO_RESERVE -> Planner.createWithoutReserve();
+case TIDEWELL -> Planner.create();
         };
     }
 }

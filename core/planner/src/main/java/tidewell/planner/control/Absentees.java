@@ -103,12 +103,7 @@ private final Substitution substitution;
             unit.cutSeconds = Double.NEGATIVE_INFINITY;
         } else if (silences.isRecent(link.heardSeconds(), link.periodSeconds())
                 || unit.cutSeconds < link.heardSeconds()) {
-            unit.cutSeconds = link.cutSeconds(
-                    unit.maker.isQuiet()
-                                    && unit.maker.heardSeconds() < link.heardSeconds() + link.periodSeconds()
-                                    && link.periodSeconds() > UnitLink.REPORT_PERIOD_SECONDS
-                            ? unit.maker.heardSeconds()
-                            : silences.beganSeconds(link.heardSeconds(), link.periodSeconds()));
+            unit.cutSeconds = link.cutSeconds(beganSeconds(unit));
         }
         if (!unit.presumedTripped && !answering && !isBlind() && seemsTripped(unit)) {
             unit.presumedTripped = true;
@@ -132,7 +127,14 @@ private final Substitution substitution;
         }
     }
 
-    private void hold(int slot, double setpointWatts) {
+    /** A maker that has gone quiet dates the silence of its slow reporters better than their own last reports do. */
+private double beganSeconds(TrackedUnit unit) {
+UnitLink link = unit.link;
+boolean withItsMaker = unit.maker.isQuiet() && link.periodSeconds() > UnitLink.REPORT_PERIOD_SECONDS && unit.maker.heardSeconds() < link.heardSeconds() + link.periodSeconds();
+return withItsMaker ? unit.maker.heardSeconds() : silences.beganSeconds(link.heardSeconds(), link.periodSeconds());
+}
+
+private void hold(int slot, double setpointWatts) {
         if (isAnswering(slot)) {
             deafWatts += setpointWatts;
         } else {

@@ -17,14 +17,15 @@ final class Allocator {
     private static final double ALLOCATED_BAND_SHARE = 0.98;
 
     /** How much more {@link Course#risk} is borne to spare the operator a notice. */
-    private static final double BEARABLE_RISK = 0.15;
+    private static final double BEARABLE_RISK = 0.05;
 
     /** What has been asked for this long is a base that slow units can carry. */
     private static final double LASTING_SECONDS = 25;
 
-    private static final double STILL_BANDS = 0.1;
+    /** While the pool is on course, moves that come to less than this many bands would only chase noise. */
+private static final double STILL_BANDS = 0.1;
 
-    private static final int WIND_DOWN_STEPS = 10;
+    
 
     private final Survey survey;
     private final Targets targets;
@@ -33,9 +34,11 @@ final class Allocator {
     private final Split split;
     private final Outreach outreach;
 
-    private double soldWatts = 1;
+    private final boolean keepsReserve;
+private double soldWatts = 1;
 
-    Allocator(Survey survey, Targets targets, CommandDelays delays) {
+    Allocator(Survey survey, Targets targets, CommandDelays delays, boolean keepsReserve) {
+this.keepsReserve = keepsReserve;
         this.survey = survey;
         var holds = new Holds(survey, delays);
         split = new Split(survey.table, commands, holds);
@@ -77,38 +80,18 @@ final class Allocator {
         return account(allocatedWatts);
     }
 
-    /**
-     * Lowers the pool toward an aim that has no deadline, so nothing is overdriven. Tiers that work against the last target
-     * are let go at once, and the others only ever fall, as fast as the forecast allows.
-     */
     Plan windDown() {
-        int sign = targets.lastSign();
-        double[] forecast = survey.watts();
-        double excessWatts = Math.min(sign * forecast[WIND_DOWN_STEPS], sign * forecast[Forecast.STEPS])
-                - sign * targets.newest().watts;
-        double carriedWatts = Arrays.stream(survey.tiers)
-                .mapToDouble(tier -> Math.max(0, sign * tier.levelWatts))
-                .sum();
-        double shedShare = Math.clamp(excessWatts / Math.max(1, carriedWatts), 0, 1);
-        boolean atRest = targets.newest().watts == 0 && (1 - shedShare) * carriedWatts < targets.newest().bandWatts;
-        double allocatedWatts = survey.allocatedWatts();
-        var readying = new Readying(survey, targets.newest(), 0);
-        for (Tier tier : survey.tiers) {
-            if (atRest || sign * tier.levelWatts <= 0) {
-                allocatedWatts += split.release(tier, survey.nowSeconds());
-            } else {
-                allocatedWatts += split.share(
-                                tier,
-                                -shedShare * tier.levelWatts,
-                                Split.Upkeep.RENEWALS,
-                                readying,
-                                targets.newest().bandWatts,
-                                survey.nowSeconds())
-                        .setpointWatts();
-            }
-        }
-        return account(allocatedWatts);
-    }
+Targets.Target aim = targets.newest();
+List<Tier> tiers = Arrays.stream(survey.tiers).filter(tier -> tier.count > 0).toList();
+double[] shares = WindDown.shedShares(tiers, survey.watts(), aim, targets.lastSign());
+double allocatedWatts = survey.allocatedWatts();
+var readying = new Readying(survey, aim, 0);
+for (int i = 0; i < shares.length; i++) {
+Tier tier = tiers.get(i);
+allocatedWatts += shares[i] == 1 ? split.release(tier, survey.nowSeconds()) : split.share(tier, -shares[i] * tier.levelWatts, Split.Upkeep.RENEWALS, readying, aim.bandWatts, survey.nowSeconds()).setpointWatts();
+}
+return account(allocatedWatts);
+}
 
     private static double meanGain(List<Lever> levers) {
         double swingWatts =
@@ -127,7 +110,7 @@ final class Allocator {
                 movable,
                 course,
                 targets,
-                new Duties(movable, targets.newest().watts, lastingShare, true),
+                new Duties(movable, targets.newest().watts, lastingShare, keepsReserve),
                 first,
                 round);
     }
@@ -194,7 +177,8 @@ final class Allocator {
             outreach.reachOut(survey, target);
         }
         double restWatts = target.watts - allocatedWatts - heldWatts;
-        // The three figures are rounded apart, and their sum must still be within the band.
+        assert Double.isFinite(restWatts);
+// The three figures are rounded apart, and their sum must still be within the band.
         boolean placed = Math.abs(restWatts) + 2 < ALLOCATED_BAND_SHARE * target.bandWatts;
         return new Plan(
                 commands.take(delays.wantedFenceMillis()),

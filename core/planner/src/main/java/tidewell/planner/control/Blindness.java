@@ -13,13 +13,14 @@ final class Blindness {
     /** The pool is blind when the power within reach is less than this share of the power that is not. */
     private static final double SHARE_WITHIN_REACH = 0.25;
 
-    /** Within this time every unit with a working link is heard. */
+    /** Within this time some unit of a pool with working links is heard. */
     private static final double ROLL_CALL_SECONDS = 1.5 * UnitLink.REPORT_PERIOD_SECONDS;
 
     /** A silence is noticed within this time of a report being due. */
     private static final double NOTICED_SECONDS = 2;
 
-    private static final double ROLL_CALL_PERIODS = 1.5;
+    /** Within this many report periods every one of them is. */
+private static final double ROLL_CALL_PERIODS = 1.5;
 
     private boolean blind;
     private double beganSeconds;

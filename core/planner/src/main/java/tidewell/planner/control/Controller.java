@@ -24,6 +24,7 @@ public final class Controller {
     private final SuddenLoss suddenLoss;
     private final Makers makers;
     private final Allocator allocator;
+private final Trim trim = new Trim();
 
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private double committedSeconds = Double.NEGATIVE_INFINITY;
@@ -32,12 +33,12 @@ public final class Controller {
     /** Whether the last survey found the pool off its course. */
     private boolean offCourse;
 
-    public Controller(Survey survey, Targets targets, SuddenLoss suddenLoss, Makers makers, CommandDelays delays) {
+    public Controller(Survey survey, Targets targets, SuddenLoss suddenLoss, Makers makers, CommandDelays delays, boolean keepsReserve) {
         this.survey = survey;
         this.targets = targets;
         this.suddenLoss = suddenLoss;
         this.makers = makers;
-        allocator = new Allocator(survey, targets, delays);
+        allocator = new Allocator(survey, targets, delays, keepsReserve);
     }
 
     public void settings(PoolSettings settings) {
@@ -57,7 +58,7 @@ public final class Controller {
         if (isWindingDown()) {
             return proposed(allocator.windDown(), true);
         }
-        var course = new Course(survey, targets, suddenLoss);
+        var course = course();
         offCourse = course.scale() > LARGE_MOVE_BANDS;
         return proposed(allocator.first(course, round), round);
     }
@@ -91,7 +92,7 @@ public final class Controller {
             offCourse = false;
             plan = renewing ? Optional.of(allocator.windDown()) : Optional.empty();
         } else {
-            var course = new Course(survey, targets, suddenLoss);
+            var course = course();
             offCourse = course.needsSteering();
             plan = renewing || offCourse ? allocator.correction(course, round, renewing) : Optional.empty();
         }
@@ -120,7 +121,11 @@ public final class Controller {
         return targets.newest().dueSeconds + settings.getPeriodMs() / 1e3 - nowSeconds;
     }
 
-    private Plan proposed(Plan plan, boolean round) {
+    private Course course() {
+return new Course(survey, targets, trim.watts(survey, targets) - suddenLoss.unseenWatts(survey.nowSeconds()));
+}
+
+private Plan proposed(Plan plan, boolean round) {
         roundSeconds = round ? survey.nowSeconds() : roundSeconds;
         survey.commitTime.proposed(survey.nowSeconds());
         return plan;

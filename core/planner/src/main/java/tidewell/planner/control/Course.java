@@ -6,7 +6,7 @@ import static tidewell.planner.control.Forecast.STEP_SECONDS;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tidewell.planner.estimate.SuddenLoss;
+
 
 /**
  * What is wanted of the pool's power over the next seconds, as a cost: stay in the corridor, reach each open target in
@@ -37,6 +37,7 @@ public final class Course {
     /** The furthest that the aim leans, in bands, toward covering units that may have tripped. */
     private static final double HEDGE = 0.3;
 
+/** After a trip. Power stays in the band even if this time only links have failed. */
 private static final double HEDGE_AFTER_A_TRIP = 0.65;
 
     /**
@@ -58,10 +59,16 @@ private static final double HEDGE_AFTER_A_TRIP = 0.65;
      */
     private static final double[] CLOSE_MOVE_SECONDS = {0, 0.3, 0.6, 1, 2};
 
-    private static final double COMMITS_PER_MOVE = 2;
-    private static final double ABANDONED_SECONDS = 2.5;
-    private static final double ABANDONED_WEIGHT = 10;
-    private static final double ABANDONED_BANDS = 0.7;
+    /** Moves are at least so many commits apart. */
+private static final double COMMITS_PER_MOVE = 2;
+    
+/** A move must be harmless for this long if none follows: a failover, and the lag of the successor's move. */
+private static final double ABANDONED_SECONDS = 2.5;
+
+/** Overshoot on that path weighs a third as much as on the planned one, from this many bands on. */
+private static final double ABANDONED_WEIGHT = 10;
+
+private static final double ABANDONED_BANDS = 0.7;
 
     /** Power should come to {@code level}, moving in the direction of the sign, at some step up to the last. */
     private record Reach(Targets.Target target, int sign, double level, int lastStep, double weight) {}
@@ -75,14 +82,15 @@ private static final double HEDGE_AFTER_A_TRIP = 0.65;
     private final double scale;
     private final double[] moveSeconds;
 
-    public Course(Survey survey, Targets targets, SuddenLoss suddenLoss) {
+    /** @param correctionWatts what the survey's forecast is known to leave out */
+Course(Survey survey, Targets targets, double correctionWatts) {
         target = targets.newest();
-        double unseenLossWatts = suddenLoss.unseenWatts(survey.nowSeconds());
+        
         double furthest = 1;
 double hedge = survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? HEDGE : HEDGE_AFTER_A_TRIP;
         for (int step = 0; step <= STEPS; step++) {
             double atSeconds = survey.nowSeconds() + step * STEP_SECONDS + EARLY_SECONDS;
-            free[step] = bands(survey.watts()[step] - unseenLossWatts);
+            free[step] = bands(survey.watts()[step] + correctionWatts);
             aim[step] = Math.clamp(survey.doubtfulWatts()[step] / target.bandWatts / 2, -hedge, hedge);
             low[step] = bands(targets.edgeWatts(-1, BAND_SHARE, atSeconds)) + Math.min(0, aim[step]);
             high[step] = bands(targets.edgeWatts(1, BAND_SHARE, atSeconds)) + Math.max(0, aim[step]);
@@ -199,7 +207,7 @@ double hedge = survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? HEDGE : H
         double cost = 0;
         for (int step = 0; step <= STEPS; step++) {
             slope[step] = curvature[step] = 0;
-            if (step * STEP_SECONDS <= ABANDONED_SECONDS && ABANDONED_WEIGHT > 0) {
+            if (step * STEP_SECONDS <= ABANDONED_SECONDS ) {
                 double least = Math.min(low[step], bands(0)) - ABANDONED_BANDS;
                 double most = Math.max(high[step], bands(0)) + ABANDONED_BANDS;
                 cost += penalty(

@@ -1,4 +1,5 @@
 package tidewell.planner.control;
+import java.util.Arrays;
 
 import java.util.List;
 
@@ -10,7 +11,8 @@ final class Cover {
     /** Holds run out over about this long after a silence is noticed, and substitutes must keep up with that. */
     private static final double WITHIN_SECONDS = 1.7;
 
-    private static final double RANDOM_SHARE = 0.15;
+    /** The share of units whose loss at random is covered. */
+private static final double RANDOM_SHARE = 0.15;
 
     private final List<Tier> tiers;
     private final int sign;
@@ -24,7 +26,13 @@ final class Cover {
                 .toArray();
     }
 
-    /** The share of its headroom that a tier gives in time. */
+    /** What the loss of the worst domain would leave uncovered at the tiers' present loads, or 0. */
+double uncoveredNowWatts() {
+double[] loadWatts = tiers.stream().mapToDouble(tier -> sign * tier.levelWatts).toArray();
+return Math.max(0, Arrays.stream(uncoveredWatts(loadWatts)).max().orElse(0));
+}
+
+/** The share of its headroom that a tier gives in time. */
     double promptShare(int tier) {
         return promptShares[tier];
     }

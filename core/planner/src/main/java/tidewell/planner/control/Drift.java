@@ -18,7 +18,8 @@ final class Drift {
     /** Load is shed this much faster, since what is left when the target has gone works against the other tiers. */
     private static final double SHEDDING_HASTE = 2;
 
-    private static final double RESERVE_HASTE = 3;
+    /** Load is taken up this much faster while the reserve is being built. */
+private static final double RESERVE_HASTE = 3;
 
     /** Power may trail a ramp by this long for the sake of the slow tiers, and still reach each target in time. */
     private static final double TRAILING_SECONDS = 1.5;
@@ -44,7 +45,7 @@ final class Drift {
     static double[] bands(List<Tier> tiers, Targets targets, Duties duties, boolean first, boolean round) {
         double bandWatts = targets.newest().bandWatts;
         double ramp = targets.rampWattsPerSecond() / bandWatts;
-        double jump = first ? targets.newestStepWatts() / bandWatts - ramp * 2 : 0;
+        double jump = first ? targets.jumpWatts() / bandWatts : 0;
         double quickLagSeconds = quickLagSeconds(tiers);
         double[] away = IntStream.range(0, tiers.size())
                 .mapToDouble(i -> awayWatts(duties.restingWatts(i), tiers.get(i).levelWatts) / bandWatts)

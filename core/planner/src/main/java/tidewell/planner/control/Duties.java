@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  */
 final class Duties {
     /** Beyond this share of their power, units keep the rest for the next move of the target. */
-    private static final double FOLLOWING_LOAD = 0.8;
+    private static final double FOLLOWING_LOAD = 0.7;
 
     /** Units on probation get only what the others cannot carry with this share of their power. */
     private static final double TRUSTED_LOAD = 0.9;
@@ -20,8 +20,7 @@ final class Duties {
     private static final double BASE_FROM = 0.6;
 
     private static final double BASE_TO = 0.85;
-    private static final double KEEPS_RESERVE = 1;
-    private static final double RESERVE_EXPONENT = 2;
+    
 
     private final List<Tier> tiers;
     private final int sign;
@@ -39,9 +38,9 @@ final class Duties {
         var cover = new Cover(tiers, sign);
         double[] safest = fill(
                 watts,
-                tier -> side(tier).usableWatts * (Math.pow(1 - cover.promptShare(tier), RESERVE_EXPONENT) + 1e-3),
+                tier -> side(tier).usableWatts * (Math.pow(1 - cover.promptShare(tier), 2) + 1e-3),
                 1);
-        reserveShare = keepsReserve && KEEPS_RESERVE > 0
+        reserveShare = keepsReserve 
                 ? leastShareThatCovers(cover.uncoveredWatts(usual), cover.uncoveredWatts(safest))
                 : 0;
         loadWatts = blend(usual, safest, reserveShare);

@@ -18,7 +18,10 @@ final class Leeway {
     /** The baseline wanders under a setpoint, and must not take the total under the minimum. */
     private static final double MIN_MARGIN = 1.1;
 
-    private static final double WAKING_WATTS = 60;
+    /** Enough to keep an inverter awake. */
+private static final double WAKING_WATTS = 60;
+
+/** The share of waiting units that keep their load. */
     private static final double WATCHED_SHARE = 0.1;
 
     private final UnitTable table;

@@ -15,7 +15,7 @@ final class Lever {
     /** The units of a tier start to move over about this long. */
     private static final double SPREAD_SECONDS = 0.2;
 
-    private static final double SPREAD_DEVIATIONS = 0;
+    
 
     final Tier tier;
     private final double firstMoveSeconds;
@@ -35,7 +35,7 @@ final class Lever {
         this.tier = tier;
         this.bandWatts = bandWatts;
         firstMoveSeconds = moveSeconds[0];
-        double spreadSeconds = Math.max(SPREAD_SECONDS, SPREAD_DEVIATIONS * tier.delayDeviationSeconds());
+        
         this.effortWeight = effortWeight;
         least = -tier.down.roomWatts / bandWatts;
         most = Math.max(least, tier.up.roomWatts / bandWatts);
@@ -48,7 +48,7 @@ final class Lever {
             double startSeconds = moveSeconds[move] + tier.delaySeconds();
             Arrays.setAll(
                     arrived[move],
-                    step -> Math.clamp(0.5 + ((step - 0.5) * STEP_SECONDS - startSeconds) / spreadSeconds, 0, 1));
+                    step -> Math.clamp(0.5 + ((step - 0.5) * STEP_SECONDS - startSeconds) / SPREAD_SECONDS, 0, 1));
         }
         double[] still = new double[STEPS + 1];
         addResponse(new double[moveSeconds.length], 0, still);

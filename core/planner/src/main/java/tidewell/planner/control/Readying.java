@@ -5,7 +5,8 @@ package tidewell.planner.control;
  * only while the units that are ready could not carry all that is sold, with some to spare. One serves one revision.
  */
 final class Readying {
-    private static final double READY_SHARE_OF_SOLD = 1.3;
+    /** Ready units should have this many times the sold power. */
+private static final double READY_SHARE_OF_SOLD = 1.3;
 
     /** The most that the loads given in one round come to, as a share of the band. */
     private static final double ROUND_BANDS = 1;

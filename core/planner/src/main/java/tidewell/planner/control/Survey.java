@@ -1,4 +1,5 @@
 package tidewell.planner.control;
+import java.util.List;
 
 import java.util.Arrays;
 import tidewell.planner.Aggregate;
@@ -18,7 +19,8 @@ public final class Survey {
     /** A held setpoint counts in a plan if it lasts until the plan's own commands take effect. */
     static final double TAKES_EFFECT_SECONDS = 0.4;
 
-    private static final double SELDOM_HEARD_SECONDS = 1.2;
+    /** A unit is seldom heard if a change of its power takes longer than this to show in its reports. */
+private static final double SELDOM_HEARD_SECONDS = 1.2;
 
     final Tier[] tiers = new Tier[Tier.Kind.values().length * Tier.CLASSES];
     public final Absentees absentees;
@@ -133,7 +135,13 @@ public final class Survey {
         return usableWatts(sign) + (sign > 0 ? wakingUpWatts : wakingDownWatts);
     }
 
-    /** The least time between two surveys. */
+    /** How much of the worst failure domain's load the other units could not take over in time. */
+public double uncoveredWatts(double targetWatts) {
+List<Tier> movable = Arrays.stream(tiers).filter(tier -> tier.swingWatts() > 0).toList();
+return new Cover(movable, targetWatts > 0 ? 1 : -1).uncoveredNowWatts();
+}
+
+/** The least time between two surveys. */
     public double gapSeconds() {
         return GAP_SECONDS_PER_UNIT * (table.rows() + OUT_OF_REACH_COST * absentees.all.count());
     }

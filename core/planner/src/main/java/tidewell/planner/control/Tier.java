@@ -26,17 +26,19 @@ final class Tier {
     /** Its maker allows it no setpoint now but the one in force, and zero. */
     static final byte LOCKED = 16;
 
-    private static final double LAG_EXPONENT = 2.7;
-    private static final double RATIONED_PRICE = 6;
-    private static final double SELDOM_HEARD_PRICE = 3;
+    /** The price of a move grows with a tier's lag to this power: a slow tail is hard to predict, and to cancel. */
+private static final double LAG_EXPONENT = 2.7;
+    
+    
 
-    enum Kind {
+    /** Each has a price, by which a move of its units is dearer than that of free ones. */
+enum Kind {
         /** It takes a new setpoint whenever it is sent one. */
         FREE(0, 1),
         /** The same, but what it does shows only seconds later. */
-        SELDOM_HEARD(1, SELDOM_HEARD_PRICE),
+        SELDOM_HEARD(1, 3),
         /** Its maker allows a change only now and then, so it is loaded in few large steps. */
-        RATIONED(2, RATIONED_PRICE),
+        RATIONED(2, 6),
         /** Its link has failed lately, so it is loaded only when the others are not enough. */
         PROBATION(3, 100);
 
@@ -72,7 +74,7 @@ final class Tier {
     // Over the units that may be moved, the first as the weight of the next three.
     private double swingWatts;
     private double delayWeighted;
-    private double delaySquaresWeighted;
+    
     private double tauWeighted;
     private double gainWeighted;
     private double rampWattsPerSecond;
@@ -126,7 +128,7 @@ final class Tier {
     void clear() {
         count = 0;
         levelWatts = meteredWatts = swingWatts = delayWeighted = tauWeighted = gainWeighted = rampWattsPerSecond = 0;
-        delaySquaresWeighted = 0;
+        
         up.clear();
         down.clear();
     }
@@ -157,7 +159,7 @@ final class Tier {
             swingWatts += swing;
             double delaySeconds = table.value(slot, UnitTable.DELAY_SECONDS);
             delayWeighted += swing * delaySeconds;
-            delaySquaresWeighted += swing * delaySeconds * delaySeconds;
+            
             tauWeighted += swing * table.value(slot, UnitTable.TAU_SECONDS);
             gainWeighted += swing * table.value(slot, UnitTable.GAIN);
             rampWattsPerSecond += table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
@@ -182,16 +184,13 @@ final class Tier {
         return delayWeighted / swingWatts;
     }
 
-    /** The standard deviation of the units' delays. */
-    double delayDeviationSeconds() {
-        return Math.sqrt(Math.max(0, delaySquaresWeighted / swingWatts - Math.pow(delaySeconds(), 2)));
-    }
+    
 
     int makers() {
         return up.makerWatts.length;
     }
 
-    /** The tier's claim on a move, against the others'. A slow tail is hard to predict, and to cancel. */
+    /** The tier's claim on a move, against the others'. */
     double pull() {
         return swingWatts / Math.pow(lagSeconds(), LAG_EXPONENT) / kind.price;
     }
