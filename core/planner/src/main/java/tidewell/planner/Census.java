@@ -107,7 +107,7 @@ final class Census {
         return deliveredWatts;
     }
 
-    Figures figures(double heldWatts, double targetWatts) {
+    Figures figures(double heldWatts, double uncoveredWatts, double targetWatts) {
         List<Figures.Maker> byMaker = makers.stream()
                 .map(maker -> new Figures.Maker(
                         maker.name, answering[maker.number], silent[maker.number], setAside[maker.number]))
@@ -123,7 +123,8 @@ final class Census {
                 up.figures(targetWatts),
                 down.figures(targetWatts),
                 byMaker,
-                diagnosis.suspects());
+                diagnosis.suspects(),
+                Math.round(uncoveredWatts));
     }
 
     private void add(TrackedUnit unit) {

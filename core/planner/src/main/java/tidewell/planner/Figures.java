@@ -2,7 +2,12 @@ package tidewell.planner;
 
 import java.util.List;
 
-/** A pool as the dispatcher believes it to be. Delivery and baseline are metered sums over answering units. */
+/**
+ * A pool as the dispatcher believes it to be. Delivery and baseline are metered sums over answering units.
+ *
+ * @param uncoveredWatts the part of the worst failure domain's load that the rest could not take over in time. Above
+ *     zero, the reserve is being spent
+ */
 public record Figures(
         int units,
         int answering,
@@ -12,7 +17,8 @@ public record Figures(
         Direction up,
         Direction down,
         List<Maker> makers,
-        List<Suspect> suspects) {
+        List<Suspect> suspects,
+        long uncoveredWatts) {
 
     /** Cover must last this long: half an hour's notice to trade energy, and the quarter-hour in which it comes. */
     public static final int COVER_MINUTES = 45;
@@ -30,7 +36,7 @@ public record Figures(
             Direction up,
             Direction down,
             List<Maker> makers) {
-        this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of());
+        this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of(), 0);
     }
 
     /** A unit that someone should look at. */

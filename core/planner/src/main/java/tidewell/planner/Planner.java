@@ -20,12 +20,12 @@ public interface Planner {
     /** The same, with another timing of substitution. */
     static Planner create(Substitution substitution) {
         return new PredictivePlanner(substitution, true);
-}
+    }
 
-/** The same as the first, but it moves no load to free a reserve. It shows what the reserve is worth. */
-static Planner createWithoutReserve() {
-return new PredictivePlanner(Substitution.BY_EVIDENCE, false);
-}
+    /** The same as the first, but it moves no load to free a reserve. It shows what the reserve is worth. */
+    static Planner createWithoutReserve() {
+        return new PredictivePlanner(Substitution.BY_EVIDENCE, false);
+    }
 
     /** Sets the pool's settings, and adds or changes units by slot. It comes before any other call. */
     void enrol(PoolSettings settings, List<Unit> changed);

@@ -122,9 +122,9 @@ final class PredictivePlanner implements Planner {
         }
         TrackedUnit unit = units.get(report.getSlot());
         if (unit.link.everHeard() && atSeconds > unit.link.heardSeconds() + 2 * unit.link.patienceSeconds()) {
-survey.absentees.tripRecord.returned(unit.link.isNewBoot(report), units.size(), atSeconds);
-}
-surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, prover.evidence(), suddenLoss);
+            survey.absentees.tripRecord.returned(unit.link.isNewBoot(report), units.size(), atSeconds);
+        }
+        surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, prover.evidence(), suddenLoss);
         table.changed(unit, atSeconds);
     }
 
@@ -300,7 +300,8 @@ surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, prover.e
             // A successor must know which of the open targets have been reached.
             targets.observe(census.deliveredWatts(), nowSeconds);
         }
-        return census.figures(survey.absentees.heldWatts(), targets.isEmpty() ? 0 : targets.newest().watts);
+        double targetWatts = targets.isEmpty() ? 0 : targets.newest().watts;
+        return census.figures(survey.absentees.heldWatts(), survey.uncoveredWatts(targetWatts), targetWatts);
     }
 
     private void survey(double nowSeconds, double oldestSeconds) {

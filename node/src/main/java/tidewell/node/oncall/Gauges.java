@@ -59,6 +59,11 @@ final class Gauges {
         add("pool_sold_watts", "The most that is ever sold in each direction", pool, view.soldKw() * 1_000);
         add("pool_unstored_units", "Units with records not yet in the log", pool, view.unstoredUnits());
         add("pool_short_watts", "What is missing while the pool is short", pool, view.shortKw() * 1_000);
+        add(
+                "pool_uncovered_watts",
+                "What the loss of the worst failure domain would leave uncovered",
+                pool,
+                view.uncoveredKw() * 1_000);
         for (Condition condition : Condition.values()) {
             add(
                     "pool_condition",

@@ -53,6 +53,7 @@ public record PoolView(
         double deliveredKw,
         double baselineKw,
         double heldKw,
+        double uncoveredKw,
         double shortKw,
         double rebalanceKw,
         Direction up,
@@ -138,6 +139,7 @@ public record PoolView(
                 kilo(figures.deliveredWatts()),
                 kilo(figures.baselineWatts()),
                 kilo(figures.heldWatts()),
+                kilo(figures.uncoveredWatts()),
                 kilo(status.map(PoolStatus::shortWatts).orElse(0L)),
                 kilo(Rebalance.watts(figures.up(), figures.down(), settings.getSoldW())),
                 Direction.of(

@@ -1031,6 +1031,9 @@ components:
         delivered_kw: {type: number}
         baseline_kw: {type: number}
         held_kw: {type: number}
+        uncovered_kw:
+          type: number
+          description: The part of the worst failure domain's load that the other units could not take over in time. Above 0, the reserve is being spent.
         short_kw: {type: number, description: "What is missing while the pool is short."}
         rebalance_kw:
           type: number

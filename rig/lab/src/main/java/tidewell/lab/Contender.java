@@ -14,8 +14,8 @@ enum Contender {
     /** The product's planner, taking every silence for a failed link. */
     AT_HOLD_END,
     /** The product's planner, moving no load to free a reserve. */
-NO_RESERVE,
-/** The product's planner. */
+    NO_RESERVE,
+    /** The product's planner. */
     TIDEWELL;
 
     Planner create() {
@@ -25,7 +25,7 @@ NO_RESERVE,
             case AT_ONCE -> Planner.create(Substitution.AT_ONCE);
             case AT_HOLD_END -> Planner.create(Substitution.AT_HOLD_END);
             case NO_RESERVE -> Planner.createWithoutReserve();
-case TIDEWELL -> Planner.create();
+            case TIDEWELL -> Planner.create();
         };
     }
 }

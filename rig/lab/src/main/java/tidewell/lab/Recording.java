@@ -97,19 +97,6 @@ final class Recording {
         }
     }
 
-    /** How far power went outside the span from the last target to zero while the pool wound down, over sold power. */
-    double strayShare() {
-        int last = pool.targets().size() - 1;
-        double lastKw = pool.targets().get(last).kw();
-        double strayKw = samples.stream()
-                .filter(sample -> sample.micros() / 1000 > pool.dueMillis(last) + settings.getDeadlineMs())
-                .mapToDouble(Sample::deliveredKw)
-                .map(kw -> Math.abs(kw - Math.clamp(kw, Math.min(0, lastKw), Math.max(0, lastKw))))
-                .max()
-                .orElse(0);
-        return strayKw * 1000 / (double) settings.getSoldW();
-    }
-
     PowerTrace power() {
         return new PowerTrace(
                 samples.stream().mapToLong(Sample::micros).toArray(),

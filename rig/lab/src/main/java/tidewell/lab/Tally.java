@@ -3,6 +3,7 @@ package tidewell.lab;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import tidewell.checker.PoolScore;
 import tidewell.input.Words;
@@ -54,7 +55,7 @@ final class Tally {
         wantedKwSeconds += score.wantedKwSeconds();
         overshoot = Math.max(overshoot, score.overshoot());
         outsideSeconds = Math.max(outsideSeconds, score.outsideSeconds());
-        strayShare = Math.max(strayShare, recording.strayShare());
+        strayShare = Math.max(strayShare, Objects.requireNonNullElse(score.strayShare(), 0.0));
         grossJoules += recording.wear.grossJoules;
         netJoules += recording.wear.netJoules;
         travelWatts += recording.wear.travelWatts;

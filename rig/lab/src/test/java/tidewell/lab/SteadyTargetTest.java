@@ -24,7 +24,7 @@ class SteadyTargetTest {
 
         Recording recording = Trial.run(pool, Contender.TIDEWELL);
 
-        assertThat(recording.strayShare()).isLessThan(0.01);
+        assertThat(pool.judge(recording).strayShare()).isLessThan(0.01);
         assertThat(recording.samples.getLast().deliveredKw() * 1000)
                 .isLessThan(0.02 * (double) pool.pool().soldWatts());
     }

@@ -24,7 +24,20 @@ import tidewell.input.Yaml;
  */
 public final class Recipe {
     public static final List<String> SHIPPED = List.of(
-            "calm", "maker-outage", "stale-reports", "paused-coordinator", "three-failures", "partition", "shortfall");
+            "calm",
+            "maker-outage",
+            "stale-reports",
+            "paused-coordinator",
+            "three-failures",
+            "partition",
+            "shortfall",
+            "trips",
+            "peak-failover",
+            "tight-outage",
+            "quick-makers",
+            "real-calm",
+            "real-sharp",
+            "real-three-failures");
 
     private static final Path HERE = Path.of("");
 

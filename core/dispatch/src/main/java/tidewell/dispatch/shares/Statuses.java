@@ -18,6 +18,7 @@ public final class Statuses {
                 .setDeliveredW(figures.deliveredWatts())
                 .setBaselineW(figures.baselineWatts())
                 .setHeldW(figures.heldWatts())
+                .setUncoveredW(figures.uncoveredWatts())
                 .setUp(of(figures.up()))
                 .setDown(of(figures.down()));
         figures.makers()
@@ -78,7 +79,8 @@ public final class Statuses {
                         .flatMap(shard -> shard.getSuspectsList().stream())
                         .flatMap(Statuses::suspect)
                         .limit(Figures.MAX_SUSPECTS)
-                        .toList());
+                        .toList(),
+                total(shards, ShardStatus::getUncoveredW));
     }
 
     private static Figures.Maker plus(Figures.Maker one, Figures.Maker other) {

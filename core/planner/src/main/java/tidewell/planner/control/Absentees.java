@@ -23,8 +23,7 @@ public final class Absentees {
 
     public final TripRecord tripRecord = new TripRecord();
 
-
-private final Substitution substitution;
+    private final Substitution substitution;
     private final UnitTable table;
     private final Silences silences = new Silences();
     private final Blindness blindness = new Blindness();
@@ -128,13 +127,17 @@ private final Substitution substitution;
     }
 
     /** A maker that has gone quiet dates the silence of its slow reporters better than their own last reports do. */
-private double beganSeconds(TrackedUnit unit) {
-UnitLink link = unit.link;
-boolean withItsMaker = unit.maker.isQuiet() && link.periodSeconds() > UnitLink.REPORT_PERIOD_SECONDS && unit.maker.heardSeconds() < link.heardSeconds() + link.periodSeconds();
-return withItsMaker ? unit.maker.heardSeconds() : silences.beganSeconds(link.heardSeconds(), link.periodSeconds());
-}
+    private double beganSeconds(TrackedUnit unit) {
+        UnitLink link = unit.link;
+        boolean withItsMaker = unit.maker.isQuiet()
+                && link.periodSeconds() > UnitLink.REPORT_PERIOD_SECONDS
+                && unit.maker.heardSeconds() < link.heardSeconds() + link.periodSeconds();
+        return withItsMaker
+                ? unit.maker.heardSeconds()
+                : silences.beganSeconds(link.heardSeconds(), link.periodSeconds());
+    }
 
-private void hold(int slot, double setpointWatts) {
+    private void hold(int slot, double setpointWatts) {
         if (isAnswering(slot)) {
             deafWatts += setpointWatts;
         } else {
@@ -143,14 +146,19 @@ private void hold(int slot, double setpointWatts) {
     }
 
     TripRecord.Trips trips() {
-return tripRecord.trips(nowSeconds);
-}
+        return tripRecord.trips(nowSeconds);
+    }
 
-private boolean seemsTripped(TrackedUnit unit) {
+    private boolean seemsTripped(TrackedUnit unit) {
         return switch (substitution) {
             case AT_ONCE -> true;
             case AT_HOLD_END -> false;
-            case BY_EVIDENCE -> !unit.link.isClosed() && (unit.maker.hasLostItsUnits() || (trips() == TripRecord.Trips.LIKELY && !unit.maker.isQuiet() && !unit.maker.isCloudDown()));
+            case BY_EVIDENCE ->
+                !unit.link.isClosed()
+                        && (unit.maker.hasLostItsUnits()
+                                || (trips() == TripRecord.Trips.LIKELY
+                                        && !unit.maker.isQuiet()
+                                        && !unit.maker.isCloudDown()));
         };
     }
 

@@ -1,5 +1,12 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.ALLOCATED_BAND_SHARE;
+import static tidewell.planner.control.Tuning.BEARABLE_RISK;
+import static tidewell.planner.control.Tuning.LASTING_SECONDS;
+import static tidewell.planner.control.Tuning.LEAST_CORRECTION_BANDS;
+import static tidewell.planner.control.Tuning.STEERED_BAND_SHARE;
+import static tidewell.planner.control.Tuning.STILL_BANDS;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -8,24 +15,6 @@ import tidewell.planner.estimate.CommandDelays;
 
 /** Turns a survey and a course into one revision: it steers the tiers, splits their moves, and accounts for the sum. */
 final class Allocator {
-    /** Between rounds, a correction smaller than this share of the band is not worth a revision. */
-    private static final double LEAST_CORRECTION = 0.2;
-
-    /** Setpoints are whole watts and gains differ, so steering keeps further inside the band than the plan must. */
-    private static final double STEERED_BAND_SHARE = 0.8;
-
-    private static final double ALLOCATED_BAND_SHARE = 0.98;
-
-    /** How much more {@link Course#risk} is borne to spare the operator a notice. */
-    private static final double BEARABLE_RISK = 0.05;
-
-    /** What has been asked for this long is a base that slow units can carry. */
-    private static final double LASTING_SECONDS = 25;
-
-    /** While the pool is on course, moves that come to less than this many bands would only chase noise. */
-private static final double STILL_BANDS = 0.1;
-
-    
 
     private final Survey survey;
     private final Targets targets;
@@ -35,10 +24,10 @@ private static final double STILL_BANDS = 0.1;
     private final Outreach outreach;
 
     private final boolean keepsReserve;
-private double soldWatts = 1;
+    private double soldWatts = 1;
 
     Allocator(Survey survey, Targets targets, CommandDelays delays, boolean keepsReserve) {
-this.keepsReserve = keepsReserve;
+        this.keepsReserve = keepsReserve;
         this.survey = survey;
         var holds = new Holds(survey, delays);
         split = new Split(survey.table, commands, holds);
@@ -81,17 +70,27 @@ this.keepsReserve = keepsReserve;
     }
 
     Plan windDown() {
-Targets.Target aim = targets.newest();
-List<Tier> tiers = Arrays.stream(survey.tiers).filter(tier -> tier.count > 0).toList();
-double[] shares = WindDown.shedShares(tiers, survey.watts(), aim, targets.lastSign());
-double allocatedWatts = survey.allocatedWatts();
-var readying = new Readying(survey, aim, 0);
-for (int i = 0; i < shares.length; i++) {
-Tier tier = tiers.get(i);
-allocatedWatts += shares[i] == 1 ? split.release(tier, survey.nowSeconds()) : split.share(tier, -shares[i] * tier.levelWatts, Split.Upkeep.RENEWALS, readying, aim.bandWatts, survey.nowSeconds()).setpointWatts();
-}
-return account(allocatedWatts);
-}
+        Targets.Target aim = targets.newest();
+        List<Tier> tiers =
+                Arrays.stream(survey.tiers).filter(tier -> tier.count > 0).toList();
+        double[] shares = WindDown.shedShares(tiers, survey.watts(), aim, targets.lastSign());
+        double allocatedWatts = survey.allocatedWatts();
+        var readying = new Readying(survey, aim, 0);
+        for (int i = 0; i < shares.length; i++) {
+            Tier tier = tiers.get(i);
+            allocatedWatts += shares[i] == 1
+                    ? split.release(tier, survey.nowSeconds())
+                    : split.share(
+                                    tier,
+                                    -shares[i] * tier.levelWatts,
+                                    Split.Upkeep.RENEWALS,
+                                    readying,
+                                    aim.bandWatts,
+                                    survey.nowSeconds())
+                            .setpointWatts();
+        }
+        return account(allocatedWatts);
+    }
 
     private static double meanGain(List<Lever> levers) {
         double swingWatts =
@@ -134,7 +133,7 @@ return account(allocatedWatts);
                 && Arrays.stream(moves.bands()).map(Math::abs).sum() < STILL_BANDS) {
             Arrays.fill(moves.bands(), 0);
         }
-        return renewing || Math.abs(moves.sum()) >= LEAST_CORRECTION
+        return renewing || Math.abs(moves.sum()) >= LEAST_CORRECTION_BANDS
                 ? Optional.of(account(share(levers, moves.bands(), round ? Split.Upkeep.ROUND : Split.Upkeep.RENEWALS)))
                 : Optional.empty();
     }
@@ -178,7 +177,7 @@ return account(allocatedWatts);
         }
         double restWatts = target.watts - allocatedWatts - heldWatts;
         assert Double.isFinite(restWatts);
-// The three figures are rounded apart, and their sum must still be within the band.
+        // The three figures are rounded apart, and their sum must still be within the band.
         boolean placed = Math.abs(restWatts) + 2 < ALLOCATED_BAND_SHARE * target.bandWatts;
         return new Plan(
                 commands.take(delays.wantedFenceMillis()),

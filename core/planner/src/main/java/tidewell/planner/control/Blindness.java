@@ -20,7 +20,7 @@ final class Blindness {
     private static final double NOTICED_SECONDS = 2;
 
     /** Within this many report periods every one of them is. */
-private static final double ROLL_CALL_PERIODS = 1.5;
+    private static final double ROLL_CALL_PERIODS = 1.5;
 
     private boolean blind;
     private double beganSeconds;

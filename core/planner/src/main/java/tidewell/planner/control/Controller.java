@@ -1,5 +1,11 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.AHEAD_OF_TARGET_SECONDS;
+import static tidewell.planner.control.Tuning.ALARM_BANDS;
+import static tidewell.planner.control.Tuning.CALM_SURVEY_SECONDS;
+import static tidewell.planner.control.Tuning.LARGE_MOVE_BANDS;
+import static tidewell.planner.control.Tuning.LEAST_REVISION_GAP_SECONDS;
+
 import java.util.Optional;
 import tidewell.planner.Plan;
 import tidewell.planner.estimate.CommandDelays;
@@ -9,22 +15,13 @@ import tidewell.protocol.log.PoolSettings;
 
 /** Decides when the pool is surveyed and when a revision is worth making. The {@link Allocator} makes it. */
 public final class Controller {
-    private static final double LEAST_REVISION_GAP_SECONDS = 0.12;
-    private static final double AHEAD_OF_TARGET_SECONDS = 0.22;
-    private static final double CALM_SURVEY_SECONDS = 0.25;
-
-    /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
-    private static final double ALARM_BANDS = 0.15;
-
-    /** After a move of this many bands the pool is watched closely. */
-    private static final double LARGE_MOVE_BANDS = 5;
 
     private final Survey survey;
     private final Targets targets;
     private final SuddenLoss suddenLoss;
     private final Makers makers;
     private final Allocator allocator;
-private final Trim trim = new Trim();
+    private final Trim trim = new Trim();
 
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private double committedSeconds = Double.NEGATIVE_INFINITY;
@@ -33,7 +30,13 @@ private final Trim trim = new Trim();
     /** Whether the last survey found the pool off its course. */
     private boolean offCourse;
 
-    public Controller(Survey survey, Targets targets, SuddenLoss suddenLoss, Makers makers, CommandDelays delays, boolean keepsReserve) {
+    public Controller(
+            Survey survey,
+            Targets targets,
+            SuddenLoss suddenLoss,
+            Makers makers,
+            CommandDelays delays,
+            boolean keepsReserve) {
         this.survey = survey;
         this.targets = targets;
         this.suddenLoss = suddenLoss;
@@ -122,10 +125,10 @@ private final Trim trim = new Trim();
     }
 
     private Course course() {
-return new Course(survey, targets, trim.watts(survey, targets) - suddenLoss.unseenWatts(survey.nowSeconds()));
-}
+        return new Course(survey, targets, trim.watts(survey, targets) - suddenLoss.unseenWatts(survey.nowSeconds()));
+    }
 
-private Plan proposed(Plan plan, boolean round) {
+    private Plan proposed(Plan plan, boolean round) {
         roundSeconds = round ? survey.nowSeconds() : roundSeconds;
         survey.commitTime.proposed(survey.nowSeconds());
         return plan;

@@ -2,53 +2,35 @@ package tidewell.planner.control;
 
 import static tidewell.planner.control.Forecast.STEPS;
 import static tidewell.planner.control.Forecast.STEP_SECONDS;
+import static tidewell.planner.control.Tuning.ABANDONED_BANDS;
+import static tidewell.planner.control.Tuning.ABANDONED_SECONDS;
+import static tidewell.planner.control.Tuning.ABANDONED_WEIGHT;
+import static tidewell.planner.control.Tuning.BAND_SHARE;
+import static tidewell.planner.control.Tuning.COMMITS_PER_MOVE;
+import static tidewell.planner.control.Tuning.CORRIDOR_WEIGHT;
+import static tidewell.planner.control.Tuning.EARLY_SECONDS;
+import static tidewell.planner.control.Tuning.HEDGE_AFTER_A_TRIP_BANDS;
+import static tidewell.planner.control.Tuning.HEDGE_BANDS;
+import static tidewell.planner.control.Tuning.LEAD_AFTER_SECONDS;
+import static tidewell.planner.control.Tuning.LEAD_BANDS;
+import static tidewell.planner.control.Tuning.LEAD_BAND_SHARE;
+import static tidewell.planner.control.Tuning.NEGLIGIBLE_BANDS;
+import static tidewell.planner.control.Tuning.PROOF_SECONDS;
+import static tidewell.planner.control.Tuning.PROOF_WEIGHT;
+import static tidewell.planner.control.Tuning.REACH_WEIGHT;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-
 
 /**
  * What is wanted of the pool's power over the next seconds, as a cost: stay in the corridor, reach each open target in
  * time, and otherwise be near the newest one. Power is in bands of the newest target, and counts from that target.
  */
 public final class Course {
-    /** Steering keeps to this share of the band, and leaves the rest for what the forecast gets wrong. */
-    private static final double BAND_SHARE = 0.3;
-
-    /** Deadlines are taken to come this much sooner, and the corridor to narrow this much sooner. */
-    private static final double EARLY_SECONDS = 0.4;
-
-    // Against a weight of 1 for each second spent one band from the target.
-    private static final double CORRIDOR_WEIGHT = 30;
-    private static final double REACH_WEIGHT = 30;
-
-    /** A target reached this long before its deadline can be proved by the meters in time to spare a notice. */
-    private static final double PROOF_SECONDS = 1.6;
-
-    private static final double PROOF_WEIGHT = 2;
 
     /** Commands hardly change power up to this step. */
     private static final int LAST_FIXED_STEP = 4;
-
-    /** A course that is off by less than this many bands can wait for the next round. */
-    private static final double NEGLIGIBLE = 0.1;
-
-    /** The furthest that the aim leans, in bands, toward covering units that may have tripped. */
-    private static final double HEDGE = 0.3;
-
-/** After a trip. Power stays in the band even if this time only links have failed. */
-private static final double HEDGE_AFTER_A_TRIP = 0.65;
-
-    /**
-     * The aim goes ahead to where the next target is expected by so many bands at most, and so long after it is due.
-     */
-    private static final double LEAD_BANDS = 1.5;
-
-    private static final double LEAD_AFTER_SECONDS = 0.15;
-
-    /** The corridor gives way to that by this much of the band, so that a wrong guess still leaves power inside it. */
-    private static final double LEAD_BAND_SHARE = 0.4;
 
     /** When the planned moves are made, from now. */
     private static final double[] MOVE_SECONDS = {0, 0.5, 1, 2};
@@ -58,17 +40,6 @@ private static final double HEDGE_AFTER_A_TRIP = 0.65;
      * be topped up well before then, each time, and the substitutes would run ahead of the loss.
      */
     private static final double[] CLOSE_MOVE_SECONDS = {0, 0.3, 0.6, 1, 2};
-
-    /** Moves are at least so many commits apart. */
-private static final double COMMITS_PER_MOVE = 2;
-    
-/** A move must be harmless for this long if none follows: a failover, and the lag of the successor's move. */
-private static final double ABANDONED_SECONDS = 2.5;
-
-/** Overshoot on that path weighs a third as much as on the planned one, from this many bands on. */
-private static final double ABANDONED_WEIGHT = 10;
-
-private static final double ABANDONED_BANDS = 0.7;
 
     /** Power should come to {@code level}, moving in the direction of the sign, at some step up to the last. */
     private record Reach(Targets.Target target, int sign, double level, int lastStep, double weight) {}
@@ -83,11 +54,11 @@ private static final double ABANDONED_BANDS = 0.7;
     private final double[] moveSeconds;
 
     /** @param correctionWatts what the survey's forecast is known to leave out */
-Course(Survey survey, Targets targets, double correctionWatts) {
+    Course(Survey survey, Targets targets, double correctionWatts) {
         target = targets.newest();
-        
+
         double furthest = 1;
-double hedge = survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? HEDGE : HEDGE_AFTER_A_TRIP;
+        double hedge = survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? HEDGE_BANDS : HEDGE_AFTER_A_TRIP_BANDS;
         for (int step = 0; step <= STEPS; step++) {
             double atSeconds = survey.nowSeconds() + step * STEP_SECONDS + EARLY_SECONDS;
             free[step] = bands(survey.watts()[step] + correctionWatts);
@@ -154,11 +125,11 @@ double hedge = survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? HEDGE : H
     /** Whether power would leave the corridor or miss a target, at a time that a command could still change. */
     public boolean needsSteering() {
         for (int step = LAST_FIXED_STEP - 1; step <= STEPS / 2; step++) {
-            if (Math.abs(outside(free, step)) > NEGLIGIBLE) {
+            if (Math.abs(outside(free, step)) > NEGLIGIBLE_BANDS) {
                 return true;
             }
         }
-        return reaches.stream().anyMatch(reach -> reach.lastStep < STEPS / 2 && gap(reach, free) > NEGLIGIBLE);
+        return reaches.stream().anyMatch(reach -> reach.lastStep < STEPS / 2 && gap(reach, free) > NEGLIGIBLE_BANDS);
     }
 
     /** How far a path goes beyond the share of the band that steering keeps to, in band-seconds, or falls short. */
@@ -207,7 +178,7 @@ double hedge = survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? HEDGE : H
         double cost = 0;
         for (int step = 0; step <= STEPS; step++) {
             slope[step] = curvature[step] = 0;
-            if (step * STEP_SECONDS <= ABANDONED_SECONDS ) {
+            if (step * STEP_SECONDS <= ABANDONED_SECONDS) {
                 double least = Math.min(low[step], bands(0)) - ABANDONED_BANDS;
                 double most = Math.max(high[step], bands(0)) + ABANDONED_BANDS;
                 cost += penalty(

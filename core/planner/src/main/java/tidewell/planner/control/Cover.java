@@ -1,6 +1,9 @@
 package tidewell.planner.control;
-import java.util.Arrays;
 
+import static tidewell.planner.control.Tuning.COVERED_RANDOM_SHARE;
+import static tidewell.planner.control.Tuning.COVER_SECONDS;
+
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -8,11 +11,6 @@ import java.util.List;
  * domain carries must fit into what the others can add before its holds have run out.
  */
 final class Cover {
-    /** Holds run out over about this long after a silence is noticed, and substitutes must keep up with that. */
-    private static final double WITHIN_SECONDS = 1.7;
-
-    /** The share of units whose loss at random is covered. */
-private static final double RANDOM_SHARE = 0.15;
 
     private final List<Tier> tiers;
     private final int sign;
@@ -22,17 +20,18 @@ private static final double RANDOM_SHARE = 0.15;
         this.tiers = tiers;
         this.sign = sign;
         promptShares = tiers.stream()
-                .mapToDouble(tier -> tier.kind == Tier.Kind.PROBATION ? 0 : tier.shareAfter(WITHIN_SECONDS))
+                .mapToDouble(tier -> tier.kind == Tier.Kind.PROBATION ? 0 : tier.shareAfter(COVER_SECONDS))
                 .toArray();
     }
 
     /** What the loss of the worst domain would leave uncovered at the tiers' present loads, or 0. */
-double uncoveredNowWatts() {
-double[] loadWatts = tiers.stream().mapToDouble(tier -> sign * tier.levelWatts).toArray();
-return Math.max(0, Arrays.stream(uncoveredWatts(loadWatts)).max().orElse(0));
-}
+    double uncoveredNowWatts() {
+        double[] loadWatts =
+                tiers.stream().mapToDouble(tier -> sign * tier.levelWatts).toArray();
+        return Math.max(0, Arrays.stream(uncoveredWatts(loadWatts)).max().orElse(0));
+    }
 
-/** The share of its headroom that a tier gives in time. */
+    /** The share of its headroom that a tier gives in time. */
     double promptShare(int tier) {
         return promptShares[tier];
     }
@@ -49,8 +48,9 @@ return Math.max(0, Arrays.stream(uncoveredWatts(loadWatts)).max().orElse(0));
             double usableWatts = tier.side(sign).usableWatts;
             double promptWatts = promptShares[i] * (usableWatts - loadWatts[i]);
             for (int domain = 0; domain <= makers; domain++) {
-                double lost =
-                        domain == makers ? RANDOM_SHARE : tier.side(sign).makerWatts(domain) / Math.max(1, usableWatts);
+                double lost = domain == makers
+                        ? COVERED_RANDOM_SHARE
+                        : tier.side(sign).makerWatts(domain) / Math.max(1, usableWatts);
                 watts[domain] += lost * loadWatts[i] - (1 - lost) * promptWatts;
             }
         }

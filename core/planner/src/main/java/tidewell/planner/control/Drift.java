@@ -1,5 +1,15 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.DRIFT_AHEAD_BANDS;
+import static tidewell.planner.control.Tuning.DRIFT_SHARE;
+import static tidewell.planner.control.Tuning.DUTY_SLACK_SHARE;
+import static tidewell.planner.control.Tuning.LEAST_LAG_SECONDS;
+import static tidewell.planner.control.Tuning.RESERVE_HASTE;
+import static tidewell.planner.control.Tuning.SHEDDING_HASTE;
+import static tidewell.planner.control.Tuning.TAIL_BANDS;
+import static tidewell.planner.control.Tuning.TAIL_SECONDS;
+import static tidewell.planner.control.Tuning.TRAILING_SECONDS;
+
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -9,31 +19,6 @@ import java.util.stream.IntStream;
  * and by how far power may trail a target that ramps.
  */
 final class Drift {
-    /** In one round a tier goes this share of the way to its duty. */
-    private static final double ROUND_SHARE = 0.2;
-
-    /** How far one tier's drift may put the sum ahead of power, in bands. */
-    private static final double AHEAD_BANDS = 0.2;
-
-    /** Load is shed this much faster, since what is left when the target has gone works against the other tiers. */
-    private static final double SHEDDING_HASTE = 2;
-
-    /** Load is taken up this much faster while the reserve is being built. */
-private static final double RESERVE_HASTE = 3;
-
-    /** Power may trail a ramp by this long for the sake of the slow tiers, and still reach each target in time. */
-    private static final double TRAILING_SECONDS = 1.5;
-
-    /** At a jump, slow tiers go as far as leaves this many bands on their way when quick ones must have made up for them. */
-    private static final double TAIL_BANDS = 1;
-
-    private static final double TAIL_SECONDS = 3;
-
-    /** A tier within this share of its duty stays where it is. */
-    private static final double SLACK_SHARE = 0.25;
-
-    /** Even a tier as quick as the others counts as lagging them by this much. */
-    private static final double LEAST_LAG_SECONDS = 0.25;
 
     private Drift() {}
 
@@ -56,9 +41,9 @@ private static final double RESERVE_HASTE = 3;
             double lagSeconds = LEAST_LAG_SECONDS + Math.max(0, tier.lagSeconds() - quickLagSeconds);
             double haste =
                     away[i] * tier.levelWatts < 0 ? SHEDDING_HASTE : duties.isBuildingReserve() ? RESERVE_HASTE : 1;
-            double ahead = haste * AHEAD_BANDS + TRAILING_SECONDS * Math.abs(ramp) * share(away, i, ramp);
+            double ahead = haste * DRIFT_AHEAD_BANDS + TRAILING_SECONDS * Math.abs(ramp) * share(away, i, ramp);
             double most = ahead / lagSeconds * Holds.ROUND_SECONDS;
-            double drift = round ? Math.clamp(ROUND_SHARE * away[i], -most, most) : 0;
+            double drift = round ? Math.clamp(DRIFT_SHARE * away[i], -most, most) : 0;
             double leap = share(away, i, jump)
                     * Math.min(Math.abs(jump), TAIL_BANDS / Math.max(0.01, 1 - tier.shareAfter(TAIL_SECONDS)));
             drifts[i] = drift + Math.clamp(away[i] - drift, -leap, leap);
@@ -67,7 +52,7 @@ private static final double RESERVE_HASTE = 3;
     }
 
     private static double awayWatts(double dutyWatts, double levelWatts) {
-        double slackWatts = SLACK_SHARE * Math.abs(dutyWatts);
+        double slackWatts = DUTY_SLACK_SHARE * Math.abs(dutyWatts);
         return Math.clamp(levelWatts, dutyWatts - slackWatts, dutyWatts + slackWatts) - levelWatts;
     }
 

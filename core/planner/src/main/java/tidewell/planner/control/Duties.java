@@ -1,5 +1,10 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.BASE_FROM;
+import static tidewell.planner.control.Tuning.BASE_TO;
+import static tidewell.planner.control.Tuning.FOLLOWING_LOAD;
+import static tidewell.planner.control.Tuning.TRUSTED_LOAD;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
@@ -10,17 +15,6 @@ import java.util.stream.IntStream;
  * units get what is too much for those, their share of a target that has lasted, and as much more as frees a reserve.
  */
 final class Duties {
-    /** Beyond this share of their power, units keep the rest for the next move of the target. */
-    private static final double FOLLOWING_LOAD = 0.7;
-
-    /** Units on probation get only what the others cannot carry with this share of their power. */
-    private static final double TRUSTED_LOAD = 0.9;
-
-    /** Slow units take a growing share as the lasting part of the target goes between these shares of sold power. */
-    private static final double BASE_FROM = 0.6;
-
-    private static final double BASE_TO = 0.85;
-    
 
     private final List<Tier> tiers;
     private final int sign;
@@ -36,13 +30,10 @@ final class Duties {
         double[] even = fill(watts, tier -> side(tier).preferredWatts + 1, 1);
         double[] usual = blend(following, even, Math.clamp((lastingShare - BASE_FROM) / (BASE_TO - BASE_FROM), 0, 1));
         var cover = new Cover(tiers, sign);
-        double[] safest = fill(
-                watts,
-                tier -> side(tier).usableWatts * (Math.pow(1 - cover.promptShare(tier), 2) + 1e-3),
-                1);
-        reserveShare = keepsReserve 
-                ? leastShareThatCovers(cover.uncoveredWatts(usual), cover.uncoveredWatts(safest))
-                : 0;
+        double[] safest =
+                fill(watts, tier -> side(tier).usableWatts * (Math.pow(1 - cover.promptShare(tier), 2) + 1e-3), 1);
+        reserveShare =
+                keepsReserve ? leastShareThatCovers(cover.uncoveredWatts(usual), cover.uncoveredWatts(safest)) : 0;
         loadWatts = blend(usual, safest, reserveShare);
     }
 

@@ -17,8 +17,8 @@ public final class Holds {
 
     private static final double CYCLE_SECONDS = 1.75;
 
-/** After a trip. It costs half as many commands again. */
-private static final double SHORT_CYCLE_SECONDS = 1;
+    /** After a trip. It costs half as many commands again. */
+    private static final double SHORT_CYCLE_SECONDS = 1;
 
     /** A renewal that is this late does not wait for a round. */
     static final double OVERDUE_SECONDS = 0.35;
@@ -34,9 +34,8 @@ private static final double SHORT_CYCLE_SECONDS = 1;
 
     private final Survey survey;
 
-
-Holds(Survey survey, CommandDelays delays) {
-this.survey = survey;
+    Holds(Survey survey, CommandDelays delays) {
+        this.survey = survey;
 
         this.delays = delays;
     }
@@ -44,8 +43,9 @@ this.survey = survey;
     /** The hold for a command that leaves now. It lasts past the unit's next turn in a later round. */
     double seconds(int slot, double nowSeconds) {
         double phase = Stagger.phase(slot);
-        double cycleSeconds = survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? CYCLE_SECONDS : SHORT_CYCLE_SECONDS;
-double turns = (nowSeconds + ROUND_SECONDS) / cycleSeconds - phase;
+        double cycleSeconds =
+                survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? CYCLE_SECONDS : SHORT_CYCLE_SECONDS;
+        double turns = (nowSeconds + ROUND_SECONDS) / cycleSeconds - phase;
         return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * cycleSeconds - nowSeconds + delays.fenceSeconds();
     }
 

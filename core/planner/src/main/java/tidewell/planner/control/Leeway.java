@@ -1,5 +1,12 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.LONGEST_WAIT_SECONDS;
+import static tidewell.planner.control.Tuning.MIN_MARGIN;
+import static tidewell.planner.control.Tuning.PRUDENT_MIN_SHARE;
+import static tidewell.planner.control.Tuning.PRUDENT_MIN_WATTS;
+import static tidewell.planner.control.Tuning.WAKING_WATTS;
+import static tidewell.planner.control.Tuning.WATCHED_SHARE;
+
 import tidewell.planner.estimate.Stagger;
 
 /**
@@ -7,22 +14,6 @@ import tidewell.planner.estimate.Stagger;
  * for its maker's limit, or do nothing under a minimum power.
  */
 final class Leeway {
-    /** A unit that needs longer than this to wake or to reverse is no use to a plan until it has done so. */
-    private static final double LONGEST_WAIT_SECONDS = 1.5;
-
-    /** A minimum shows only once a unit has been asked for less, so loads keep above the largest that is sold. */
-    private static final double PRUDENT_MIN_WATTS = 550;
-
-    private static final double PRUDENT_MIN_SHARE = 0.12;
-
-    /** The baseline wanders under a setpoint, and must not take the total under the minimum. */
-    private static final double MIN_MARGIN = 1.1;
-
-    /** Enough to keep an inverter awake. */
-private static final double WAKING_WATTS = 60;
-
-/** The share of waiting units that keep their load. */
-    private static final double WATCHED_SHARE = 0.1;
 
     private final UnitTable table;
 

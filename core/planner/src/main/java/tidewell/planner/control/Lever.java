@@ -2,6 +2,8 @@ package tidewell.planner.control;
 
 import static tidewell.planner.control.Forecast.STEPS;
 import static tidewell.planner.control.Forecast.STEP_SECONDS;
+import static tidewell.planner.control.Tuning.EFFORT;
+import static tidewell.planner.control.Tuning.SPREAD_SECONDS;
 
 import java.util.Arrays;
 import java.util.List;
@@ -9,13 +11,6 @@ import java.util.stream.IntStream;
 
 /** A tier as steering sees it: one large battery, with a price on moving it. Power is in bands. */
 final class Lever {
-    /** The price of moving the whole pool. A lower one overdrives more: less energy error, and more wear. */
-    private static final double EFFORT = 0.4;
-
-    /** The units of a tier start to move over about this long. */
-    private static final double SPREAD_SECONDS = 0.2;
-
-    
 
     final Tier tier;
     private final double firstMoveSeconds;
@@ -35,7 +30,7 @@ final class Lever {
         this.tier = tier;
         this.bandWatts = bandWatts;
         firstMoveSeconds = moveSeconds[0];
-        
+
         this.effortWeight = effortWeight;
         least = -tier.down.roomWatts / bandWatts;
         most = Math.max(least, tier.up.roomWatts / bandWatts);

@@ -1,15 +1,13 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.READYING_BANDS;
+import static tidewell.planner.control.Tuning.READY_SHARE_OF_SOLD;
+
 /**
  * Wakes units ahead of need, and takes them through their rest at zero, with a load too small to matter. It does so
  * only while the units that are ready could not carry all that is sold, with some to spare. One serves one revision.
  */
 final class Readying {
-    /** Ready units should have this many times the sold power. */
-private static final double READY_SHARE_OF_SOLD = 1.3;
-
-    /** The most that the loads given in one round come to, as a share of the band. */
-    private static final double ROUND_BANDS = 1;
 
     private final UnitTable table;
     private final Leeway leeway;
@@ -22,7 +20,7 @@ private static final double READY_SHARE_OF_SOLD = 1.3;
         leeway = new Leeway(table);
         sign = target.watts >= 0 ? 1 : -1;
         lackingWatts = READY_SHARE_OF_SOLD * soldWatts - survey.readySoonWatts(sign);
-        budgetWatts = ROUND_BANDS * target.bandWatts;
+        budgetWatts = READYING_BANDS * target.bandWatts;
     }
 
     /** Returns how far that moves the tier's level. */

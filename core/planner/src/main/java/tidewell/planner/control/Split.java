@@ -1,37 +1,19 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.EXCESS_SHARE;
+import static tidewell.planner.control.Tuning.FEWEST_MOVED;
+import static tidewell.planner.control.Tuning.LEAST_MOVE_BANDS;
+import static tidewell.planner.control.Tuning.LEVELLING_BANDS;
+import static tidewell.planner.control.Tuning.PRUDENT_BANDS;
+import static tidewell.planner.control.Tuning.RATIONED_STRIDE;
+import static tidewell.planner.control.Tuning.STRIDE;
+
 /**
  * Shares a tier's move among its units. Each unit has a fair share of the tier's level, by its usable power and energy.
  * A small move goes to a few units in turn, each of which steps past its share, so that most need no command. A large
  * move goes to all.
  */
 final class Split {
-    /** A unit's step in a small move, as a share of nameplate: well above its meter's noise, and within its ramp. */
-    private static final double STRIDE = 0.14;
-
-    
-
-    /** A rationed unit is nearly full or off, since it may be switched off at any time, and changed only seldom. */
-    private static final double RATIONED_STRIDE = 0.8;
-
-    /** However small a move is, about this many units share it, so that the errors in what was learned cancel. */
-    private static final double FEWEST_MOVED = 32;
-
-    
-
-    /** How far the units of a tier are moved toward their fair shares in one round, in all, as a share of the band. */
-    private static final double LEVELLING_BANDS = 0.25;
-
-    
-
-    /** Less than this share of the band is not worth a command. */
-    private static final double LEAST_MOVE_BANDS = 0.004;
-
-    /** To place more than this share of the band, units are given loads that a minimum power might swallow. */
-    private static final double PRUDENT_BANDS = 0.2;
-
-    /** A setpoint this share of nameplate beyond usable power is lowered when it is renewed. */
-    private static final double EXCESS_SHARE = 0.01;
 
     /** What a revision does besides its move. */
     enum Upkeep {
@@ -81,7 +63,7 @@ final class Split {
         double levelWatts = tier.levelWatts + moveWatts;
         levelSign = levelWatts > 0 ? 1 : -1;
         fill = Fill.of(Math.abs(levelWatts), tier.side(levelSign).preferredWatts, tier.side(levelSign).usableWatts);
-        strideShare = tier.kind == Tier.Kind.RATIONED ? RATIONED_STRIDE :  STRIDE;
+        strideShare = tier.kind == Tier.Kind.RATIONED ? RATIONED_STRIDE : STRIDE;
         double leftWatts = moveWatts - renew(upkeep);
         if (upkeep == Upkeep.ROUND) {
             leftWatts -= level() + readying.wake(tier, draft);
@@ -101,8 +83,6 @@ final class Split {
         }
         return draft.send(nowSeconds);
     }
-
-    
 
     private double renew(Upkeep upkeep) {
         int due = upkeep == Upkeep.OVERDUE ? Tier.DUE_NOW : Tier.DUE_IN_ROUND;
@@ -137,7 +117,7 @@ final class Split {
             int row = rowInTurn(turn);
             double goalWatts = draft.goalWatts(row);
             double offWatts = fairWatts(row) - goalWatts;
-            boolean astray = levelSign * goalWatts < 0 || Math.abs(offWatts) >  strideWatts(row);
+            boolean astray = levelSign * goalWatts < 0 || Math.abs(offWatts) > strideWatts(row);
             if (astray && (draft.isCommanded(row) || goalWatts == 0)) {
                 double mostWatts = Math.min(strideWatts(row), Math.min(leftWatts, bandWatts / 4));
                 double watts = shift(row, Math.clamp(offWatts, -mostWatts, mostWatts), leftWatts, true);
@@ -151,7 +131,7 @@ final class Split {
     /** Returns what is left of the move. Both are positive. */
     private double move(int sign, double moveWatts) {
         boolean inSteps = tier.kind == Tier.Kind.RATIONED || moveWatts < strideShare * tier.swingWatts() / 4;
-        double fewest = tier.kind == Tier.Kind.RATIONED ? 1 :  FEWEST_MOVED;
+        double fewest = tier.kind == Tier.Kind.RATIONED ? 1 : FEWEST_MOVED;
         double stepWatts = Math.max(leastMoveWatts(), moveWatts / Math.min(fewest, Math.max(1, tier.count / 2)));
         double leftWatts = moveWatts;
         if (inSteps) {

@@ -1,7 +1,7 @@
 package tidewell.planner.control;
-import java.util.List;
 
 import java.util.Arrays;
+import java.util.List;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Substitution;
 import tidewell.planner.estimate.TrackedUnit;
@@ -20,7 +20,7 @@ public final class Survey {
     static final double TAKES_EFFECT_SECONDS = 0.4;
 
     /** A unit is seldom heard if a change of its power takes longer than this to show in its reports. */
-private static final double SELDOM_HEARD_SECONDS = 1.2;
+    private static final double SELDOM_HEARD_SECONDS = 1.2;
 
     final Tier[] tiers = new Tier[Tier.Kind.values().length * Tier.CLASSES];
     public final Absentees absentees;
@@ -136,12 +136,13 @@ private static final double SELDOM_HEARD_SECONDS = 1.2;
     }
 
     /** How much of the worst failure domain's load the other units could not take over in time. */
-public double uncoveredWatts(double targetWatts) {
-List<Tier> movable = Arrays.stream(tiers).filter(tier -> tier.swingWatts() > 0).toList();
-return new Cover(movable, targetWatts > 0 ? 1 : -1).uncoveredNowWatts();
-}
+    public double uncoveredWatts(double targetWatts) {
+        List<Tier> movable =
+                Arrays.stream(tiers).filter(tier -> tier.swingWatts() > 0).toList();
+        return new Cover(movable, targetWatts > 0 ? 1 : -1).uncoveredNowWatts();
+    }
 
-/** The least time between two surveys. */
+    /** The least time between two surveys. */
     public double gapSeconds() {
         return GAP_SECONDS_PER_UNIT * (table.rows() + OUT_OF_REACH_COST * absentees.all.count());
     }

@@ -121,20 +121,20 @@ public final class Targets {
     }
 
     /** The part of the newest step that is no ramp. */
-double jumpWatts() {
-return newestAmended ? 0 : stepWatts(targets.size() - 1) - rampStepWatts();
-}
+    double jumpWatts() {
+        return newestAmended ? 0 : stepWatts(targets.size() - 1) - rampStepWatts();
+    }
 
     /** How fast the target is ramping: by the lesser of its last two steps, if they agree. A jump is no ramp. */
     double rampWattsPerSecond() {
-return rampStepWatts() / Math.max(Forecast.STEP_SECONDS, nextDueSeconds() - newest().dueSeconds);
-}
+        return rampStepWatts() / Math.max(Forecast.STEP_SECONDS, nextDueSeconds() - newest().dueSeconds);
+    }
 
-private double rampStepWatts() {
-int last = targets.size() - 1;
-double before = last < 3 ? 0 : stepWatts(last - 1);
-return Math.clamp(stepWatts(last), Math.min(0, before), Math.max(0, before));
-}
+    private double rampStepWatts() {
+        int last = targets.size() - 1;
+        double before = last < 3 ? 0 : stepWatts(last - 1);
+        return Math.clamp(stepWatts(last), Math.min(0, before), Math.max(0, before));
+    }
 
     private double stepWatts(int index) {
         return targets.get(index).watts - targets.get(index - 1).watts;

@@ -1,5 +1,8 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.LAG_EXPONENT;
+import static tidewell.planner.control.Tuning.TYPICAL_MOVE;
+
 import java.util.Arrays;
 import tidewell.planner.estimate.Decay;
 import tidewell.planner.estimate.Response;
@@ -12,9 +15,6 @@ final class Tier {
 
     static final int CLASSES = 6;
 
-    /** A lag counts the time to ramp through this share of nameplate. */
-    private static final double TYPICAL_MOVE = 0.1;
-
     // When a unit needs a command, and whether its budget of commands allows more than that.
     static final byte DUE_IN_ROUND = 1;
     static final byte DUE_NOW = 2;
@@ -26,13 +26,8 @@ final class Tier {
     /** Its maker allows it no setpoint now but the one in force, and zero. */
     static final byte LOCKED = 16;
 
-    /** The price of a move grows with a tier's lag to this power: a slow tail is hard to predict, and to cancel. */
-private static final double LAG_EXPONENT = 2.7;
-    
-    
-
     /** Each has a price, by which a move of its units is dearer than that of free ones. */
-enum Kind {
+    enum Kind {
         /** It takes a new setpoint whenever it is sent one. */
         FREE(0, 1),
         /** The same, but what it does shows only seconds later. */
@@ -74,7 +69,7 @@ enum Kind {
     // Over the units that may be moved, the first as the weight of the next three.
     private double swingWatts;
     private double delayWeighted;
-    
+
     private double tauWeighted;
     private double gainWeighted;
     private double rampWattsPerSecond;
@@ -128,7 +123,7 @@ enum Kind {
     void clear() {
         count = 0;
         levelWatts = meteredWatts = swingWatts = delayWeighted = tauWeighted = gainWeighted = rampWattsPerSecond = 0;
-        
+
         up.clear();
         down.clear();
     }
@@ -159,7 +154,7 @@ enum Kind {
             swingWatts += swing;
             double delaySeconds = table.value(slot, UnitTable.DELAY_SECONDS);
             delayWeighted += swing * delaySeconds;
-            
+
             tauWeighted += swing * table.value(slot, UnitTable.TAU_SECONDS);
             gainWeighted += swing * table.value(slot, UnitTable.GAIN);
             rampWattsPerSecond += table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
@@ -183,8 +178,6 @@ enum Kind {
     double delaySeconds() {
         return delayWeighted / swingWatts;
     }
-
-    
 
     int makers() {
         return up.makerWatts.length;

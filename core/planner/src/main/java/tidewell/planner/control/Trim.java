@@ -1,16 +1,15 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.TRIM_FORGETTING_SECONDS;
+import static tidewell.planner.control.Tuning.TRIM_LEARNING_SECONDS;
+import static tidewell.planner.control.Tuning.TRIM_MOST_BANDS;
+import static tidewell.planner.control.Tuning.TRIM_STEADY_BANDS;
+
 /**
  * The steady part of what the forecast gets wrong, in bands. Units that keep failing to set out make every forecast
  * promise a rise that never comes, and steering alone would then stand off the target for good.
  */
 final class Trim {
-    private static final double LEARNING_SECONDS = 2;
-    private static final double FORGETTING_SECONDS = 8;
-    private static final double MOST_BANDS = 0.5;
-
-    /** Power that is further off than this has had a loss, which the forecast knows of. */
-    private static final double STEADY_BANDS = 1;
 
     private double observedSeconds = Double.NEGATIVE_INFINITY;
 
@@ -27,9 +26,9 @@ final class Trim {
         double offWatts = Math.max(0, watts - targets.edgeWatts(1, 0, nowSeconds))
                 + Math.min(0, watts - targets.edgeWatts(-1, 0, nowSeconds));
         double off = Math.signum(target.watts) * offWatts / target.bandWatts;
-        boolean steady = Math.abs(off) < STEADY_BANDS && Math.abs(survey.absentees.heldWatts()) < target.bandWatts;
-        bands += seconds * ((steady ? off / LEARNING_SECONDS : 0) - bands / FORGETTING_SECONDS);
-        bands = Math.clamp(bands, -MOST_BANDS, MOST_BANDS);
+        boolean steady = Math.abs(off) < TRIM_STEADY_BANDS && Math.abs(survey.absentees.heldWatts()) < target.bandWatts;
+        bands += seconds * ((steady ? off / TRIM_LEARNING_SECONDS : 0) - bands / TRIM_FORGETTING_SECONDS);
+        bands = Math.clamp(bands, -TRIM_MOST_BANDS, TRIM_MOST_BANDS);
         return Math.signum(target.watts) * bands * target.bandWatts;
     }
 }

@@ -35,12 +35,14 @@ final class WindDown {
         // Quick units that cancel the load of slow ones may stop only as that load fades.
         double cancelling = share(-soonWatts, cancellingWatts, aim);
         return tiers.stream()
-                .mapToDouble(
-                        tier -> sign * tier.levelWatts > 0 ? carried : tier.lagSeconds() <= quickSeconds ? cancelling : 1)
+                .mapToDouble(tier ->
+                        sign * tier.levelWatts > 0 ? carried : tier.lagSeconds() <= quickSeconds ? cancelling : 1)
                 .toArray();
     }
 
     private static double share(double watts, double ofWatts, Targets.Target aim) {
-        return aim.watts == 0 && ofWatts - Math.max(0, watts) < aim.bandWatts ? 1 : Math.clamp(watts / Math.max(1, ofWatts), 0, 1);
+        return aim.watts == 0 && ofWatts - Math.max(0, watts) < aim.bandWatts
+                ? 1
+                : Math.clamp(watts / Math.max(1, ofWatts), 0, 1);
     }
 }

@@ -1,0 +1,220 @@
+package tidewell.planner.control;
+
+/** The values that steering was tuned to in the lab. None depends on a fleet: what differs between fleets is learned. */
+final class Tuning {
+
+    // ---- When to plan ----
+
+    /** A revision needs this long to show in any report. */
+    static final double LEAST_REVISION_GAP_SECONDS = 0.12;
+
+    /** A round goes this far ahead of each target, so that its first revision need renew nothing. */
+    static final double AHEAD_OF_TARGET_SECONDS = 0.22;
+
+    /** A calm pool is surveyed this often. */
+    static final double CALM_SURVEY_SECONDS = 0.25;
+
+    /** Readings that are this far from their predictions in all, as a share of the band, call for a survey. */
+    static final double ALARM_BANDS = 0.15;
+
+    /** After a move of this many bands the pool is watched closely. */
+    static final double LARGE_MOVE_BANDS = 5;
+
+    // ---- What is wanted of power ----
+
+    /** Steering keeps to this share of the band, and leaves the rest for what the forecast gets wrong. */
+    static final double BAND_SHARE = 0.3;
+
+    /** Deadlines are taken to come this much sooner, and the corridor to narrow this much sooner. */
+    static final double EARLY_SECONDS = 0.4;
+
+    /** For each second a band outside the corridor, against 1 for as long a band from the target. */
+    static final double CORRIDOR_WEIGHT = 30;
+
+    /** The same for each band by which a target is not reached. */
+    static final double REACH_WEIGHT = 30;
+
+    /** A target reached this long before its deadline can be proved by the meters in time to spare a notice. */
+    static final double PROOF_SECONDS = 1.6;
+
+    /** Sparing a notice counts for far less than delivering. */
+    static final double PROOF_WEIGHT = 2;
+
+    /** A course that is off by less than this many bands can wait for the next round. */
+    static final double NEGLIGIBLE_BANDS = 0.1;
+
+    /** The furthest that the aim leans, in bands, toward covering units that may have tripped. */
+    static final double HEDGE_BANDS = 0.3;
+
+    /** After a trip. Power stays in the band even if this time only links have failed. */
+    static final double HEDGE_AFTER_A_TRIP_BANDS = 0.65;
+
+    /**
+     * The aim goes ahead to where the next target is expected by so many bands at most, and so long after it is due.
+     */
+    static final double LEAD_BANDS = 1.5;
+
+    /** It goes there this long after that target is due. */
+    static final double LEAD_AFTER_SECONDS = 0.15;
+
+    /** The corridor gives way to that by this much of the band, so that a wrong guess still leaves power inside it. */
+    static final double LEAD_BAND_SHARE = 0.4;
+
+    /** Moves are at least so many commits apart. */
+    static final double COMMITS_PER_MOVE = 2;
+
+    /** A move must be harmless for this long if none follows: a failover, and the lag of the successor's move. */
+    static final double ABANDONED_SECONDS = 2.5;
+
+    /** Overshoot on that path weighs a third as much as on the planned one. */
+    static final double ABANDONED_WEIGHT = 10;
+
+    /** Overshoot is priced from this far beyond the share of the band that steering keeps to. */
+    static final double ABANDONED_BANDS = 0.7;
+
+    /** Several times the lag of quick units, so that the trim does not hunt. */
+    static final double TRIM_LEARNING_SECONDS = 2;
+
+    /** The cause of a steady error passes within some tens of seconds. */
+    static final double TRIM_FORGETTING_SECONDS = 8;
+
+    /** A trim that has become wrong must leave power inside the band. */
+    static final double TRIM_MOST_BANDS = 0.5;
+
+    /** Power that is further off than this has had a loss, which the forecast knows of. */
+    static final double TRIM_STEADY_BANDS = 1;
+
+    // ---- The price of moves ----
+
+    /** The price of moving the whole pool. A lower one overdrives more: less energy error, and more wear. */
+    static final double EFFORT = 0.4;
+
+    /** The units of a tier start to move over about this long. */
+    static final double SPREAD_SECONDS = 0.2;
+
+    /** A lag counts the time to ramp through this share of nameplate. */
+    static final double TYPICAL_MOVE = 0.1;
+
+    /** The price of a move grows with a tier's lag to this power: a slow tail is hard to predict, and to cancel. */
+    static final double LAG_EXPONENT = 2.7;
+
+    // ---- A revision and its sum ----
+
+    /** Between rounds, a correction smaller than this share of the band is not worth a revision. */
+    static final double LEAST_CORRECTION_BANDS = 0.2;
+
+    /** Setpoints are whole watts and gains differ, so steering keeps further inside the band than the plan must. */
+    static final double STEERED_BAND_SHARE = 0.8;
+
+    /** The sum of setpoints counts as in the band up to this share, which allows for rounding. */
+    static final double ALLOCATED_BAND_SHARE = 0.98;
+
+    /** How much more {@link Course#risk} is borne to spare the operator a notice. */
+    static final double BEARABLE_RISK = 0.05;
+
+    /** What has been asked for this long is a base that slow units can carry. */
+    static final double LASTING_SECONDS = 25;
+
+    /** While the pool is on course, moves that come to less than this many bands would only chase noise. */
+    static final double STILL_BANDS = 0.1;
+
+    // ---- Where tiers rest, and the reserve ----
+
+    /** Beyond this share of their power, units keep the rest for the next move of the target. */
+    static final double FOLLOWING_LOAD = 0.7;
+
+    /** Units on probation get only what the others cannot carry with this share of their power. */
+    static final double TRUSTED_LOAD = 0.9;
+
+    /** Slow units take a growing share as the lasting part of the target goes between these shares of sold power. */
+    static final double BASE_FROM = 0.6;
+
+    /** From here on their share is even. */
+    static final double BASE_TO = 0.85;
+
+    /** Holds run out over about this long after a silence is noticed, and substitutes must keep up with that. */
+    static final double COVER_SECONDS = 1.7;
+
+    /** The share of units whose loss at random is covered. */
+    static final double COVERED_RANDOM_SHARE = 0.15;
+
+    // ---- How fast tiers get there ----
+
+    /** In one round a tier goes this share of the way to its duty. */
+    static final double DRIFT_SHARE = 0.2;
+
+    /** How far one tier's drift may put the sum ahead of power, in bands. */
+    static final double DRIFT_AHEAD_BANDS = 0.2;
+
+    /** Load is shed this much faster, since what is left when the target has gone works against the other tiers. */
+    static final double SHEDDING_HASTE = 2;
+
+    /** Load is taken up this much faster while the reserve is being built. */
+    static final double RESERVE_HASTE = 3;
+
+    /** Power may trail a ramp by this long for the sake of the slow tiers, and still reach each target in time. */
+    static final double TRAILING_SECONDS = 1.5;
+
+    /** At a jump, slow tiers go as far as leaves this many bands on their way when quick ones must have made up for them. */
+    static final double TAIL_BANDS = 1;
+
+    /** Quick units must have made up for slow ones this long after a jump. */
+    static final double TAIL_SECONDS = 3;
+
+    /** A tier within this share of its duty stays where it is. */
+    static final double DUTY_SLACK_SHARE = 0.25;
+
+    /** Even a tier as quick as the others counts as lagging them by this much. */
+    static final double LEAST_LAG_SECONDS = 0.25;
+
+    // ---- Sharing a move among units ----
+
+    /** A unit's step in a small move, as a share of nameplate: well above its meter's noise, and within its ramp. */
+    static final double STRIDE = 0.14;
+
+    /** A rationed unit is nearly full or off, since it may be switched off at any time, and changed only seldom. */
+    static final double RATIONED_STRIDE = 0.8;
+
+    /** However small a move is, about this many units share it, so that the errors in what was learned cancel. */
+    static final double FEWEST_MOVED = 32;
+
+    /** How far the units of a tier are moved toward their fair shares in one round, in all, as a share of the band. */
+    static final double LEVELLING_BANDS = 0.25;
+
+    /** Less than this share of the band is not worth a command. */
+    static final double LEAST_MOVE_BANDS = 0.004;
+
+    /** To place more than this share of the band, units are given loads that a minimum power might swallow. */
+    static final double PRUDENT_BANDS = 0.2;
+
+    /** A setpoint this share of nameplate beyond usable power is lowered when it is renewed. */
+    static final double EXCESS_SHARE = 0.01;
+
+    // ---- What hardware allows ----
+
+    /** A unit that needs longer than this to wake or to reverse is no use to a plan until it has done so. */
+    static final double LONGEST_WAIT_SECONDS = 1.5;
+
+    /** A minimum shows only once a unit has been asked for less, so loads keep above the largest that is sold. */
+    static final double PRUDENT_MIN_WATTS = 550;
+
+    /** No minimum is more than this share of nameplate. */
+    static final double PRUDENT_MIN_SHARE = 0.12;
+
+    /** The baseline wanders under a setpoint, and must not take the total under the minimum. */
+    static final double MIN_MARGIN = 1.1;
+
+    /** Enough to keep an inverter awake. */
+    static final double WAKING_WATTS = 60;
+
+    /** The share of waiting units that keep their load. */
+    static final double WATCHED_SHARE = 0.1;
+
+    /** Ready units should have this many times the sold power. */
+    static final double READY_SHARE_OF_SOLD = 1.3;
+
+    /** The most that the loads given in one round come to, as a share of the band. */
+    static final double READYING_BANDS = 1;
+
+    private Tuning() {}
+}

@@ -1,0 +1,49 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.log.Setpoints;
+import tidewell.scenario.Recipe;
+
+/** Each unit gets only the work that its hardware allows. */
+class HardwareTest {
+    private static Run run(String keys) {
+        return Run.of(Recipe.parse("{units: 1000, pools: 1, duration_s: 60, " + keys + "}"), Contender.TIDEWELL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "hardware: real",
+                "columns: {sim_step_w: 200}",
+                "columns: {sim_min_w: 500}, activations: [{from_s: 0, to_s: 60, level: 0.1}]"
+            })
+    void aCalmPoolMissesNoTarget(String keys) {
+        assertThat(run(keys).tally().misses()).isZero();
+    }
+
+    @Test
+    void aUnitWithACommandGapIsNeverChangedTooSoon() {
+        Run run = run("columns: {command_gap_ms: 10000}");
+
+        record Change(int watts, long atMillis) {}
+        Map<Integer, Change> changes = new HashMap<>();
+        for (Recording.Revision revision : run.recording().revisions) {
+            Setpoints sent = revision.allocation().getSetpoints();
+            for (int i = 0; i < sent.getSlotsCount(); i++) {
+                Change last = changes.getOrDefault(sent.getSlots(i), new Change(0, -10_000));
+                if (sent.getWatts(i) != 0 && sent.getWatts(i) != last.watts()) {
+                    assertThat(revision.atMillis() - last.atMillis()).isGreaterThanOrEqualTo(10_000);
+                    changes.put(sent.getSlots(i), new Change(sent.getWatts(i), revision.atMillis()));
+                }
+            }
+        }
+        assertThat(changes).isNotEmpty();
+        assertThat(run.tally().misses()).isZero();
+    }
+}

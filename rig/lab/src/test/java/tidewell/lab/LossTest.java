@@ -1,0 +1,44 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tidewell.scenario.Recipe;
+
+/** The reserve, repeated trips, and plans that outlive their coordinator. */
+class LossTest {
+    private static Run family(String name) {
+        PoolCase pool = new Families(1000, 1, null).cases(name, 1).getFirst();
+        return Run.of(pool, pool.settings(), Contender.TIDEWELL);
+    }
+
+    @Test
+    void theReserveLeavesLessOfAQuickMakerUncovered() {
+        Recipe tight = Run.recipe("").with("nameplate_ratio", 1.5).with("quick_makers", 2);
+
+        long without = Run.of(tight, Contender.NO_RESERVE).figuresAtTheEnd().uncoveredWatts();
+
+        assertThat(Run.of(tight, Contender.TIDEWELL).figuresAtTheEnd().uncoveredWatts())
+                .isLessThan(without);
+    }
+
+    @Test
+    void aPoolWithRoomToSpareIsCovered() {
+        assertThat(Run.of("").figuresAtTheEnd().uncoveredWatts()).isZero();
+    }
+
+    @Test
+    void aPoolThatKeepsTrippingIsCoveredWithoutWaitingForTheHolds() {
+        assertThat(family("loss-trips").score().outsideSeconds()).isLessThan(2.3);
+    }
+
+    @Test
+    void aCoordinatorThatIsLostJustAfterAJumpLeavesNoOvershoot() {
+        assertThat(family("loss-of-coordinators").score().overshoot()).isLessThan(0.03);
+    }
+
+    @Test
+    void slowCommitsCostNoTarget() {
+        assertThat(family("slow-commits").tally().misses()).isZero();
+    }
+}
