@@ -45,3 +45,16 @@ the first look at a running cluster, and no test had it.
 
 `in_time_kw` is from rest, with the learned dead time, ramp and settling. It leaves out command gaps and the rest at a reversal, so it is
 too high for a fleet that has just been moved.
+
+## Safe to sell
+
+The lab gave the most that can be sold with 99.9% of a RegD day delivered after the largest maker is lost: 63.7% of discharge nameplate on the ideal
+fleet. The real fleet never gets to 99.9%, and falls off above 55%. The status must not be above these. Upward figures of one pool of 1,000 units, 45 s into RegD:
+
+| `sellable_quarter_hour_kw` is | ideal | real |
+| --- | --- | --- |
+| firm power, as in 0.3.0, before its limit by energy | 68.3% | 68.3% |
+| with each unit limited to what it reaches by the deadline | 65.3% | 55.5% |
+| **and 3% kept for steering** (worked out from the row above) | 63.3% | 53.8% |
+
+The 3% is fitted to these two fleets, and has not been tried on a third.

@@ -10,6 +10,9 @@ import tidewell.planner.estimate.TrackedUnit;
 final class Census {
     private static final double DROPOUT_CHANCE = 0.01;
     private static final double PROBATION_DROPOUT_CHANCE = 0.25;
+    /** A pool that is sold to its last watt has nothing to correct with. See journal/pool-condition.md. */
+    private static final double STEERING_ROOM = 0.03;
+
     private static final double QUARTER_HOUR_SECONDS = 900;
     private static final double COVER_SECONDS = Figures.COVER_MINUTES * 60;
     private static final double HOUR_SECONDS = 3600;
@@ -55,14 +58,18 @@ final class Census {
                     - unit.link.latencySeconds()
                     - response.deadSeconds()
                     - unit.wakeSeconds(nowSeconds);
-            inTimeWatts += watts > 0 && movingSeconds > 0
+            double timelyWatts = watts > 0 && movingSeconds > 0
                     ? Response.approach(0, watts, movingSeconds, response.tauSeconds(), response.rampWattsPerSecond())
                     : 0;
+            inTimeWatts += timelyWatts;
+            double sellableWatts = (1 - STEERING_ROOM) * timelyWatts;
             joules += unitJoules;
             now.add(unit.maker.number, watts, dropoutChance);
-            quarterHour.add(unit.maker.number, Math.min(watts, unitJoules * (1 / QUARTER_HOUR_SECONDS)), dropoutChance);
+            quarterHour.add(
+                    unit.maker.number, Math.min(sellableWatts, unitJoules * (1 / QUARTER_HOUR_SECONDS)), dropoutChance);
             coverTime.add(unit.maker.number, Math.min(watts, unitJoules * (1 / COVER_SECONDS)), dropoutChance);
-            fourHours.add(unit.maker.number, Math.min(watts, unitJoules * (0.25 / HOUR_SECONDS)), dropoutChance);
+            fourHours.add(
+                    unit.maker.number, Math.min(sellableWatts, unitJoules * (0.25 / HOUR_SECONDS)), dropoutChance);
         }
 
         Figures.Direction figures(double targetWatts) {

@@ -135,6 +135,7 @@ class PlannerTest {
 
         assertThat(usual.inTimeWatts()).isBetween(usual.usableWatts() * 9 / 10, usual.usableWatts());
         assertThat(hurried.inTimeWatts()).isLessThan(usual.usableWatts() / 2);
+        assertThat(hurried.sellableQuarterHourWatts()).isLessThan(usual.firmWatts() / 2);
     }
 
     @Test
@@ -147,7 +148,8 @@ class PlannerTest {
         assertThat(up.reserveWatts()).isEqualTo(40_000);
         assertThat(up.firmWatts()).isCloseTo(140_080, within(10L));
         assertThat(up.lastingWatts()).isEqualTo(up.firmWatts());
-        assertThat(up.sellableQuarterHourWatts()).isEqualTo(up.firmWatts());
+        assertThat(up.sellableQuarterHourWatts())
+                .isCloseTo(up.firmWatts() * up.inTimeWatts() * 97 / 100 / up.usableWatts(), within(10L));
         // Each unit can give 4.75 kWh, so a little under 1.2 kW for four hours.
         assertThat(up.sellableFourHoursWatts()).isCloseTo(33_270, within(30L));
     }
