@@ -18,6 +18,12 @@ true lapse beginning at 15 s, and the operator is owed a notice near that time. 
 
 The coordinator proves once a second and passes the time on, so followers ask their own planners only when it is gone. In 100 seeds with targets that stand for 15 s, 36 lapses were owed a notice, and all got it.
 
+## What it costs
+
+In a drill with nine lost coordinators, 37 of 125 targets with a notice had it from this rule alone. Twenty of those came from a node that was cut off, about a target that had long been replaced. Such a node now
+stops once a unit reports the next epoch. It still gives its verdict on targets that were open when it was cut off. Keeping quiet there too would remove most needless notices of a partition, but it would be a bet
+that the other side lives until the deadline, and promise 3 asks for one watcher only.
+
 ## After a restart of all
 
 Following the target again would deliver more. But only wall clocks could say that it is not days old, and moving batteries for a dead target is the worse mistake. It is dropped, and told as `short`.

@@ -27,13 +27,13 @@ final class Judge {
 
     /**
      * @param plannedMillis when this tick should have run
-     * @param caughtUp false while the log is being read back, and its newest target is not the one in force
+     * @param current false while the newest target in this replica's log is not the one in force
      */
-    void tick(long nowMillis, long plannedMillis, Role role, boolean caughtUp) {
+    void tick(long nowMillis, long plannedMillis, Role role, boolean current) {
         tardiness.ticked(nowMillis - plannedMillis);
         long leadMillis = LAST_CALL_LEAD_MILLIS + tardiness.allowanceMillis();
         watch.tick(nowMillis, leadMillis, role);
-        if (caughtUp) {
+        if (current) {
             lapses.tick(nowMillis, leadMillis, role);
         }
     }

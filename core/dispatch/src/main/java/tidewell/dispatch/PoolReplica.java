@@ -451,7 +451,8 @@ public final class PoolReplica implements StateMachine {
         target.tick(nowMillis);
         // A share is no promise to anyone. Its pool judges the target, by all the shards' sums.
         if (!groups.isShard()) {
-            judge.tick(nowMillis, plannedMillis, role, log.caughtUp());
+            boolean current = log.caughtUp() && !(role == Role.CUT_OFF && feed.targetIsReplaced());
+            judge.tick(nowMillis, plannedMillis, role, current);
             acceptance.review(leading);
         }
         reception.tick(leading ? Optional.of(judge.verdicts(nowMillis)) : Optional.empty());

@@ -30,6 +30,8 @@ final class ReportFeed {
     /** How many holders have lost their link to the unit since it was last heard. */
     private byte[] linksClosed = {};
 
+    private long replacedEpoch = -1;
+
     ReportFeed(PoolState state, Planner planner, Ledger ledger, Consumer<Report> withRecords) {
         this.ledger = ledger;
         this.state = state;
@@ -62,11 +64,15 @@ final class ReportFeed {
         if (!batch.getCloud().isEmpty() && state.roster().defined()) {
             planner.cloudHeard(batch.getCloud(), heardMillis);
         }
+        long epoch = state.last().getEpoch();
         for (Report report : batch.getReportsList()) {
             if (state.roster().has(report.getSlot()) && advance(report)) {
                 if (!state.heirs().maySteer(report.getSlot())) {
                     planner.heard(report, heardMillis);
                     ledger.heard(report);
+                    if (report.getEpoch() == epoch + 1) {
+                        replacedEpoch = epoch;
+                    }
                 }
                 if (report.getRecordsCount() > 0) {
                     DeliveryRecord newest = report.getRecords(report.getRecordsCount() - 1);
@@ -76,6 +82,11 @@ final class ReportFeed {
                 }
             }
         }
+    }
+
+    /** A unit has applied a command of the next epoch, which this replica's log does not have yet. */
+    boolean targetIsReplaced() {
+        return replacedEpoch == state.last().getEpoch();
     }
 
     private boolean advance(Report report) {

@@ -164,4 +164,19 @@ class TargetInForceTest {
         assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(OPERATOR_SILENT);
         assertThat(bench.allocations()).hasSize(2);
     }
+
+    @Test
+    void aReplicaThatIsCutOffSpeaksOfItsTargetUntilUnitsShowThatItWasReplaced() {
+        bench.answer(0, 1, 50_000);
+        bench.run(5_000);
+        bench.node(1).cutOff = true;
+        bench.node(1).planner.lapse = DERATED;
+        bench.run(3_900);
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(UNCONFIRMED);
+
+        bench.answer(0, 2, 60_000);
+        new TestLink(bench, 1, TestLink.ANY_MAKER).reportApplied(2, 0);
+        bench.run(10_000);
+        assertThat(bench.node(1).notices).hasSize(1);
+    }
 }

@@ -117,7 +117,7 @@ final class SilenceChecker {
         if (truth.told(Notice.Kind.MET).stream().anyMatch(met -> met.notice().getEpoch() == first.getEpoch())) {
             count.accept("targets said to be met");
             timeline.require(
-                    reached(first) || heldUpSeqs.contains(first.getSeq()),
+                    reached(first),
                     Check.NEVER_SILENT,
                     "epoch %d (%d W) was said to be met, but power was %s",
                     first.getEpoch(),
