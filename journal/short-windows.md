@@ -33,8 +33,17 @@ slow as the first, and starts later. Only not shortening helps there, and that c
 
 ## The price, and why it is paid
 
-About 1.5 points in families that do nothing but delay links, every 20 to 30 s. On real processes (6,000 units, nine coordinators lost around a target, one run on a shared machine), p99 dispatch
-latency in faults fell to 438 ms, with 99.4% delivered and all promises kept. The lab shows no gain in delivery on ideal batteries, which can spare the second. If links prove to stall far more often than nodes fail,
+Measured again with the later planner, one seed each:
+
+| | real batteries, coordinators lost | ideal ones | commands stalled | late both ways |
+| --- | --- | --- | --- | --- |
+| whole windows | 76.8 | 99.7 | 98.8 | 97.0 |
+| short windows | 78.0 | 100 | 97.3 | 96.1 |
+
+In delivery it is a draw: about a point is won where coordinators fail every 22 s, and lost where links are delayed as often. Latency decides. On real processes (6,000 units, nine coordinators lost around a
+target, two runs on a busy shared machine), p99 dispatch latency in faults was 438 and 471 ms, with 99.4% and 99.8% delivered and all promises kept. In each run one or two targets still waited the whole 1.5 s.
+
+Shortening only after a recent failover would avoid most of the price, but then a lone failover, the usual kind, would gain nothing. If links prove to stall far more often than nodes fail,
 `Windows.firstPartMillis` is the one place to undo.
 
 ## The fence
