@@ -11,7 +11,7 @@ and the status said that all was well. By the code, revision 65,535 dropped it t
 | --- | --- |
 | Warn when the best estimate leaves the corridor for long | The estimate is wrong exactly when units are silent, so misses stay silent. |
 | Judge the old target anew each period, as if it had been sent again | A lapse that begins just after a proof is told up to a period plus a deadline later. It also misses a trip under fresh targets that are each reached late. |
-| **No deadline passes without a proof of power inside the corridor, or a warning** | A lasting shortfall is told every 3.6 s. |
+| **No deadline passes without a proof of power inside the corridor, or a warning** | A lasting shortfall is told every 3.4 s. |
 
 The third needs no idea of when a lapse began: it began after the last proof. One warning for each lapse looked tidier, and is wrong. A doubt can last for 20 s, with the
 true lapse beginning at 15 s, and the operator is owed a notice near that time. The repeats also keep the size current. Clients drop repeats of (epoch, kind), so each carries a number.
@@ -23,6 +23,9 @@ The coordinator proves once a second and passes the time on, so followers ask th
 In a drill with nine lost coordinators, 37 of 125 targets with a notice had it from this rule alone. Twenty of those came from a node that was cut off, about a target that had long been replaced. Such a node now
 stops once a unit reports the next epoch. It still gives its verdict on targets that were open when it was cut off. Keeping quiet there too would remove most needless notices of a partition, but it would be a bet
 that the other side lives until the deadline, and promise 3 asks for one watcher only.
+
+The audit found two faults that the unit tests had not. Followers tick first, so their `unconfirmed` always reset the coordinator's timer, and its better `short` was never said: its repeats now go
+300 ms ahead. And a proof that was nearly a deadline old ended a warning just as the next began, so an alarm flapped: only a fresh proof, or two quiet deadlines, end one now.
 
 ## After a restart of all
 

@@ -23,6 +23,9 @@ final class Coordinator implements Leader {
     /** The planner goes on correcting for this long after a ramp has reached zero. */
     private static final int SETTLING_MILLIS = 3_000;
 
+    /** Past this, recording a target that moves nothing would hold up the one that does, and the queue would grow. */
+    private static final int FAR_ROUND_TRIP_MILLIS = 200;
+
     private final Parts parts;
     private final Surroundings world;
     private final PoolState state;
@@ -108,6 +111,10 @@ final class Coordinator implements Leader {
         long ageMillis = world.nowMillis() - attempt.dueMillis();
         PoolSettings pool = state.settings();
         boolean outdated = intake.hasNewerThan(attempt);
+        if (outdated && parts.peers().roundTripMillis() > FAR_ROUND_TRIP_MILLIS) {
+            attempt.refuse(Answer.Cause.CONFLICT, "a newer target came before this one's turn");
+            return;
+        }
         int offBeatMillis =
                 Beat.behindMillis(pool, state.last(), parts.target().dueMillis(), attempt, outdated || !acceptedAny);
         OptionalLong tooOld = Beat.excessiveAgeMillis(pool, attempt, offBeatMillis, outdated, world.nowMillis());

@@ -16,6 +16,9 @@ final class LapseWatch {
     /** After standing still past a deadline, a replica first reads what its peers have sent meanwhile. */
     private static final int CATCHING_UP_MILLIS = 500;
 
+    /** The coordinator knows best, so its repeats go in time to be logged before the followers' are due. */
+    private static final int HEAD_START_MILLIS = 300;
+
     private final PoolState state;
     private final PoolPlanner planner;
     private final TargetInForce target;
@@ -46,7 +49,11 @@ final class LapseWatch {
         insideMillis = Math.max(insideMillis, atMillis);
         // Until a target's deadline, the corridor reaches back to the one before it.
         long ageThenMillis = target.leastAgeMillis(nowMillis) - (nowMillis - atMillis);
-        if (ageThenMillis >= state.settings().getDeadlineMs()) {
+        int deadlineMillis = state.settings().getDeadlineMs();
+        // A proof that is nearly too old would end a warning only for the next to begin.
+        boolean lasting =
+                nowMillis - atMillis <= deadlineMillis / 2 || atMillis - notices.warnedMillis() >= 2L * deadlineMillis;
+        if (ageThenMillis >= deadlineMillis && lasting) {
             notices.kept(atMillis);
         }
     }
@@ -64,7 +71,10 @@ final class LapseWatch {
             quietUntilMillis = nowMillis + CATCHING_UP_MILLIS;
         }
         // However starved a replica is, it says no more than two things in a deadline.
-        long lastCallMillis = Math.min(leadMillis, state.settings().getDeadlineMs() / 2);
+        boolean ahead = role == Role.COORDINATOR
+                && (notices.trouble().isPresent() || target.dueMillis().isEmpty());
+        long lastCallMillis = Math.min(
+                leadMillis + (ahead ? HEAD_START_MILLIS : 0), state.settings().getDeadlineMs() / 2);
         boolean lastCall = leftMillis(nowMillis) <= lastCallMillis && nowMillis >= quietUntilMillis;
         if (lastCall || (role == Role.COORDINATOR && nowMillis - askedMillis >= PROVED_EVERY_MILLIS)) {
             askedMillis = nowMillis;

@@ -146,6 +146,19 @@ class AcceptingTargetsTest {
     }
 
     @Test
+    void onSlowLinksAnOvertakenTargetIsRefusedAndCostsNoCommit() {
+        bench.delayMillis = 400;
+        bench.run(4_000);
+        bench.node(0).offer(1, 5_000, 0);
+        List<Answer> answers = bench.node(0).offer(2, 50_000, 0);
+        bench.node(0).offer(3, 6_000, 0);
+        bench.run(200);
+
+        assertRefused(answers.getFirst(), Answer.Cause.CONFLICT);
+        assertThat(bench.allocations()).extracting(Allocation::getSeq).containsExactly(1L, 3L);
+    }
+
+    @Test
     void aSnapshotCarriesTheAcceptedTargets() {
         bench.answer(0, 10, 5_000);
         List<ByteString> snapshot = bench.node(0).replica.snapshot();

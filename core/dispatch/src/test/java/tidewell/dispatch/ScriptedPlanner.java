@@ -19,7 +19,6 @@ import tidewell.protocol.unit.Report;
 
 /** Gives each target to unit 0, and says of it whatever the test wants. */
 final class ScriptedPlanner implements Planner {
-    static final int PROOF_AGE_MILLIS = 500;
 
     final List<Report> heard = new ArrayList<>();
     final List<Integer> closed = new ArrayList<>();
@@ -30,6 +29,7 @@ final class ScriptedPlanner implements Planner {
 
     float[] known = {0, 0};
     int cloudsHeard;
+    int proofAgeMillis = 500;
     int fenceMillis;
     int slot;
     int revisionsDue;
@@ -107,7 +107,7 @@ final class ScriptedPlanner implements Planner {
     @Override
     public Standing standing(long nowMillis) {
         return new Standing(
-                lapse == null ? nowMillis - PROOF_AGE_MILLIS : Standing.NEVER, lapse == null ? outlook : lapse);
+                lapse == null ? nowMillis - proofAgeMillis : Standing.NEVER, lapse == null ? outlook : lapse);
     }
 
     @Override

@@ -179,4 +179,36 @@ class TargetInForceTest {
         bench.run(10_000);
         assertThat(bench.node(1).notices).hasSize(1);
     }
+
+    @Test
+    void aLateCoordinatorStillGetsToSayThatTheDroppedTargetIsShort() {
+        bench.answer(0, 1, 50_000);
+        bench.run(14_000);
+        List.of(1, 2).forEach(bench::restart);
+        bench.node(0).paused = true;
+        bench.run(1_000);
+        bench.restart(0);
+        bench.elect(0);
+        bench.run(15_000);
+
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).endsWith(SHORT, SHORT);
+    }
+
+    @Test
+    void proofsThatAreNearlyTooOldDoNotMakeAnAlarmFlap() {
+        bench.answer(0, 1, 50_000);
+        bench.run(5_000);
+        for (int turn = 0; turn < 10; turn++) {
+            int ageMillis = turn % 2 == 0 ? 3_900 : 3_000;
+            bench.nodes.forEach(node -> node.planner.proofAgeMillis = ageMillis);
+            bench.run(4_000);
+        }
+        assertThat(bench.node(0).verdicts)
+                .extracting(Notice::getKind)
+                .contains(UNCONFIRMED)
+                .doesNotContain(RESTORED);
+
+        bench.run(15_000);
+        assertThat(bench.node(0).verdicts).extracting(Notice::getKind).endsWith(RESTORED);
+    }
 }
