@@ -50,6 +50,12 @@ final class Stalls {
 
     private int side;
     private boolean hasMoved;
+
+    /** The same by the meter, and when it last showed that. */
+    private int readSide;
+
+    private double readSideSeconds;
+
     private double zeroSeconds;
     private double busySeconds = Double.NEGATIVE_INFINITY;
 
@@ -162,6 +168,7 @@ final class Stalls {
         double nearWatts = 3 * response.noiseWatts();
         hasMoved |= setpointWatts != 0 && Math.min(Math.abs(watts), Math.abs(watts + baselineWatts)) > 2 * nearWatts;
         boolean stalled = false;
+        watchSide(watts + baselineWatts, baselineWatts + setpointWatts, nearWatts, onScheduleSeconds);
         boolean mayRest = pause == Pause.REVERSING && onScheduleSeconds < originSeconds + UNSEEN_REST_SECONDS;
         if (setpointWatts != 0 && !mayRest && askedWatts < MOST_MIN_WATTS && askedWatts > 2 * nearWatts) {
             stalled = readMinimum(trajectory, response, baselineWatts, watts, askedWatts);
@@ -171,6 +178,20 @@ final class Stalls {
         }
         shape(trajectory, baselineWatts);
         return stalled;
+    }
+
+    /** Commands that go back and forth can hide a change of sign from {@link #asked}. The meter shows it all the same. */
+    private void watchSide(double totalWatts, double askedWatts, double nearWatts, double onScheduleSeconds) {
+        if (Math.abs(totalWatts) > 1.5 * nearWatts) {
+            readSide = totalWatts > 0 ? 1 : -1;
+            readSideSeconds = onScheduleSeconds;
+        } else if (restSeconds > 0
+                && -readSide * askedWatts > 2 * nearWatts
+                && heading == -readSide
+                && (pause == Pause.NONE || onScheduleSeconds > overSeconds)
+                && onScheduleSeconds < readSideSeconds + restSeconds) {
+            begin(Pause.REVERSING, readSideSeconds, readSideSeconds);
+        }
     }
 
     private boolean readMinimum(
@@ -222,14 +243,16 @@ final class Stalls {
         }
         // Is there any doubt that it would have got going by now, had it not paused?
         trajectory.pause(fromSeconds, fromSeconds);
-        boolean stalled = side * (response.followSlowly(trajectory) - pausedWatts) > 2 * nearWatts;
+        boolean known = length().value() > 0 && Math.abs(watts + baselineWatts) < nearWatts;
+        boolean stalled = side * (response.followSlowly(trajectory) - pausedWatts) > 2 * nearWatts
+                || (known
+                        && side * (response.followAtOnce(trajectory) + baselineWatts) > 2 * nearWatts
+                        && onScheduleSeconds > untilSeconds() + 1);
         if (stalled) {
             length().isAbove(pausedSeconds);
             takeValues();
         }
-        return stalled
-                || pause == Pause.WAKING
-                || (length().value() > 0 && Math.abs(watts + baselineWatts) < 3 * response.noiseWatts());
+        return stalled || pause == Pause.WAKING || known;
     }
 
     double minWatts() {
