@@ -33,6 +33,9 @@ public final class Delivery {
     /** The largest recent move, fading as ringing would. */
     private float swingWatts;
 
+    /** The same, for how far it may take power toward zero. A move away from zero rings back only a little. */
+    private float sagWatts;
+
     // Since when, and where, it has stood short of its goal.
     private double stillSeconds = Double.POSITIVE_INFINITY;
     private float stillWatts;
@@ -118,7 +121,13 @@ public final class Delivery {
         trajectory.span(fromWatts, fromSeconds, atSeconds);
         trajectory.average(unit.register.spanSeconds());
         fadeSwing(atSeconds - fromSeconds);
-        swingWatts = (float) Math.max(swingWatts, trajectory.movedWatts(unit.response.deadSeconds(), 0));
+        double movedWatts = trajectory.movedWatts(unit.response.deadSeconds(), 0);
+        double risenWatts = Math.max(
+                0,
+                Math.abs(trajectory.schedule.wattsAt(atSeconds))
+                        - Math.abs(trajectory.schedule.wattsAt(fromSeconds - unit.response.deadSeconds())));
+        swingWatts = (float) Math.max(swingWatts, movedWatts);
+        sagWatts = (float) Math.max(sagWatts, movedWatts - (1 - SWING_SHARE) * risenWatts);
         seconds = atSeconds;
         steadySeconds = surpriseWatts = surpriseVariance = lostWatts = 0;
         double offWatts = 0;
@@ -141,10 +150,12 @@ public final class Delivery {
     }
 
     private void fadeSwing(double seconds) {
-        swingWatts *= swingWatts < 1
-                ? 0
-                : (float) Decay.after(
-                        seconds / (RINGING_LAGS * (unit.response.deadSeconds() + unit.response.tauSeconds())));
+        if (swingWatts > 1) {
+            double lagSeconds = unit.response.deadSeconds() + unit.response.tauSeconds();
+            float share = (float) Decay.after(seconds / (RINGING_LAGS * lagSeconds));
+            swingWatts *= share;
+            sagWatts *= share;
+        }
     }
 
     /** Leaves the trajectory followed to its end. */
@@ -195,7 +206,7 @@ public final class Delivery {
         // A unit that is still at its ceiling needs no benefit of the doubt.
         boolean capped = sign * goalWatts >= unit.meter.shownWatts(sign);
         double doubtWatts =
-                NOISE_DEVIATIONS * noiseWatts + unit.register.stepWatts() + (capped ? 0 : SWING_SHARE * swingWatts);
+                NOISE_DEVIATIONS * noiseWatts + unit.register.stepWatts() + (capped ? 0 : SWING_SHARE * sagWatts);
         boolean below = unit.meter.looksShort(reading, expected.watts(), goalWatts)
                 && response.leastWatts(trajectory, sign) - sign * reading > doubtWatts;
         boolean still = standsStill(reading, goalWatts);
@@ -245,7 +256,7 @@ public final class Delivery {
     private boolean standsStill(int reading, double goalWatts) {
         double nearWatts = NOISE_DEVIATIONS * unit.response.noiseWatts() + unit.register.stepWatts();
         double sign = Math.signum(goalWatts);
-        if (sign * (goalWatts - reading) < 3 * nearWatts
+        if (sign * (goalWatts - reading) < Math.max(2 * nearWatts, 3 * Meter.SLACK * unit.nameplateWatts)
                 || unit.stalls.untilSeconds() > seconds - LONGEST_STILL_SECONDS) {
             stillSeconds = Double.POSITIVE_INFINITY;
             return false;

@@ -35,6 +35,9 @@ public final class Response {
     /** About the share of a move by which the prediction of such a unit is off. */
     private static final double UNTAUGHT_ERROR = 0.05;
 
+    /** A settled reading that is off by more than this share of nameplate shows a fault, and not a step. */
+    private static final double MOST_ROUNDING_SHARE = 0.04;
+
     private final Kind kind;
     private final float nameplateWatts;
     private final float[] covariance = new float[TERMS * TERMS];
@@ -240,7 +243,7 @@ public final class Response {
         gain = (float) Math.clamp(gain + pull[GAIN] * weight, LEAST_GAIN, MOST_GAIN);
         if (prediction.moving) {
             move(pull[DEAD] * weight, pull[LOG_TAU] * weight, pull[LOG_RAMP] * weight);
-        } else if (prediction.watts != 0) {
+        } else if (prediction.watts != 0 && Math.abs(errorWatts) < MOST_ROUNDING_SHARE * nameplateWatts) {
             double meterWatts = METER_NOISE * nameplateWatts;
             double squareWatts = Math.min(errorWatts * errorWatts, SURPRISE * SURPRISE * prediction.variance);
             kind.settledOffBy(

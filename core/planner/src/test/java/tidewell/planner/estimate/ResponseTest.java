@@ -58,6 +58,8 @@ class ResponseTest {
         pupil.adoptIfSurer(lesson(learned));
 
         assertThat(lesson(learned)).isEqualTo(known);
+        // What is left out belongs to the kind, which each replica learns anew from a cautious start, or is a counter.
+        assertThat(pupil.deadDoubtSeconds()).isGreaterThanOrEqualTo(learned.deadDoubtSeconds());
         assertThat(pupil)
                 .usingRecursiveComparison()
                 .ignoringFields("kind", "followed", "movingReadings", "deadDoubtSeconds")
