@@ -180,7 +180,7 @@ final class Allocator {
         // The three figures are rounded apart, and their sum must still be within the band.
         boolean placed = Math.abs(restWatts) + 2 < ALLOCATED_BAND_SHARE * target.bandWatts;
         return new Plan(
-                commands.take(delays.wantedFenceMillis()),
+                commands.take(delays.wantedFenceMillis(), survey.table),
                 Math.round(allocatedWatts),
                 Math.round(heldWatts),
                 placed ? 0 : Math.round(restWatts));

@@ -32,10 +32,13 @@ final class Commands {
     }
 
     /** Returns the commands, and starts afresh. */
-    Setpoints take(int fenceMillis) {
+    Setpoints take(int fenceMillis, UnitTable table) {
         Setpoints.Builder setpoints = Setpoints.newBuilder().setFenceMs(fenceMillis);
         for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             setpoints.addSlots(slot).addWatts(watts[slot]).addHoldMs(holdMillis[slot]);
+            if (table.rows() >= Pace.FEWEST_UNITS) {
+                setpoints.addPaceMs(Pace.millis(table, slot, watts[slot]));
+            }
         }
         slots.clear();
         return setpoints.build();
