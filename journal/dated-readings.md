@@ -26,6 +26,8 @@ meters and slow reports.
 | A pause of unknown length is 1.4 times what has been seen | What has been seen is up to 8 s old, so the forecast always expected the unit at once. | Up to 12 s more. |
 | Half a span is the least wrong for an old agent's register | 61% delivered on a 2 s mean. Half a second of bias is too much either way. | A mean, until the kind shows readings that no mean could give: 100%. |
 | Failed units can all be retested after 8 to 16 s | Behind slow meters that was a hole of half a band for 25 s. | Spread over 8 to 48 s, and each success lets two more go. |
+| A unit's last move excuses a reading that is off either way | A drained maker behind slow meters was learned as noise, and overrated by a band for 30 s. The brief's three failures gave 83% on the real fleet. | A move away from zero excuses little: 92%. |
+| A meter that turns back by a few watts shows its noise | One without noise does that when its setpoint does. At a steady limit it was then taken for frozen, and power sawed by 40%. | Only turns at a settled setpoint count. |
 | More noise in the filter would help noisy kinds | Aiming at a quarter of the measured misfit took the real fleet from 100% to 96.4%, and ringing from 88% to 80%. | The measured misfit. |
 
 All figures are the lab's, from one or two seeds.

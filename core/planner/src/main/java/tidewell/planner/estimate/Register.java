@@ -48,6 +48,12 @@ final class Register {
     /** A meter's steps are no larger than this many times the usual noise, which is 6% of nameplate. */
     private static final int COARSEST_NOISES = 20;
 
+    /** For so long after a new setpoint, a small change may be the unit's and not its meter's. */
+    private static final double SETTLING_SECONDS = 3;
+
+    /** An undated meter has shown its noise within this time of its first report, if it has any. */
+    private static final double LISTENING_SECONDS = 15;
+
     private static final int TELLING_WIGGLES = 2;
     private static final int TELLING_AGREEMENTS = 2;
     private static final int TELLING_CHANGES = 4;
@@ -68,6 +74,10 @@ final class Register {
     /** How often it has turned back by no more than noise, which a meter without noise never does. */
     private int wiggles;
 
+    private int setpointWatts;
+    private double settledSeconds = Double.NEGATIVE_INFINITY;
+    private double frozenSeconds = Double.NEGATIVE_INFINITY;
+    private double firstSeconds;
     private int baselineWatts;
     private long newestRecord;
     private int agreements;
@@ -108,8 +118,15 @@ final class Register {
         boolean changed = report.getDeliveredW() != watts
                 || changes == 0
                 || (dated && atSeconds - ageSeconds > changedSeconds + 2 * LOOK_SECONDS);
+        if (report.getSetpointW() != setpointWatts) {
+            setpointWatts = report.getSetpointW();
+            settledSeconds = atSeconds + SETTLING_SECONDS + lagSeconds + spanSeconds;
+        }
+        if (changes == 0) {
+            firstSeconds = atSeconds;
+        }
         if (changed) {
-            count(report.getDeliveredW(), kind);
+            count(report.getDeliveredW(), atSeconds, kind);
         }
         if (dated) {
             takeSpan(report, kind);
@@ -117,6 +134,11 @@ final class Register {
             // A value that changes with every report shows nothing of the refresh, however slow the pace.
             learnRefresh(
                     repeated ? atSeconds - changedSeconds : UnitLink.REPORT_PERIOD_SECONDS, link.periodSeconds(), kind);
+        }
+        if (!dated && !showsNoise() && atSeconds > firstSeconds + LISTENING_SECONDS) {
+            // Its repeats show nothing of a refresh, so it is taken at its word.
+            refreshSeconds = (float) UnitLink.REPORT_PERIOD_SECONDS;
+            spanSeconds = 0;
         }
         repeated = !changed;
         watchForLife(report, atSeconds);
@@ -127,6 +149,7 @@ final class Register {
         // Many meters show one small value, or zero, for as long as the inverter is off.
         boolean telling = Math.abs((double) watts) > 4 * noiseWatts;
         if (telling && isFrozen(atSeconds, beatSeconds)) {
+            frozenSeconds = frozenSeconds > changedSeconds ? frozenSeconds : atSeconds;
             usedSeconds = atSeconds;
             return News.FROZEN;
         }
@@ -141,20 +164,25 @@ final class Register {
         return News.FRESH;
     }
 
-    private void count(int newWatts, Kind kind) {
+    private void count(int newWatts, double atSeconds, Kind kind) {
         int changeWatts = Math.clamp((long) newWatts - watts, -Integer.MAX_VALUE, Integer.MAX_VALUE);
+        if (showsNoise() && atSeconds < frozenSeconds + SETTLING_SECONDS && Math.abs(changeWatts) > 4 * noiseWatts) {
+            // It followed as soon as its load was taken off, so it was only quiet.
+            wiggles = -2 * TELLING_WIGGLES;
+        }
         if (changes > 0 && !showsNoise()) {
             for (int rest = Math.abs(changeWatts); rest != 0; ) {
                 int divisor = rest;
                 rest = stepWatts % rest;
                 stepWatts = divisor;
             }
-            boolean turned = Integer.signum(changeWatts) * Integer.signum(lastChangeWatts) < 0;
+            boolean turned =
+                    atSeconds > settledSeconds && Integer.signum(changeWatts) * Integer.signum(lastChangeWatts) < 0;
             wiggles += turned && Math.max(Math.abs(changeWatts), Math.abs(lastChangeWatts)) < 4 * noiseWatts ? 1 : 0;
             lastChangeWatts = changeWatts;
             if (showsNoise()) {
                 kind.meterShowedNoise();
-            } else if (kind.metersShowNoise()) {
+            } else if (wiggles >= 0 && kind.metersShowNoise()) {
                 wiggles = TELLING_WIGGLES;
             }
         }
@@ -239,7 +267,7 @@ final class Register {
 
     /** When the register was last refreshed. */
     private double shownSeconds(double atSeconds, double periodSeconds) {
-        if (dated ? refreshSeconds == 0 : changes > 2 && !isSlowerThan(periodSeconds)) {
+        if (dated ? refreshSeconds == 0 : !isSlowerThan(periodSeconds)) {
             return atSeconds - spanSeconds / 2;
         }
         double waitedSeconds = dated ? LOOK_SECONDS / 2 : changes > 2 ? periodSeconds / 2 : 0;

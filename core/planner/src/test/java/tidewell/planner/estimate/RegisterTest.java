@@ -78,6 +78,18 @@ class RegisterTest {
     }
 
     @Test
+    void aMeterWithoutNoiseIsNotTakenForANoisyOneByItsSetpoints() {
+        report(20, millis -> {
+            int watts = 2_000 + 7 * (millis / 1_000 % 2) + millis / 5_000;
+            return Report.newBuilder().setSetpointW(watts).setDeliveredW(watts);
+        });
+
+        assertThat(report(8, _ -> Report.newBuilder().setSetpointW(600).setDeliveredW(600)))
+                .containsOnly(News.FRESH);
+        assertThat(register.readingSeconds()).isCloseTo(28 - LAG_SECONDS, within(0.01));
+    }
+
+    @Test
     void aMeterThatShowsZeroWhileTheInverterIsOffIsNotFrozen() {
         report(10, millis -> noisy(millis / 500));
 

@@ -1,0 +1,15 @@
+# How often to ask for reports
+
+Reports are most of what a unit costs, in processor time and in mobile data. The plan was to slow down idle and steady units, and to
+keep a sample of each maker quick. Both were built, and run in the lab against the same seeds, on pools of 3,000.
+
+| pace | reports | delivered % | notices % |
+| --- | --- | --- | --- |
+| idle 2 s, and loaded 1 s but for a sample of one in eight; 18 families, 2 seeds | 40% fewer | 97.40 to 97.25 | 2.2 to 2.7 |
+| idle 2 s only; 7 families, 3 seeds | 16% fewer | 98.61 to 98.53, which is one target | 2.9 to 2.7 |
+
+The first looked nearly free. Eight more seeds of its worst families showed that it is not: `stalls-down` fell from 98.4% to 95.9%, and
+`drain` from 97.7% to 97.0%. The sample shows that a maker has failed, but not which commands were lost, and each substitute needs that.
+
+Delivery comes first, so only idle units are slowed. The other is in the commit "Ask most units of a large pool to report less often".
+A loaded unit on its own link therefore still reports twice a second.
