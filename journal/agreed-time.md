@@ -23,5 +23,5 @@ The others were thought through and not built.
   pool on one node then keeps its rows for longer than asked, which is the safe way to be wrong.
 - A node uses its own clock while that is within half a second of the agreed time. Healthy clusters stamp exactly what they did before.
 
-With libfaketime on real nodes, the statements of two pools whose coordinators stepped by an hour were within 1% of the truth, where they had been 67 to 69% off.
+With libfaketime on real nodes, the statements of two pools whose coordinators stepped by an hour were 1% and, in a second run, 2% off in their worst column, where they had been 67 to 69% off.
 A node 400 days ahead for 80 s kept every row.

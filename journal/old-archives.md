@@ -7,6 +7,7 @@ and not what rows cost. They are single runs of one node with twelve pools, one 
 | --- | --- | --- | --- |
 | from start to ready (3 s with no record) | 30.4 s | 4.9 and 6.4 s | the traced links outlive the process |
 | export of the third day | 187 s and 104,000 files, as reported | 16.7 s and 1,735 files | later links are one file, and segments are checked on several threads |
+| backup of 12 idle pools, none old | 25.3 s | 6.2 s | all are sealed at once |
 | proof of a month | refused | 32 s and 171 MB | it streams, and decodes one block of each segment |
 
 ```sh
@@ -21,7 +22,7 @@ curl -X POST -H 'Content-Type: application/json' -d '{}' 127.0.0.1:7200/v1/pools
   the period, and tie it to whichever checkpoint the reader kept. What is left of the time is mostly one sync for each of the day's segments.
 - **Proof.** A block of 1,024 leaves is a whole subtree, so format 2 stores each block's root beside its names. No hash covers that root: a proof uses it only if it leads to the link's.
 - **Slow downloads** held a turn while they waited for their client. More turns would have let scans take cores from dispatch, so a query now gives its turn up while it writes.
-- **Backup** waited for each pool's seal in turn, and now asks for all at once.
+
 
 ## The record's size
 

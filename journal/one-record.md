@@ -22,4 +22,7 @@ checkpoint or a seal. The checkpoint's tree joins the chains' trees, so a proof'
 The heads were first to be only in the segment's contents. An export has no contents between its period and the head, so a checkpoint that was kept
 from that stretch could not have been tied to any shard. The checkpoint therefore lists them too.
 
+On five real nodes, a pool of 900 units was backed up with three shards, and again after those were split into six. Each time every disk was wiped and the backup restored: the
+rows and the roster were the same, and the first checkpoint still held. The gathering has not been timed on a large pool.
+
 A pool that has had no target notes nothing. Otherwise a restore that is run again would find a record, made by its own question, and refuse.

@@ -25,6 +25,8 @@ Replicas build each segment on their own, and a majority must reach the same has
 That can lose a segment: two replicas say that they hold it, the seal is proposed, and both then overwrite the file. So the cut names the format, and the
 coordinator picks 2 only once a majority has announced it.
 
+Three real nodes were upgraded in turn from 0.3.0 under targets. At each step all three gave the same rows, and 0.3.0 verified the final backup.
+
 Hashes cover `Allocation`, `Notice` and `PoolSettings` as protobuf writes them again. New fields with higher numbers survive that on an old node. Removing a field
 would move its bytes to the end, and every old segment would be called altered. The golden log has every field of 0.3.0 set for that reason.
 
