@@ -84,6 +84,12 @@ final class ShardLeader implements Leader {
         Allocation last = parts.state().last();
         boolean newEpoch = share.epoch() > last.getEpoch();
         boolean newAim = parts.target().aim(share.epoch(), share.grant().getShareW(), share.dueMillis());
+        // A share of zero stays as it is when the pool winds down, but the planner must still learn of that.
+        int keepMillis = parts.state().settings().getKeepTargetMs();
+        if (!newAim && share.grant().getRevision().getAgeMs() > keepMillis && last.getAgeMs() <= keepMillis) {
+            parts.planner().aim(share.epoch(), share.grant().getShareW(), share.dueMillis());
+            newAim = true;
+        }
         Optional<Plan> plan = Optional.empty();
         if (newEpoch || newAim || reviser.fullPlanDue()) {
             plan = Optional.of(parts.planner().plan(nowMillis));
