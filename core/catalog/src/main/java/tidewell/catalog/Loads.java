@@ -145,7 +145,7 @@ public final class Loads {
         return pool.getDirectUnits() > 0 && socketsOn(node) + socketsPerReplica(pool) > MAX_DIRECT_SOCKETS;
     }
 
-    /** A direct unit links to each holder of its shard, and those are a majority of the replicas. */
+    /** A direct unit links to each holder of its bucket, and those are a majority of the replicas. */
     private static long socketsPerReplica(PoolRowOrBuilder pool) {
         int replicas = pool.getWantedReplicas();
         long units = pool.getSettings().getShardsCount() > 0 ? 0 : pool.getDirectUnits();

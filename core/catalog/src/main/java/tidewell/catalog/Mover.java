@@ -68,7 +68,7 @@ final class Mover {
                 .filter(report -> report.getVotersList().contains(move.getNode()))
                 .filter(report -> report.getCoordinator() != leaver || pool.getReplicasCount() == 1)
                 .isPresent();
-        // While units relink, each shard rests on its other holders.
+        // While units relink, each bucket rests on its other holders.
         boolean covered = !census.ready(pool, leaver) || allReady(pool, census);
         return promoted && covered && census.ready(pool, move.getNode());
     }

@@ -8,7 +8,7 @@ import tidewell.protocol.unit.Welcome;
 /**
  * Where a pool lives.
  *
- * @param layout the replicas that hold its shards, and so can answer for it
+ * @param layout the replicas that hold its buckets, and so can answer for it
  * @param founders the members that its Raft group was created with; the first is favoured as coordinator
  * @param members the members that its Raft group should have now
  * @param departedFounders founders that have since been let go, whether or not they came back

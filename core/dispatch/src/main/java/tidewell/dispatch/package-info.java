@@ -1,2 +1,2 @@
-/** Coordinator, shard and the pool's replicated state. */
+/** One replica of a pool's or a shard's log: its state, its leader, its verdicts and its links to units. */
 package tidewell.dispatch;

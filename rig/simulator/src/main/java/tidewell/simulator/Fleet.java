@@ -75,7 +75,7 @@ public final class Fleet {
         return Collections.unmodifiableCollection(clients.values());
     }
 
-    /** The pool's shards, as its newest Welcome gave them. There are none before the first. */
+    /** The pool's buckets, as its newest Welcome gave them. There are none before the first. */
     public Welcome layout(String pool) {
         return pool(pool).layout();
     }

@@ -4,7 +4,7 @@ import tidewell.protocol.unit.Reports;
 
 /** Carries a fleet's messages to the nodes. The simulated delay and loss have already been applied. */
 public interface Network {
-    /** These reports go to every holder of their shard. */
+    /** These reports go to every holder of their bucket. */
     void send(Client from, String pool, Reports reports);
 
     /** The client's sockets close, and stay closed until {@link #connect}. */

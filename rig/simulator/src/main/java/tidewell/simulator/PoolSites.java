@@ -39,7 +39,7 @@ final class PoolSites {
         return slot >= 0 && slot < bySlot.length ? bySlot[slot] : null;
     }
 
-    /** The shards of the newest Welcome, without its units. */
+    /** The buckets of the newest Welcome, without its units. */
     Welcome layout() {
         return layout;
     }

@@ -49,7 +49,7 @@ public final class DirectUnit {
 
     /** As host:port. There are none until the unit is admitted. */
     public synchronized List<String> holders() {
-        return admitted() ? layout.getShards(shard()).getAddressesList() : List.of();
+        return admitted() ? layout.getShards(bucket()).getAddressesList() : List.of();
     }
 
     /** Empty until the unit is admitted, and on the turns that a slower pace leaves out. */
@@ -58,7 +58,7 @@ public final class DirectUnit {
             return Optional.empty();
         }
         return Optional.of(Reports.newBuilder()
-                .setShard(shard())
+                .setShard(bucket())
                 .setSlotsVersion(admittedVersion)
                 .addReports(agent.report(slot, clockMillis.getAsLong()))
                 .build());
@@ -125,7 +125,7 @@ public final class DirectUnit {
         return slot >= 0 && layout.getShardsCount() > 0;
     }
 
-    private int shard() {
+    private int bucket() {
         return slot % layout.getShardsCount();
     }
 }

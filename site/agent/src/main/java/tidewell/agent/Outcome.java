@@ -3,7 +3,7 @@ package tidewell.agent;
 /** What became of a command that reached a unit. */
 public enum Outcome {
     APPLIED,
-    /** The command last applied, again: normally its copy from the shard's other holder. */
+    /** The command last applied, again: normally its copy from the bucket's other holder. */
     DUPLICATE,
     /** The unit has seen a higher token. */
     STALE_TOKEN,

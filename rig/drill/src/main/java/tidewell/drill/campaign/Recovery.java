@@ -16,7 +16,7 @@ record Recovery(String run, double atSeconds, String incident, String pool, Loss
     enum Loss {
         /** Timed from the fault until a unit's socket reads the first command under a higher token. */
         COORDINATOR,
-        /** Only shard holders, so there is nothing to time. */
+        /** Only holders of buckets, so there is nothing to time. */
         HOLDER,
         /** A minority, one after the other. Not timed. */
         SEVERAL,

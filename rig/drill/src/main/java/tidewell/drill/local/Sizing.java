@@ -61,7 +61,7 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
         return new Sizing(Machine.here(), scenario.fleet().size(), (int) direct, scenario.nodes(), scenario.replicas());
     }
 
-    /** A unit links to each holder of its shard, and a majority of the replicas hold it. */
+    /** A unit links to each holder of its bucket, and a majority of the replicas hold it. */
     private static long directLinks(int directUnits, int replicas) {
         return directUnits * (replicas / 2 + 1L);
     }

@@ -21,11 +21,11 @@ final class LinkRules {
         for (int holder : probe.nodes.holders()) {
             require(
                     probe.awaitAt(holder, probe.reconnectMillis(), _ -> true).isPresent(),
-                    "it does not report to both holders of its shard");
+                    "it does not report to both holders of its bucket");
         }
         require(
-                probe.nodes.heard().stream().allMatch(heard -> heard.shard() == StandIn.SHARD),
-                "its reports do not name shard " + StandIn.SHARD + ", its slot modulo the number of shards");
+                probe.nodes.heard().stream().allMatch(heard -> heard.bucket() == StandIn.BUCKET),
+                "its reports do not name bucket " + StandIn.BUCKET + ", its slot modulo the number of buckets");
         long stamp = probe.nextEpoch(0);
         probe.send(probe.nodes.holders().getLast(), probe.token(), stamp, probe.command());
         probe.expect(

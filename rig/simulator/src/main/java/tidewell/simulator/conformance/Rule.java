@@ -28,5 +28,5 @@ record Rule(String name, String statement, Test test) {
             new Rule("backlog", "sends a backlog oldest first, 64 records at a time", RecordRules::backlog),
             new Rule("reboot", "keeps only its token and closed records through a power cut", RecordRules::reboot),
             new Rule("slots-version", "says which Welcome gave its slot", LinkRules::slotsVersion),
-            new Rule("welcome", "follows its shard to other holders", LinkRules::welcome));
+            new Rule("welcome", "follows its bucket to other holders", LinkRules::welcome));
 }

@@ -21,17 +21,17 @@ import tidewell.protocol.unit.Spread;
 /** Three nodes, as one unit sees them. It admits the first unit that says Hello, and remembers its reports. */
 final class StandIn {
     static final int NODES = 3;
-    /** In shard 1, which the first node does not hold, so an agent has to follow its Welcome. */
+    /** In bucket 1, which the first node does not hold, so an agent has to follow its Welcome. */
     static final int SLOT = 7;
 
-    static final int SHARD = SLOT % NODES;
+    static final int BUCKET = SLOT % NODES;
 
     /** Far more than a whole test at the allowed rate, so only a flood reaches it. */
     private static final int MAX_HEARD = 100_000;
 
     private static final long POLL_MILLIS = 100;
 
-    record Heard(int node, long atMillis, int shard, long slotsVersion, Spread spread, Report report) {}
+    record Heard(int node, long atMillis, int bucket, long slotsVersion, Spread spread, Report report) {}
 
     private final List<Heard> heard = new ArrayList<>();
     private final Map<Integer, Consumer<Downlink>> downlinks = new HashMap<>();
@@ -105,7 +105,7 @@ final class StandIn {
     }
 
     synchronized List<Integer> holders() {
-        return layout(version).holdersOf(SHARD).stream()
+        return layout(version).holdersOf(BUCKET).stream()
                 .map(Layout.Holder::node)
                 .toList();
     }

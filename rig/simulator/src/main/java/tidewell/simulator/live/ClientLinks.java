@@ -16,7 +16,7 @@ import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Reports;
 import tidewell.simulator.Client;
 
-/** One client's links: to each holder of its shards, and to some other node while it has yet to find them. */
+/** One client's links: to each holder of its buckets, and to some other node while it has yet to find them. */
 final class ClientLinks {
     /** A pool always takes the same one, which keeps each unit's reports in order. */
     private static final int CLOUD_LINKS_PER_NODE = 2;
@@ -26,7 +26,7 @@ final class ClientLinks {
     private static final int HELLOS_PER_NODE = 5;
 
     private static final long HELLO_AGAIN_MICROS = 1_000_000;
-    /** With no holder in reach for this long, the shards may have moved unannounced. */
+    /** With no holder in reach for this long, the buckets may have moved unannounced. */
     private static final long LOST_AFTER_MICROS = 5_000_000;
 
     private record LinkKey(Address address, int lane) {}
@@ -70,7 +70,7 @@ final class ClientLinks {
                                 standing.admitted && standing.holders.stream().allMatch(NodeLink::isUp));
     }
 
-    /** A Welcome may have admitted units, or moved the shards. */
+    /** A Welcome may have admitted units, or moved the buckets. */
     void rerouteSoon() {
         rerouteDue = true;
     }
@@ -199,7 +199,7 @@ final class ClientLinks {
                 new LinkKey(address, lane), _ -> new NodeLink(all, client, clientId, address, this::greet));
     }
 
-    /** Every new connection starts with a Hello, since the shards may have moved while it was down. */
+    /** Every new connection starts with a Hello, since the buckets may have moved while it was down. */
     private void greet(NodeLink link) {
         for (Standing standing : standings.values()) {
             if (link.equals(standing.guide) || standing.holders.contains(link)) {

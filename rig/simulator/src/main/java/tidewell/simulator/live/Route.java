@@ -4,14 +4,14 @@ import java.util.List;
 import tidewell.input.Address;
 import tidewell.protocol.unit.Welcome;
 
-/** A pool's topics, and the holders of each of its shards. There are no shards until a node has named them. */
+/** A pool's topics, and the holders of each of its buckets. There are no buckets until a node has named them. */
 record Route(String helloTopic, String reportsTopic, List<List<Address>> holders) {
     static Route of(String pool, Welcome layout) {
         return new Route(
                 topic(pool, "hello"),
                 topic(pool, "reports"),
                 layout.getShardsList().stream()
-                        .map(shard -> shard.getAddressesList().stream()
+                        .map(bucket -> bucket.getAddressesList().stream()
                                 .map(Address::parse)
                                 .toList())
                         .toList());
