@@ -2,6 +2,7 @@ package tidewell.verification.pool;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.protocol.log.PoolSettings;
@@ -19,6 +20,7 @@ final class Operator {
     private final List<Target> sent = new ArrayList<>();
     private long acceptedSeq = -1;
     private long largestStepWatts = Long.MAX_VALUE / 4;
+    private OptionalLong steadyWatts = OptionalLong.empty();
     private boolean stopped;
 
     Operator(Cluster<Host> cluster, Audit audit, PoolSettings pool) {
@@ -38,6 +40,10 @@ final class Operator {
         largestStepWatts = (long) (shareOfSoldEachSecond * PoolWorld.POOL.getSoldW() * pool.getPeriodMs() / 1_000);
     }
 
+    void keepAsking(long watts) {
+        steadyWatts = OptionalLong.of(watts);
+    }
+
     void stop() {
         stopped = true;
     }
@@ -55,7 +61,7 @@ final class Operator {
                     timeline.random().nextLong(-limitWatts, limitWatts),
                     lastWatts - largestStepWatts,
                     lastWatts + largestStepWatts);
-            sent.add(new Target(sent.size(), watts, timeline.nowMicros()));
+            sent.add(new Target(sent.size(), steadyWatts.orElse(watts), timeline.nowMicros()));
             audit.truth.due(sent.getLast());
             if (Math.abs(sent.getLast().watts()) <= PoolWorld.POOL.getSoldW()) {
                 audit.count("targets that the units could meet");

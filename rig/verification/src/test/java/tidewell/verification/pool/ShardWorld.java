@@ -98,6 +98,8 @@ public final class ShardWorld {
     private Run finish() {
         timeline.require(
                 timeline.runUntil(catalog::finished, RECOVERY_MILLIS), Check.RECOVERS, "a split has not ended");
+        // So few meters can prove neither a jump nor a small target, whose band is within their noise.
+        operator.keepAsking(PoolWorld.POOL.getSoldW());
         long calmMicros = timeline.nowMicros();
         boolean met = timeline.runUntil(() -> audit.saidToBeMetSince(calmMicros), RECOVERY_MILLIS);
         timeline.require(met, Check.RECOVERS, "no target is shown to be met");
