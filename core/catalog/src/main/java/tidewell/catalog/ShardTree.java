@@ -52,7 +52,6 @@ record ShardTree(PoolRow pool) {
                 .clearShards()
                 .clearSchedule()
                 .clearLimitToAward()
-                .clearSchedule()
                 .setShard(shard)
                 .addAllHeirs(childrenOf(shard.getNumber()))
                 .build();

@@ -26,6 +26,9 @@ final class Coordinator implements Leader {
     /** Past this, recording a target that moves nothing would hold up the one that does, and the queue would grow. */
     private static final int FAR_ROUND_TRIP_MILLIS = 200;
 
+    /** A shard numbers its own revisions, and may make them several times as fast as its pool. It must not run out. */
+    private static final int MAX_REVISION_WITH_SHARDS = Stamp.MAX_REVISION / 8;
+
     private final Parts parts;
     private final Surroundings world;
     private final PoolState state;
@@ -158,7 +161,7 @@ final class Coordinator implements Leader {
         long dueMillis = due.getAsLong();
         long ageMillis = nowMillis - dueMillis + last.getKeptMs();
         var revision = last.toBuilder().setRevision(last.getRevision() + 1);
-        if (last.getRevision() == Stamp.MAX_REVISION) {
+        if (last.getRevision() >= (pool.getShardsCount() == 0 ? Stamp.MAX_REVISION : MAX_REVISION_WITH_SHARDS)) {
             carryOn(revision, ageMillis);
             dueMillis = nowMillis;
         }

@@ -306,7 +306,6 @@ public final class PoolReplica implements StateMachine {
     // ---- From the pool's other logs ----
 
     public void receiveFromGroup(int node, ByteString bytes) {
-        ticks.active();
         GroupMessage message = Messages.parse(GroupMessage.parser(), bytes).orElse(GroupMessage.getDefaultInstance());
         if (running == null) {
             return;

@@ -21,6 +21,9 @@ public final class ShardTable {
     /** A shard's leader must stop within this time of losing its pool's majority. */
     public static final int LONGEST_GRANT_MILLIS = 3_000;
 
+    /** A grant is up to half a second old by the time that it is renewed, and must still leave a window then. */
+    private static final int SHORTEST_GRANT_MILLIS = 1_500;
+
     private final long processId;
     private final Map<Integer, ShardView> views = new TreeMap<>();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
@@ -83,7 +86,7 @@ public final class ShardTable {
                 .mapToInt(view -> view.sums().getWantedFenceMs())
                 .max()
                 .orElse(0);
-        return Math.min(LONGEST_GRANT_MILLIS, Math.max(settings.getFenceMs(), wantedMillis));
+        return Math.clamp(Math.max(settings.getFenceMs(), wantedMillis), SHORTEST_GRANT_MILLIS, LONGEST_GRANT_MILLIS);
     }
 
     /** A silent shard may go on steering until its grant has run out, so only then may others take its share. */

@@ -26,12 +26,14 @@ final class Handovers {
 
     private final Timeline timeline;
     private final List<Shard> shards = new ArrayList<>();
+    private final int fenceMillis;
     private long version = 1;
     private long releasedMillis = -1;
 
     Handovers(Timeline timeline, Story story) {
         this.timeline = timeline;
-        timeline.tell(story.toString());
+        fenceMillis = timeline.anyOf(List.of(500, 1_500, 1_500, 3_000));
+        timeline.tell(story + ", with a fence of " + fenceMillis + " ms");
         switch (story) {
             case THREE_SHARDS_FROM_THE_START ->
                 IntStream.range(0, 3).forEach(residue -> add(Shards.NONE, 3, residue, 0));
@@ -119,7 +121,7 @@ final class Handovers {
     }
 
     PoolSettings settingsOf(int number) {
-        var settings = PoolWorld.POOL.toBuilder();
+        var settings = PoolWorld.POOL.toBuilder().setFenceMs(fenceMillis);
         return number == Shards.NONE
                 ? settings.addAllShards(shards).build()
                 : settings.setName(Shards.group(settings.getName(), number))
