@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -34,12 +35,15 @@ final class Watch {
         Due due;
         /** How much older than it said the target may have been when it reached the first node. */
         long doubtMillis;
+        /** Set once a revision has cut the target to the award, after which the planner can only prove the cut value. */
+        Optional<Outlook> cut;
 
         Watched(Allocation first, long arrivedMillis, Due due) {
             this.first = first.toBuilder().clearSetpoints().build();
             this.arrivedMillis = arrivedMillis;
             this.due = due;
             doubtMillis = first.getOffBeatMs();
+            cut = TargetInForce.beyondAward(first);
         }
     }
 
@@ -66,6 +70,10 @@ final class Watch {
         dropSettled(allocation);
         long epoch = allocation.getEpoch();
         if (allocation.getRevision() > 0) {
+            Watched open = watched.get(epoch);
+            if (open != null) {
+                open.cut = open.cut.or(() -> TargetInForce.beyondAward(allocation));
+            }
             return;
         }
         if (!seen.add(epoch)) {
@@ -141,8 +149,7 @@ final class Watch {
             return false;
         }
         Outlook outlook = committed
-                ? TargetInForce.beyondAward(first)
-                        .orElseGet(() -> planner.outlook(first.getEpoch(), nowMillis, lastCall))
+                ? target.cut.orElseGet(() -> planner.outlook(first.getEpoch(), nowMillis, lastCall))
                 : new Outlook.Unconfirmed(first.getTargetW(), OUT_OF_TOUCH);
         return speak(first, outlook, lastCall, role);
     }

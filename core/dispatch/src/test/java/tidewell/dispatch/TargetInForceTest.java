@@ -211,4 +211,24 @@ class TargetInForceTest {
         bench.run(15_000);
         assertThat(bench.node(0).verdicts).extracting(Notice::getKind).endsWith(RESTORED);
     }
+
+    @Test
+    void aTargetThatIsCutToTheAwardBeforeItsDeadlineIsNotSaidToBeMetByAFollower() {
+        bench.node(0).planner.outlook = new Outlook.Open();
+        bench.answer(0, 1, 50_000);
+        bench.node(0).paused = true;
+        var cut = bench.allocations().getLast().toBuilder()
+                .setRevision(1)
+                .setBeyondAwardW(20_000)
+                .addOpenEpochs(1);
+        bench.node(0)
+                .propose(Entry.newBuilder()
+                        .setToken(1)
+                        .setAllocation(cut)
+                        .build()
+                        .toByteString());
+        bench.run(3_900);
+
+        assertThat(bench.node(1).verdicts).extracting(Notice::getKind).containsOnly(SHORT);
+    }
 }
