@@ -11,5 +11,5 @@ keep a sample of each maker quick. Both were built, and run in the lab against t
 The first looked nearly free. Eight more seeds of its worst families showed that it is not: `stalls-down` fell from 98.4% to 95.9%, and
 `drain` from 97.7% to 97.0%. The sample shows that a maker has failed, but not which commands were lost, and each substitute needs that.
 
-Delivery comes first, so only idle units are slowed. The other is in the commit "Ask most units of a large pool to report less often".
+Delivery comes first, so only idle units are slowed. The other is in 20e00865.
 A loaded unit on its own link therefore still reports twice a second.

@@ -66,6 +66,9 @@ final class Register {
     private boolean dated;
     private boolean repeated;
 
+    /** Whether it has changed long after its setpoint did. */
+    private boolean drifts;
+
     /** The greatest common divisor of its changes. */
     private int stepWatts;
 
@@ -135,8 +138,12 @@ final class Register {
             learnRefresh(
                     repeated ? atSeconds - changedSeconds : UnitLink.REPORT_PERIOD_SECONDS, link.periodSeconds(), kind);
         }
-        if (!dated && !showsNoise() && atSeconds > firstSeconds + LISTENING_SECONDS) {
-            // Its repeats show nothing of a refresh, so it is taken at its word.
+        if (!dated
+                && !showsNoise()
+                && !drifts
+                && stepWatts <= Math.max(1, noiseWatts / 4)
+                && atSeconds > firstSeconds + LISTENING_SECONDS) {
+            // A fine meter that changes only with its setpoint shows nothing of a refresh, so it is taken at its word.
             refreshSeconds = (float) UnitLink.REPORT_PERIOD_SECONDS;
             spanSeconds = 0;
         }
@@ -179,6 +186,7 @@ final class Register {
             boolean turned =
                     atSeconds > settledSeconds && Integer.signum(changeWatts) * Integer.signum(lastChangeWatts) < 0;
             wiggles += turned && Math.max(Math.abs(changeWatts), Math.abs(lastChangeWatts)) < 4 * noiseWatts ? 1 : 0;
+            drifts |= atSeconds > settledSeconds + SETTLING_SECONDS;
             lastChangeWatts = changeWatts;
             if (showsNoise()) {
                 kind.meterShowedNoise();
