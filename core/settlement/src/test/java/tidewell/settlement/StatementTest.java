@@ -32,6 +32,8 @@ import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.query.Times;
 
 class StatementTest {
+    private static final long HOUR_MICROS = 3_600_000_000L;
+
     @TempDir
     Path root;
 
@@ -91,6 +93,55 @@ class StatementTest {
                         "select sold_up_kw::int, sold_down_kw::int from '%s' where sold_up_kw is not null order by quarter"
                                 .formatted(root.resolve("p01/2027-01-15_UTC/statement/statement.csv"))))
                 .containsExactly("100 100 ", "40 0 ");
+    }
+
+    @Test
+    void aTargetThatStandsOverMidnightIsRequestedOnTheNextDayToo() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        long midnightMicros = keepTargetsForTwoHours(replicas);
+        var target = Allocation.newBuilder().setEpoch(1).setTargetW(100_000).setDueUs(midnightMicros - HOUR_MICROS);
+        revise(replicas, target, target.getDueUs());
+        replicas.sealAll();
+        revise(replicas, target.setRevision(1), midnightMicros);
+
+        assertThat(requestedOnTheNextDay(replicas)).containsExactly("100 3600 ");
+    }
+
+    @Test
+    void aTargetThatIsCarriedOnAsANewEpochIsRequestedNoLongerForThat() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        long midnightMicros = keepTargetsForTwoHours(replicas);
+        var target = Allocation.newBuilder().setEpoch(1).setTargetW(100_000).setDueUs(midnightMicros);
+        revise(replicas, target, target.getDueUs());
+        target.setEpoch(2).setDueUs(midnightMicros + HOUR_MICROS).setKeptMs(3_600_000);
+        revise(replicas, target, target.getDueUs());
+
+        assertThat(requestedOnTheNextDay(replicas)).containsExactly("200 7200 ");
+    }
+
+    /** Gives the next midnight. */
+    private static long keepTargetsForTwoHours(Replicas replicas) {
+        var settings = Pools.defaults(Replicas.POOL, 100_000).toBuilder().setKeepTargetMs(7_200_000);
+        replicas.commit(Entry.newBuilder()
+                .setEnrolment(Enrolment.newBuilder().setSettings(settings))
+                .build());
+        return (replicas.time.wallMicros() / (24 * HOUR_MICROS) + 1) * 24 * HOUR_MICROS;
+    }
+
+    private static void revise(Replicas replicas, Allocation.Builder revision, long atMicros) {
+        replicas.time.setWall(atMicros);
+        replicas.commit(Entry.newBuilder()
+                .setAllocation(revision.setProposedUs(atMicros))
+                .build());
+    }
+
+    /** In kilowatt-hours and seconds. */
+    private List<String> requestedOnTheNextDay(Replicas replicas) throws IOException, SQLException {
+        try (var desk = new Desk(replicas)) {
+            desk.run("statement", "--pool=p01", "--day=2027-01-16", "--out", root);
+        }
+        return sql("select sum(requested_up_kwh)::int, sum(requested_s)::int from '%s'"
+                .formatted(root.resolve("p01/2027-01-16_UTC/statement/statement.csv")));
     }
 
     @Test

@@ -46,6 +46,7 @@ final class PoolDay {
     private final Map<EpochInQuarter, Net> netByEpoch = new HashMap<>();
     private final PowerCurve.Builder power;
     private final FleetPower fleet;
+    private long requestedEpoch;
 
     PoolDay(Quarters day) {
         fromMicros = day.fromMicros() - MARGIN_QUARTERS * Quarters.MICROS;
@@ -87,7 +88,10 @@ final class PoolDay {
                         new EpochInQuarter(revision.getEpoch(), quarterOf[i]), _ -> new Net());
                 timeInDoubt[quarterOf[i]] += segment.revisions().timeInDoubt(i) ? 1 : 0;
             }
-            if (revision.getRevision() == 0 && !segment.contents().getSettings().hasShard()) {
+            // Any revision will do, since the first of a standing target may be from long before the day.
+            if (revision.getEpoch() > requestedEpoch
+                    && !segment.contents().getSettings().hasShard()) {
+                requestedEpoch = revision.getEpoch();
                 request(revision, segment.contents().getSettings());
             }
         }
@@ -112,8 +116,8 @@ final class PoolDay {
             requests.add(new Request(
                     last.fromMicros(), Math.min(last.toMicros(), endMicros), last.watts(), last.settings()));
         }
-        requests.add(
-                new Request(dueMicros, dueMicros + settings.getKeepTargetMs() * 1_000L, target.getTargetW(), settings));
+        long leftMillis = Math.max(0, settings.getKeepTargetMs() - target.getKeptMs());
+        requests.add(new Request(dueMicros, dueMicros + leftMillis * 1_000, target.getTargetW(), settings));
     }
 
     private void add(Slice slice, int unit, int[] quarterOf, Net[] nets) {
