@@ -39,6 +39,11 @@ public record PoolStatus(
         return Award.at(settings, wallSeconds);
     }
 
+    /** A restart of all replicas drops the target, and only the wall clock then shows how long ago it came. */
+    public boolean targetStands() {
+        return epoch > 0 && !operatorSilent && targetAgeMillis <= settings.getKeepTargetMs();
+    }
+
     /** What is missing while the pool is short, signed like a target. */
     public long shortWatts() {
         return trouble.filter(notice -> notice.getKind() == Notice.Kind.SHORT)

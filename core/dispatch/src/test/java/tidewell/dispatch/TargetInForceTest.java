@@ -95,6 +95,22 @@ class TargetInForceTest {
     }
 
     @Test
+    void aTargetFromBeforeALongOutageOfAllNoLongerStands() {
+        bench.answer(0, 1, 50_000);
+        bench.run(14_000);
+        assertThat(bench.node(0).status().targetStands()).isTrue();
+
+        bench.nodes.forEach(node -> node.paused = true);
+        bench.time.skip(3_600_000);
+        List.of(0, 1, 2).forEach(bench::restart);
+        bench.elect(0);
+        bench.run(2_000);
+
+        assertThat(bench.node(0).status().operatorSilent()).isFalse();
+        assertThat(bench.nodes).noneMatch(node -> node.status().targetStands());
+    }
+
+    @Test
     void aRestartedSuccessorDatesTheTargetByItsPeersClocksAndKeepsIt() {
         bench.answer(0, 1, 50_000);
         bench.run(14_000);

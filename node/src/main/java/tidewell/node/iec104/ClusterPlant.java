@@ -114,10 +114,7 @@ public final class ClusterPlant implements Plant {
                 .map(HostedPool::currentStatus)
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
                 .thenApply(found -> new TargetReply(found.map(status -> new LastTarget(
-                                status.seq(),
-                                status.targetWatts(),
-                                status.targetAgeMillis(),
-                                status.epoch() > 0 && !status.operatorSilent()))
+                                status.seq(), status.targetWatts(), status.targetAgeMillis(), status.targetStands()))
                         .orElse(null)));
     }
 }
