@@ -162,8 +162,19 @@ public final class WebServer implements AutoCloseable {
         });
     }
 
-    /** The holder of a revoked certificate is told so, but stays in the lobby meanwhile. */
+    /** Netty would keep a failure to itself, such as the lack of a thread, and nobody would ever read the connection. */
     private void admit(SocketChannel channel, Connection connection, Supplier<Optional<Identity>> client) {
+        try {
+            placeAndAnswer(channel, connection, client);
+        } catch (RuntimeException | Error failure) {
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+            Connection.drop(channel);
+        }
+    }
+
+    /** The holder of a revoked certificate is told so, but stays in the lobby meanwhile. */
+    private void placeAndAnswer(SocketChannel channel, Connection connection, Supplier<Optional<Identity>> client) {
         Identity identity = client.get().orElse(null);
         if (identity != null) {
             lobby.leave(channel.remoteAddress().getAddress(), channel);

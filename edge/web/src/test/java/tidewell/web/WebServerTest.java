@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,23 @@ class WebServerTest {
         String name = "a/b c+ü?#%";
         assertThat(client.get("/echo/" + NodeClient.encode(name) + "?q=" + NodeClient.encode(name), String[].class))
                 .containsExactly(name, name);
+    }
+
+    @Test
+    @SuppressWarnings("NullAway") // The lack of routes stands for any failure to take a connection on.
+    void aConnectionThatCannotBeTakenOnIsClosedAndTheCauseIsShown() throws IOException {
+        var shown = new CopyOnWriteArrayList<Throwable>();
+        var earlier = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> shown.add(failure));
+        server.serve(null);
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            socket.setSoTimeout(20_000);
+
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            assertThat(shown).singleElement().isInstanceOf(NullPointerException.class);
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(earlier);
+        }
     }
 
     @Test
