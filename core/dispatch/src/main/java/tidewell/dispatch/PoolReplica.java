@@ -3,7 +3,6 @@ package tidewell.dispatch;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -178,15 +177,13 @@ public final class PoolReplica implements StateMachine {
         }
     }
 
-    /** The newest accepted seq (0 before the first), for protocols that have none. Empty if this node cannot tell. */
-    public void currentSeq(Consumer<OptionalLong> then) {
+    /** The status, with all targets that were accepted before this call. Empty if this node cannot tell. */
+    public void currentStatus(Consumer<Optional<PoolStatus>> then) {
         if (running == null) {
-            then.accept(OptionalLong.empty());
-            return;
+            then.accept(Optional.empty());
+        } else {
+            running.log().whenCurrent(current -> then.accept(current ? status() : Optional.empty()));
         }
-        running.log()
-                .whenCurrent(current ->
-                        then.accept(current ? OptionalLong.of(state.newestSeq().orElse(0)) : OptionalLong.empty()));
     }
 
     /** Empty until the log has defined the pool. Its figures may be a second old, or one for each 60,000 units. */

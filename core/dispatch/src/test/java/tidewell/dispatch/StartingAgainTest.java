@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
 
 class StartingAgainTest {
@@ -60,6 +62,30 @@ class StartingAgainTest {
     @Test
     void aSeqWithNoRoomAboveItIsRefused() {
         assertThat(acceptedOf(Long.MAX_VALUE, Long.MAX_VALUE - 1, 1)).containsExactly(1L);
+    }
+
+    @Test
+    void aPoolThatAnEarlierReleaseLockedTellsAProtocolWithNoSeqWhereToCountFrom() {
+        bench.answer(0, 7, 1_000);
+        assertThat(bench.node(0).status().seqToCountFrom()).isEqualTo(7);
+        var locking = bench.allocations().getLast().toBuilder()
+                .setEpoch(2)
+                .setRevision(0)
+                .setSeq(Long.MAX_VALUE);
+        bench.node(0)
+                .propose(Entry.newBuilder()
+                        .setToken(1)
+                        .setAllocation(locking)
+                        .build()
+                        .toByteString());
+        bench.run(2_000);
+
+        var statuses = new ArrayList<Optional<PoolStatus>>();
+        bench.node(1).replica.currentStatus(statuses::add);
+        bench.run(100);
+        long next = statuses.getFirst().orElseThrow().seqToCountFrom() + 1;
+
+        assertThat(bench.answer(1, next, 2_000)).isEqualTo(new Answer.Accepted(3, false));
     }
 
     @Test

@@ -114,7 +114,10 @@ public final class ClusterPlant implements Plant {
                 .map(HostedPool::currentStatus)
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
                 .thenApply(found -> new TargetReply(found.map(status -> new LastTarget(
-                                status.seq(), status.targetWatts(), status.targetAgeMillis(), status.targetStands()))
+                                status.seqToCountFrom(),
+                                status.targetWatts(),
+                                status.targetAgeMillis(),
+                                status.targetStands()))
                         .orElse(null)));
     }
 }

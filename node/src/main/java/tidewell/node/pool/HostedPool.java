@@ -79,9 +79,7 @@ public final class HostedPool {
     /** The status once all targets that were accepted before this call are in it. Like {@link #offer}, it may never complete. */
     public CompletableFuture<Optional<PoolStatus>> currentStatus() {
         var status = new CompletableFuture<Optional<PoolStatus>>();
-        run(replica -> replica.dispatch()
-                .currentSeq(seq ->
-                        status.complete(seq.isPresent() ? replica.dispatch().status() : Optional.empty())));
+        run(replica -> replica.dispatch().currentStatus(status::complete));
         return status;
     }
 
