@@ -63,3 +63,28 @@ merge and drop copies across chains. Passing it back keeps every chain whole by 
 - A successor that had a target only from a snapshot answered a retry with `accepted`, knowing nothing of the shards. It now logs a notice first.
 
 A drill added one: a replica that had just started took shards that it had not heard yet for lost, and said `short`. Only a coordinator knows that a shard has no grant.
+
+## Measured, and not
+
+Every run was on one 32-core machine that other work kept at a load of 35 to 130.
+
+| run | delivered | promises |
+| --- | --- | --- |
+| 4,000 units in 5 shards, calm | 100%, dispatch p99 53 ms | 1 to 3 kept; the export could not read shards yet |
+| 5,000 in 5 shards on 5 nodes: the coordinator killed, paused and cut off, a maker outage, two nodes cut off with their units | 93.3%, no silent miss | kept |
+| 44,000 in 11 shards, calm, three scored targets | 100% | kept |
+| 400,000 in 11 shards on 3 nodes, twice | 10% and 0% | kept |
+
+The last row had a few cores for all its nodes and simulators, which fell up to 9.5 s behind the clock, and only a third of the units counted as answering. It shows that enrolment,
+admission and the export work at that size, and nothing of capacity. **No pool large enough to be split by default has been timed on a quiet machine, or on separate ones.**
+
+The next steps, in order:
+
+1. Time 400,000 and 1,000,000 on a quiet machine. Look first at what a node has only once, whatever it holds: a young generation of 128 MB, and two threads each for MQTT and for peers.
+2. Time 250,000 in one log against the same in 7 shards. The limit of 150,000 comes from the runs of 0.3.0, in which 136,000 was the largest pool that never missed on separate machines.
+3. Close grants at a failover, as above.
+4. Hand what was learned of the units to a new shard, with the messages that teach a restarted replica.
+5. Put the real ledger and catalog into `ShardWorld`, which has stand-ins for both.
+
+One seed of 500 said `met` of a target that was missed by 110 W. The sum was right, but a shard of two units had proved 0 W for one that reported 435 W. The likely cause was
+a meter with no noise that the planner took for a noisy or slow one, which has been mended. That is not confirmed, since the seed now takes another course.

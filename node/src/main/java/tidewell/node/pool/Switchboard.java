@@ -15,6 +15,7 @@ import tidewell.node.peer.Calls;
 import tidewell.node.pool.UnitIndex.Listing;
 import tidewell.node.runtime.SerialLoop;
 import tidewell.node.runtime.Tally;
+import tidewell.protocol.Background;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Admission;
@@ -52,7 +53,7 @@ public final class Switchboard implements Uplink {
             }
         } else if (payload.size() <= SMALL_HELLO_BYTES) {
             deal.run();
-        } else if (!largeHellos.offer(payload.size(), deal)) {
+        } else if (!largeHellos.offer(payload.size(), Background.task("reading a Hello", deal))) {
             tally.add(Tally.Count.REPORT_MESSAGES_SHED);
         }
     }
