@@ -12,9 +12,18 @@ import tidewell.protocol.log.Unit;
 final class UnitIndex {
     /** What it takes to admit a unit. A retired one may have been enrolled again since, in another shard. */
     record Listing(String name, String maker, int slot, boolean retired, int shard) {
-        /** A name's highest slot is its present one. A slot that two shards have is the younger's. */
+        /**
+         * A name's highest slot is its present one. A slot that two shards have is the younger's, unless only the older
+         * has it in service, as while the younger waits for its turn.
+         */
         Listing orNewer(Listing other) {
-            return other.slot > slot || (other.slot == slot && other.shard >= shard) ? other : this;
+            if (other.slot != slot) {
+                return other.slot > slot ? other : this;
+            }
+            if (other.shard != shard && other.retired != retired) {
+                return retired ? other : this;
+            }
+            return other.shard >= shard ? other : this;
         }
     }
 
