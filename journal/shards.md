@@ -52,6 +52,7 @@ and then waits only for their windows. It is the next step for failovers.
 
 The first drill (3,000 units into four shards, on a busy machine) kept all promises and missed 2 of 45 targets, with a notice at each of the four takeovers. The child got its
 whole share at once, and its planner knew no unit's response. A shard's weight now grows from nothing over 10 s, also after it was lost.
+The same drill then missed 1 of 45, but takeovers still drew notices. A split is not yet free of misses.
 
 A late record could have been stored by the child and joined by readers. But the parent may have stored it already without its receipt getting through, so readers would need to
 merge and drop copies across chains. Passing it back keeps every chain whole by itself.
