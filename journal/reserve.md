@@ -12,6 +12,8 @@ safest ones, and goes just as far from the first toward the second as the worst 
 | `loss-of-quick-makers` | 96.4% | 96.4% | 3.17, 3.06 |
 | `loss-of-the-quick-maker` | 97.7% | 98.1% | 2.45, 2.44 |
 
+Three fresh seeds at 9dd7ce89 gave 1.2 points on trips, and nothing on silences.
+
 The hope was half the misses, and the gain is a third at best. In a tight fleet the quick units fill up, so the slow ones carry much even without a reserve. And a trip costs its first target or two whatever is held back.
 Through losses the reserve saves wear, since less is moved in haste. On the calm real fleet it added 0.04 to a travel of 1.61.
 

@@ -29,7 +29,8 @@ used to work the setpoint out again from the learned gain, and one watt of diffe
 ## Minimum power
 
 Nobody states it, and it shows only when a unit has been asked for less. Keeping every total above 550 W needs no learning. What one unit cannot take is offered to the next, and the last tier takes the rest.
-The rule gives way when over a fifth of the band would be left, so that a pool of three units still works.
+At first the rule gave way when over a fifth of the band was left. In a pool of 100 that spread a few watts on every idle unit, too little for any meter to miss, and delivered 7.5%. A remainder is now
+placed by going a whole load too far and giving the difference back, which delivers 93%. Units that give only 90% of a setpoint still fall just under 500 W there.
 
 ## Sleep and rests
 

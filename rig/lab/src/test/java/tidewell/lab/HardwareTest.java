@@ -28,6 +28,16 @@ class HardwareTest {
     }
 
     @Test
+    void aRemainderIsNotSpreadIntoLoadsThatAMinimumSwallows() {
+        Run run = Run.of(Recipe.parse("""
+                {units: 100, pools: 1, duration_s: 50, nameplate_ratio: 9, slow_share: 0,
+                 columns: {sim_min_w: 500, sim_house_kw: 0}, activations: [{from_s: 0, to_s: 50, level: 0.12}]}
+                """), Contender.TIDEWELL);
+
+        assertThat(run.score().errorKwSeconds() / run.score().wantedKwSeconds()).isLessThan(0.03);
+    }
+
+    @Test
     void aUnitWithACommandGapIsNeverChangedTooSoon() {
         Run run = run("columns: {command_gap_ms: 10000}");
 

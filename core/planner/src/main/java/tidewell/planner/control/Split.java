@@ -5,6 +5,7 @@ import static tidewell.planner.control.Tuning.FEWEST_MOVED;
 import static tidewell.planner.control.Tuning.LEAST_MOVE_BANDS;
 import static tidewell.planner.control.Tuning.LEVELLING_BANDS;
 import static tidewell.planner.control.Tuning.PRUDENT_BANDS;
+import static tidewell.planner.control.Tuning.PRUDENT_MIN_WATTS;
 import static tidewell.planner.control.Tuning.RATIONED_STRIDE;
 import static tidewell.planner.control.Tuning.STRIDE;
 
@@ -143,7 +144,30 @@ final class Split {
         if (tier.kind == Tier.Kind.RATIONED || leftWatts < strideShare * tier.swingWatts() / 16) {
             leftWatts = stepInTurn(sign, leftWatts, stepWatts, Limit.OWN_SIDE);
         }
+        if (leftWatts > PRUDENT_BANDS * bandWatts
+                && leftWatts < 2 * PRUDENT_MIN_WATTS
+                && tier.kind != Tier.Kind.RATIONED) {
+            return placeRemainder(sign, leftWatts);
+        }
         return leftWatts > PRUDENT_BANDS * bandWatts ? spread(sign, leftWatts, Limit.ANY) : leftWatts;
+    }
+
+    /**
+     * Places less than one unit's least load: it goes a whole load too far, and gives the difference back. Only if that
+     * fails is one unit asked for a load that a minimum might swallow. Spread over many, no meter would show the loss.
+     */
+    private double placeRemainder(int sign, double remainderWatts) {
+        double farWatts = remainderWatts + PRUDENT_MIN_WATTS;
+        double leftWatts = stepInTurn(sign, farWatts, farWatts, Limit.OWN_SIDE) - PRUDENT_MIN_WATTS;
+        if (leftWatts < 0) {
+            leftWatts = -stepInTurn(-sign, -leftWatts, -leftWatts, Limit.OWN_SIDE);
+        }
+        for (int row = 0; row < tier.count && Math.abs(leftWatts) > PRUDENT_BANDS * bandWatts; row++) {
+            int way = leftWatts > 0 ? sign : -sign;
+            double watts = Math.min(Math.abs(leftWatts), roomWatts(row, way, Limit.OWN_SIDE, 0));
+            leftWatts -= sign * shift(row, way * watts, watts, false);
+        }
+        return leftWatts;
     }
 
     /** Units that get a command anyway go first, and then the others in turn. */
@@ -187,7 +211,7 @@ final class Split {
             owedWatts += share * roomWatts;
             if (roomWatts > 0 && owedWatts >= 1) {
                 double mostWatts = roomWatts(row, sign, limit, strideWatts(row));
-                double watts = sign * shift(row, sign * Math.min(owedWatts, mostWatts), leftWatts, limit != Limit.ANY);
+                double watts = sign * shift(row, sign * Math.min(owedWatts, mostWatts), leftWatts, true);
                 owedWatts -= watts;
                 leftWatts -= watts;
             }

@@ -184,7 +184,7 @@ final class Tuning {
     /** Less than this share of the band is not worth a command. */
     static final double LEAST_MOVE_BANDS = 0.004;
 
-    /** To place more than this share of the band, units are given loads that a minimum power might swallow. */
+    /** A remainder of under this share of the band is left to the next tier or revision. */
     static final double PRUDENT_BANDS = 0.2;
 
     /** A setpoint this share of nameplate beyond usable power is lowered when it is renewed. */
