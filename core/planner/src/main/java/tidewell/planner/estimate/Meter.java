@@ -75,7 +75,11 @@ public final class Meter {
 
     void readPlausible(double atSeconds) {
         wildInARow = 0;
-        health = atSeconds < wrongUntilSeconds ? Health.WRONG : Health.SOUND;
+        Health next = atSeconds < wrongUntilSeconds ? Health.WRONG : Health.SOUND;
+        // Storing a reference costs the collector a scan, even if it is the same.
+        if (next != health) {
+            health = next;
+        }
     }
 
     /** Lifts a ceiling that the reading has passed, and says whether there was one. */

@@ -41,7 +41,11 @@ public final class Response {
     private final Kind kind;
     private final float nameplateWatts;
     private final float[] covariance = new float[TERMS * TERMS];
-    private ResponsePrior.Shift followed = ResponsePrior.Shift.NONE;
+
+    // The kind's shift as it was last followed, and its version.
+    private final double[] followed = new double[TERMS];
+    private int followedVersion;
+
     private float deadSeconds = 0.4f;
     private float tauSeconds = 0.35f;
     private float rampWattsPerSecond;
@@ -143,19 +147,25 @@ public final class Response {
 
     /** Moves with the kind's mean, as far as the unit's own readings leave room for that. */
     void followKind() {
-        ResponsePrior.Shift shift = kind.response.shift();
-        if (shift != followed) {
-            move(moved(DEAD, shift), moved(LOG_TAU, shift), moved(LOG_RAMP, shift));
-            gain = (float) Math.clamp(gain + moved(GAIN, shift), LEAST_GAIN, MOST_GAIN);
-            followed = shift;
-            derive(true);
+        if (kind.response.version() != followedVersion) {
+            move(moved(DEAD), moved(LOG_TAU), moved(LOG_RAMP));
+            gain = (float) Math.clamp(gain + moved(GAIN), LEAST_GAIN, MOST_GAIN);
+            caughtUpWithKind();
         }
     }
 
-    private double moved(int term, ResponsePrior.Shift shift) {
+    private void caughtUpWithKind() {
+        for (int term = 0; term < TERMS; term++) {
+            followed[term] = kind.response.shift(term);
+        }
+        followedVersion = kind.response.version();
+        derive(true);
+    }
+
+    private double moved(int term) {
         double moved = 0;
         for (int j = 0; j < TERMS; j++) {
-            moved += covariance[term * TERMS + j] * (shift.terms[j] - followed.terms[j]);
+            moved += covariance[term * TERMS + j] * (kind.response.shift(j) - followed[j]);
         }
         return moved;
     }
@@ -299,8 +309,7 @@ public final class Response {
             tauSeconds = lesson.get();
             rampWattsPerSecond = lesson.get();
             gain = lesson.get();
-            followed = kind.response.shift();
-            derive(true);
+            caughtUpWithKind();
         }
         lesson.position(start + LESSON_VALUES);
     }
@@ -310,7 +319,7 @@ public final class Response {
     }
 
     public double touchCovariance() {
-        return covariance[0] + covariance[TERMS * TERMS - 1];
+        return covariance[0] + covariance[TERMS * TERMS - 1] + followed[TERMS - 1];
     }
 
     private double deviation(int term) {

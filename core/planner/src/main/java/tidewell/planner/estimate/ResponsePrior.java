@@ -25,15 +25,12 @@ final class ResponsePrior {
     private final double[] unpublished = new double[TERMS];
     private final double[] slope = new double[TERMS];
     private final double[] pull = new double[TERMS];
-    private Shift shift = Shift.NONE;
     private double jitterSeconds = 0.25;
 
     /** How far the kind's mean is from the first guess, divided by the covariance of units about that mean. */
-    static final class Shift {
-        static final Shift NONE = new Shift();
+    private final double[] shift = new double[TERMS];
 
-        final double[] terms = new double[TERMS];
-    }
+    private int version;
 
     ResponsePrior() {
         for (int i = 0; i < TERMS * TERMS; i++) {
@@ -91,17 +88,22 @@ final class ResponsePrior {
     }
 
     private void publish() {
-        var next = new Shift();
-        divideBySpread(unpublished, next.terms);
+        double[] step = new double[TERMS];
+        divideBySpread(unpublished, step);
         for (int i = 0; i < TERMS; i++) {
-            next.terms[i] += shift.terms[i];
+            shift[i] += step[i];
             unpublished[i] = 0;
         }
-        shift = next;
+        version++;
     }
 
-    Shift shift() {
-        return shift;
+    double shift(int term) {
+        return shift[term];
+    }
+
+    /** It changes whenever the shift does. */
+    int version() {
+        return version;
     }
 
     /** A reading that was taken on the move missed its prediction by this many variances. */

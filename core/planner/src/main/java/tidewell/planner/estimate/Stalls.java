@@ -226,7 +226,9 @@ final class Stalls {
             Trajectory trajectory, Response response, double baselineWatts, double watts, double onScheduleSeconds) {
         double pausedSeconds = onScheduleSeconds - originSeconds - SHOWS_SECONDS;
         if (onScheduleSeconds > overSeconds) {
-            pause = onScheduleSeconds > untilSeconds() + SHOWS_SECONDS ? Pause.NONE : pause;
+            if (pause != Pause.NONE && onScheduleSeconds > untilSeconds() + SHOWS_SECONDS) {
+                pause = Pause.NONE;
+            }
             return false;
         }
         trajectory.pause(fromSeconds, Double.POSITIVE_INFINITY);

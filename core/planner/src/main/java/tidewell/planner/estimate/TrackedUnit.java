@@ -4,7 +4,12 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 
-/** All that is believed of one unit, kept up to date by its reports and commands. */
+/**
+ * All that is believed of one unit, kept up to date by its reports and commands.
+ *
+ * <p>An ordinary report stores no reference in a unit or its parts, not even the same enum again. The collector scans the
+ * memory around each such store, which costs as much as the report. See journal/cost.md.
+ */
 public final class TrackedUnit {
     /** No battery gives more than it is asked, so a gain above this is more likely a meter that reads high. */
     private static final double HIGHEST_HONEST_GAIN = 1.02;
@@ -31,7 +36,7 @@ public final class TrackedUnit {
     private Unit enrolled;
     private Unit.Standing standing;
     private boolean withdrawn;
-    private Register.News news = Register.News.NONE;
+    private boolean readingLate;
     private float meterError;
     private byte reports;
     private boolean shared;
@@ -125,7 +130,8 @@ public final class TrackedUnit {
         if (++reports % REPORTS_PER_FOLLOWING == 0 || link.periodSeconds() > 1) {
             response.followKind();
         }
-        news = register.read(report, link, kind);
+        Register.News news = register.read(report, link, kind);
+        readingLate = news == Register.News.LATE;
         boolean unbroken = delivery.isUnbroken();
         double readingSeconds = register.readingSeconds();
         boolean isRead = news.isReading() && readingSeconds > delivery.seconds();
@@ -286,7 +292,7 @@ public final class TrackedUnit {
 
     /** Its meter should have shown a new value by now. */
     public boolean isReadingLate() {
-        return news == Register.News.LATE;
+        return readingLate;
     }
 
     public String name() {

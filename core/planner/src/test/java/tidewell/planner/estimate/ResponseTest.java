@@ -62,7 +62,7 @@ class ResponseTest {
         assertThat(pupil.deadDoubtSeconds()).isGreaterThanOrEqualTo(learned.deadDoubtSeconds());
         assertThat(pupil)
                 .usingRecursiveComparison()
-                .ignoringFields("kind", "followed", "movingReadings", "deadDoubtSeconds")
+                .ignoringFields("kind", "followed", "followedVersion", "movingReadings", "deadDoubtSeconds")
                 .isEqualTo(learned);
     }
 
