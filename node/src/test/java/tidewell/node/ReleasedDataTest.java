@@ -13,7 +13,6 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,18 +33,9 @@ import tidewell.settlement.cli.VerifyCommand;
  */
 @Timeout(120)
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
 class ReleasedDataTest {
     private static final int LAST_SEQ = 100;
-    private static final Map<String, String> LAST_RELEASED_COLUMNS = Map.of(
-            "settlement.csv",
-            "proposed_us",
-            "revisions.csv",
-            "outdated",
-            "notices.csv",
-            "raised_us",
-            "roster.csv",
-            "superseded");
 
     @Parameter
     String release = "";
@@ -121,11 +111,22 @@ class ReleasedDataTest {
         String body = cluster.get(0, "/v1/pools/p01/" + table).body();
         // Columns are only ever added at the end, and none that was added holds a comma.
         List<String> columns = List.of(body.lines().findFirst().orElseThrow().split(",", -1));
-        int added = columns.size() - 1 - columns.indexOf(LAST_RELEASED_COLUMNS.get(table));
+        int added = columns.size() - 1 - columns.indexOf(lastReleasedColumn(table));
         byte[] answer = body.replaceAll("(,[^,\\n]*){" + added + "}\\n", "\n").getBytes(UTF_8);
         String digest =
                 HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(answer));
         assertThat(Files.readAllLines(folder.resolve("answers.sha256"))).contains(digest + "  " + noted);
+    }
+
+    private String lastReleasedColumn(String table) {
+        boolean early = List.of("0.1.0", "0.2.0", "0.3.0").contains(release);
+        return switch (table) {
+            case "settlement.csv" -> early ? "proposed_us" : "impossible";
+            case "revisions.csv" -> early ? "outdated" : "shard";
+            case "notices.csv" -> early ? "raised_us" : "repeat";
+            case "roster.csv" -> early ? "superseded" : "owner_from";
+            default -> throw new IllegalArgumentException(table);
+        };
     }
 
     private String verify(String name) {
