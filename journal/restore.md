@@ -56,4 +56,19 @@ Whatever was stored and receipted after the backup: units have forgotten it. Onl
 and owners of newer units are in no backup and on no unit, so `restore` takes today's tables.
 
 `RestoreTest` wipes three real nodes under running units, with ten units and a pool that the backup lacks, and enrols the ten in
-reverse order. Every unit that owed a record at the loss is then in `unmatched.csv`.
+reverse order. One pool has four shards, made in two steps.
+
+## A test that raced
+
+The test first took the units in the old cluster's `unreported.csv` to be those that owed a record, and failed now and then on a busy machine with one of them
+missing from `unmatched.csv`. It looked like a lost record. The simulator at `f4dba43` was made to write its history, and then to log each receipt.
+
+| between that query and the kill | runs | with a unit missing | unheard commands whose record is not in `unmatched.csv` |
+| --- | --- | --- | --- |
+| no pause | 9 | 1 | 1, whose hold had run out 0.7 s before the nodes were gone |
+| a pause of 1.5 s | 3 | 2 | 564, and each had its receipt from the old cluster. All 334 that had none were listed |
+
+So a unit that falls idle hands in its last record and gets a receipt between the query and the kill. It then owes nothing, and its record goes with the disks, as
+documented. `unheard` also covers commands that came late and were never applied, and the test read `unmatched.csv` without waiting for the units.
+
+The test now asks the units. It waits until all have their receipts, and compares the tables with the simulator's history, record by record and value by value.
