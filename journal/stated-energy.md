@@ -91,6 +91,24 @@ java -cp "cli/target/test-classes:cli/target/classes:rig/testkit/target/classes:
     tidewell.cli.archive.EnergyFigures runs "units: 500, pools: 2, duration_s: 300, seed: 2, hardware: real, shape: sharp"
 ```
 
+### Late commands
+
+The independent audit found a pool paid 1.0% too much, in which commands were 1.8 s late for a third of the run. A record that ended over 1.5 s after the next
+proposal was taken for a break, so the next was dated back to its proposal. The late units then seemed to reverse with the others, when they were really pulling against them.
+A record now follows its predecessor for as long as the widest fence. The runs are virtual: 120 units, sharp, 240 s, with 80 s of delay, and two seeds.
+
+| 1.8 s late | `fence_ms` | worst direction before | after |
+| --- | --- | --- | --- |
+| half of the units | 3,000 | +1.54% | +0.22% |
+| all | 3,000 | +0.11% | -0.31% |
+| half | 1,500 | -0.05% | the same |
+| all | 1,500 | -0.97% | the same |
+
+The last row is still a miss. Late commands are refused there until the fence widens, so holds run out, and the first record after a gap has nothing to date it by.
+That is the likely cause, and was not isolated. The audit's own run kept no archive, and was not stated again.
+
+### Cost, and what is left
+
 A fit costs about a millisecond of CPU for each unit, so it is made once for a statement, on the decoders' threads, and from fewer changes in a large log.
 The record that a trip loses is still not paid: nobody metered it, and nobody knows when it ended.
 

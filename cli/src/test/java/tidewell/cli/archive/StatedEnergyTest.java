@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.input.PoolRow;
+import tidewell.protocol.Pools;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.segment.Chain;
@@ -27,7 +29,23 @@ class StatedEnergyTest {
                 "columns: {sim_report_ms: 5000}, period_s: 4, deadline_s: 30, shape: sharp"
             })
     void theEnergyThatIsPaidIsWithinHalfAPercentOfTheTruth(String keys) throws IOException {
-        VirtualPool.Truth truth = run("duration_s: 300, " + keys);
+        expectPaid(run("duration_s: 300, " + keys));
+    }
+
+    /** At a reversal the late units pull against the others, which nobody is to be paid for. */
+    @Test
+    void commandsThatArriveLateCountFromTheirArrival() throws IOException {
+        Scenario scenario = Recipe.parse("""
+                {units: 120, pools: 1, duration_s: 240, seed: 2, shape: sharp,
+                 events: [{at_s: 60, for_s: 80, do: delay, direction: down, units: {share: 0.5}, delay_s: 1.8}]}""").generate();
+        PoolRow pool = scenario.pools().getFirst();
+        var wideFence =
+                Pools.defaults(pool.name(), pool.soldWatts()).toBuilder().setFenceMs(3_000);
+
+        expectPaid(new VirtualPool(scenario, pool, archive).run(wideFence.build()));
+    }
+
+    private void expectPaid(VirtualPool.Truth truth) throws IOException {
         VirtualPool.Truth paid = stated().delivered();
 
         assertThat(truth.upKwh()).isPositive();

@@ -14,6 +14,7 @@ import tidewell.input.PoolRow;
 import tidewell.planner.Planner;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
@@ -71,11 +72,15 @@ final class VirtualPool {
         });
     }
 
-    /** Leaves the whole record sealed. */
     Truth run() {
+        return run(Pools.defaults(pool.name(), pool.soldWatts()));
+    }
+
+    /** Leaves the whole record sealed. */
+    Truth run(PoolSettings settings) {
         var log = new SteadyLog(0, List.of(0), this::commit);
         replica.layout(new Layout(1, List.of(new Layout.Holder(0, "virtual:0"))));
-        replica.define(1, Pools.defaults(pool.name(), pool.soldWatts()), Fleet.roster(units));
+        replica.define(1, settings, Fleet.roster(units));
         replica.start(log);
         ledger.start(log);
         passUntil(WARM_UP_MILLIS / 2);

@@ -18,8 +18,11 @@ final class UnitPower {
         void change(long atMillis, long milliwatts);
     }
 
-    /** A record that ends this near to the next one's proposal was ended by it, and the rest is network delay. */
+    /** A record that seems to end this long before the next one's proposal was still ended by it, and began late. */
     private static final long HANDOVER_MILLIS = 1_500;
+
+    /** A command may reach its unit as late as the widest fence allows, and half a second is added for clock drift. */
+    private static final long LATEST_ARRIVAL_MILLIS = 3_500;
 
     private enum State {
         /** Before its first record, and after one is lost: its power is not known, and counts as nothing. */
@@ -65,8 +68,9 @@ final class UnitPower {
     }
 
     private void add(Block block, int row, long proposedMillis) {
-        boolean follows =
-                Math.abs(proposedMillis - untilMillis) <= HANDOVER_MILLIS && block.report()[row] == Block.RECORD;
+        boolean follows = block.report()[row] == Block.RECORD
+                && untilMillis >= proposedMillis - HANDOVER_MILLIS
+                && untilMillis <= proposedMillis + LATEST_ARRIVAL_MILLIS;
         long startMillis = follows ? Math.max(proposedMillis, untilMillis) : proposedMillis;
         if (state == State.FALLING && startMillis >= untilMillis) {
             fall(startMillis);
