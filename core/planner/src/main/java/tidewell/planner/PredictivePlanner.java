@@ -233,13 +233,20 @@ final class PredictivePlanner implements Planner {
     public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
         double nowSeconds = seconds(nowMillis);
         survey(nowSeconds, lastCall ? Math.min(survey.gapSeconds(), OUTLOOK_SURVEY_SECONDS) : OUTLOOK_SURVEY_SECONDS);
-        boolean provable = lastCall
-                || targets.find(epoch)
+        Proof proof = lastCall
+                ? proof(nowSeconds, 0)
+                : targets.find(epoch)
                         .filter(target -> nowSeconds > target.dueSeconds + PROVABLE_SECONDS)
-                        .isPresent();
-        double oldestSeconds = lastCall ? 0 : Math.max(OUTLOOK_PROOF_SECONDS, survey.gapSeconds());
-        Proof proof = provable ? proof(nowSeconds, oldestSeconds) : Proof.NONE;
+                        .map(target -> proof(nowSeconds, oldestProofSeconds(target, nowSeconds)))
+                        .orElse(Proof.NONE);
         return verdicts.outlook(epoch, surveyMillis(), lastCall, proof, sums(), absent());
+    }
+
+    /** A proof is taken anew as soon as the verdict stops waiting for late meters. */
+    private double oldestProofSeconds(Targets.Target target, double nowSeconds) {
+        double usualSeconds = Math.max(OUTLOOK_PROOF_SECONDS, survey.gapSeconds());
+        double sinceSeconds = nowSeconds - (target.deadlineSeconds - Verdicts.LAST_READINGS_MILLIS / 1e3);
+        return sinceSeconds < 0 ? usualSeconds : Math.min(usualSeconds, sinceSeconds);
     }
 
     private long surveyMillis() {

@@ -11,7 +11,7 @@ public final class Proof {
     public static final int TICK_MILLIS = 250;
 
     /** Proves nothing. */
-    public static final Proof NONE = new Proof(0, new double[0], new double[0], new double[0], new double[0]);
+    public static final Proof NONE = atRest(0, 0);
 
     /** A normal error is beyond this once in 4,000. */
     private static final double SURE_DEVIATIONS = 3.5;
@@ -21,13 +21,14 @@ public final class Proof {
 
     private static final int READING_MILLIS = 500;
     private static final int[] TICKS_AVERAGED = {1, 4, 8};
-    private static final int COLUMNS = 4;
+    private static final int COLUMNS = 5;
 
     private final long startMillis;
     private final double[] leastWatts;
     private final double[] mostWatts;
     private final double[] noise;
     private final double[] variance;
+    private final double[] unmeteredWatts;
 
     /** The highest that power has surely been, and the lowest. */
     public record Extremes(double highWatts, double lowWatts) {}
@@ -37,13 +38,26 @@ public final class Proof {
      *
      * @param noise the part of the variance that is drawn anew with each reading, and so averages out
      * @param variance the rest
+     * @param unmeteredWatts the load of the units whose responses stand in for readings that are still to come
      */
-    public Proof(long startMillis, double[] leastWatts, double[] mostWatts, double[] noise, double[] variance) {
+    public Proof(
+            long startMillis,
+            double[] leastWatts,
+            double[] mostWatts,
+            double[] noise,
+            double[] variance,
+            double[] unmeteredWatts) {
         this.startMillis = startMillis;
         this.leastWatts = leastWatts;
         this.mostWatts = mostWatts;
         this.noise = noise;
         this.variance = variance;
+        this.unmeteredWatts = unmeteredWatts;
+    }
+
+    /** Of units that are known to have had no power. */
+    public static Proof atRest(long startMillis, int ticks) {
+        return of(startMillis, new double[COLUMNS][ticks]);
     }
 
     public static Proof fromFloats(long startMillis, float[] floats) {
@@ -63,11 +77,11 @@ public final class Proof {
     }
 
     private static Proof of(long startMillis, double[][] columns) {
-        return new Proof(startMillis, columns[0], columns[1], columns[2], columns[3]);
+        return new Proof(startMillis, columns[0], columns[1], columns[2], columns[3], columns[4]);
     }
 
     private double[][] columns() {
-        return new double[][] {leastWatts, mostWatts, noise, variance};
+        return new double[][] {leastWatts, mostWatts, noise, variance, unmeteredWatts};
     }
 
     public long startMillis() {
@@ -80,6 +94,15 @@ public final class Proof {
 
     long endMillis() {
         return startMillis + (ticks() - 1L) * TICK_MILLIS;
+    }
+
+    /** What is left if no response may stand in for a reading that is still to come. */
+    Proof byMetersAlone() {
+        double[] least = new double[ticks()];
+        double[] most = new double[ticks()];
+        Arrays.setAll(least, tick -> leastWatts[tick] - unmeteredWatts[tick]);
+        Arrays.setAll(most, tick -> mostWatts[tick] + unmeteredWatts[tick]);
+        return new Proof(startMillis, least, most, noise, variance, new double[ticks()]);
     }
 
     /** The same on a clock that is ahead of this one's by something between these two. */

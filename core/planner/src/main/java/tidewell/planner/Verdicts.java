@@ -19,6 +19,12 @@ public final class Verdicts {
     /** A proof that power is inside the corridor is sought in spans of this length, newest first. */
     private static final int SPAN_MILLIS = 3_000;
 
+    /**
+     * A verdict cannot be taken back, so it waits for late meters until this long before the deadline. That leaves it time
+     * to reach the followers before their last call.
+     */
+    static final int LAST_READINGS_MILLIS = 650;
+
     private static final String NOT_FOLLOWED = "this node has not followed the target";
 
     private final Targets targets;
@@ -69,7 +75,9 @@ public final class Verdicts {
         }
         Targets.Target target = found.get();
         long deadlineMillis = Math.round(target.deadlineSeconds * 1e3);
-        Proof.Extremes proved = proof.extremes(Math.round(target.dueSeconds * 1e3), deadlineMillis);
+        boolean waiting = !lastCall && proof.endMillis() + Proof.TICK_MILLIS < deadlineMillis - LAST_READINGS_MILLIS;
+        Proof.Extremes proved =
+                (waiting ? proof.byMetersAlone() : proof).extremes(Math.round(target.dueSeconds * 1e3), deadlineMillis);
         double belowWatts = target.watts - proved.highWatts();
         double aboveWatts = proved.lowWatts() - target.watts;
         if (Math.max(belowWatts, aboveWatts) <= PROVED_BAND_SHARE * target.bandWatts) {

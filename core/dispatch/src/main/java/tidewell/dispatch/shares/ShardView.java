@@ -178,8 +178,7 @@ final class ShardView {
     Proof proof(boolean lost, long nowMillis) {
         long restMillis = Math.max(grantedMillis + AT_REST_AFTER_MILLIS, nowMillis - PROVED_MILLIS);
         if (lost && nowMillis > restMillis) {
-            double[] zeros = new double[(int) ((nowMillis - restMillis) / Proof.TICK_MILLIS) + 1];
-            return new Proof(restMillis, zeros, zeros, zeros, zeros);
+            return Proof.atRest(restMillis, (int) ((nowMillis - restMillis) / Proof.TICK_MILLIS) + 1);
         }
         Proof proof = Aggregates.proofIn(sums);
         long startMillis = proof.startMillis();

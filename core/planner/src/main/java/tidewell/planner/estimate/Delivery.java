@@ -133,6 +133,9 @@ public final class Delivery {
         double offWatts = 0;
         if (isBelievable(report, news, trajectory)) {
             offWatts = take(report.getDeliveredW(), trajectory, expected);
+            if (mayBeFrozen()) {
+                allowAnyOrder();
+            }
         } else {
             believe(trajectory.endWatts());
             allowAnyOrder();
@@ -147,6 +150,12 @@ public final class Delivery {
         } else {
             evidence.followed(unit, trajectory, fromWatts, fromSeconds, offWatts);
         }
+    }
+
+    /** A value that stands still when it should not shows a unit that has stopped following, or only a meter that has. */
+    private boolean mayBeFrozen() {
+        double doubtWatts = NOISE_DEVIATIONS * Math.sqrt(surpriseVariance) + unit.register.stepWatts();
+        return unit.register.isRepeated() && (unit.meter.hasCeiling() || Math.abs(surpriseWatts) > doubtWatts);
     }
 
     private void fadeSwing(double seconds) {

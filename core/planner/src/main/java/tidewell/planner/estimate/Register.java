@@ -198,6 +198,11 @@ final class Register {
         watts = newWatts;
     }
 
+    /** Whether the newest report repeats the value of the one before. */
+    boolean isRepeated() {
+        return repeated;
+    }
+
     boolean showsNoise() {
         return wiggles >= TELLING_WIGGLES && stepWatts <= Math.max(1, noiseWatts / 4);
     }

@@ -11,9 +11,6 @@ import tidewell.protocol.unit.Report;
  * memory around each such store, which costs as much as the report. See journal/cost.md.
  */
 public final class TrackedUnit {
-    /** No battery gives more than it is asked, so a gain above this is more likely a meter that reads high. */
-    private static final double HIGHEST_HONEST_GAIN = 1.02;
-
     /** No data sheet makes a meter later than this. */
     private static final double LONGEST_LAG_SECONDS = 10;
 
@@ -274,10 +271,6 @@ public final class TrackedUnit {
 
     public boolean isRetired() {
         return standing == Unit.Standing.RETIRED;
-    }
-
-    public boolean metersHigh() {
-        return response.leastGain() > HIGHEST_HONEST_GAIN;
     }
 
     /** The share of a reading by which its meter may be off, as the agent states it. */

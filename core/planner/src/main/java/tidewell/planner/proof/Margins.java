@@ -2,6 +2,9 @@ package tidewell.planner.proof;
 
 /** What the proof allows for. Wider margins cost notices, and narrower ones false bounds: the lab counts both. */
 final class Margins {
+    /** Meters that state no accuracy are taken to share an error of up to this share of their readings. */
+    static final double UNSTATED_METER_ERROR = 0.003;
+
     // Between two instant readings.
 
     /**

@@ -66,7 +66,8 @@ final class Reckoning {
                 column(metered.sums.least, single.least, onward.least),
                 column(metered.sums.most, single.most, onward.most),
                 column(metered.sums.noise, single.noise, onward.noise),
-                column(metered.sums.variance, single.variance, onward.variance));
+                column(metered.sums.variance, single.variance, onward.variance),
+                column(metered.sums.unmetered, single.unmetered, onward.unmetered));
     }
 
     private double[] column(double[] meteredSums, double[] singleSums, double[] onwardSums) {
@@ -91,6 +92,10 @@ final class Reckoning {
         }
         if (followed && delivery.seconds() < link.reportSeconds()) {
             follow(unit, sampleOf(unit), ticks.upTo(link.reportSeconds()));
+        }
+        if (!followed && delivery.surpriseWatts() != 0) {
+            // It has just fallen short. Without it, the readings that vouch for its kind would be those of survivors.
+            sampleOf(unit).read(delivery, Math.max(delivery.mostWatts(), -delivery.leastWatts()));
         }
         double fromSeconds = followed ? link.reportSeconds() : delivery.seconds();
         envelope.of(unit, fromSeconds, Double.NEGATIVE_INFINITY);
@@ -134,13 +139,14 @@ final class Reckoning {
         // Only reports that were due before any could be missed are a fair sample. Later ones are of survivors.
         boolean fair = link.heardSeconds() + link.graceSeconds() <= listenedSeconds;
         sample.addUpTo(Column.HEARD, link.reportSeconds() - (fair ? 0 : link.periodSeconds()), loadWatts);
-        sample.addUpTo(Column.METERED, delivery.seconds(), loadWatts);
-        sample.addUpTo(Column.SURPRISE, delivery.seconds(), delivery.surpriseWatts());
-        sample.addUpTo(Column.SURPRISE_VARIANCE, delivery.seconds(), delivery.surpriseVariance());
+        sample.read(delivery, loadWatts);
         long pending = ticks.after(link.reportSeconds());
         sample.addFrom(Column.PENDING_LEAST, pending, leastWatts);
         sample.addFrom(Column.PENDING_MOST, pending, mostWatts);
         long unmetered = ticks.after(delivery.seconds());
+        if (unmetered <= ticks.newest()) {
+            onward.unmetered[index(unmetered)] += loadWatts;
+        }
         if (!steady) {
             follow(unit, sample, ticks.newest());
         } else if (unmetered <= ticks.newest()) {

@@ -8,6 +8,7 @@ import static tidewell.planner.proof.Margins.UNSEEN_UNITS;
 import static tidewell.planner.proof.Ticks.index;
 
 import java.util.Arrays;
+import tidewell.planner.estimate.Delivery;
 
 /**
  * One kind of unit as a sample of itself. At a recent tick some of its units have reported since, and the rest are not
@@ -67,6 +68,13 @@ final class Sample {
         loadWatts += watts;
         loadSquares += watts * watts;
         lateWatts += readingLate ? watts : 0;
+    }
+
+    /** Takes the newest reading of a unit with this load. */
+    void read(Delivery delivery, double watts) {
+        addUpTo(Column.METERED, delivery.seconds(), watts);
+        addUpTo(Column.SURPRISE, delivery.seconds(), delivery.surpriseWatts());
+        addUpTo(Column.SURPRISE_VARIANCE, delivery.seconds(), delivery.surpriseVariance());
     }
 
     /** This much load has just fallen silent, deaf or under a limit. */

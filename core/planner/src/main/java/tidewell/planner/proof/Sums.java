@@ -2,6 +2,7 @@ package tidewell.planner.proof;
 
 import static tidewell.planner.proof.Margins.LEAST_TIMING_TICKS;
 import static tidewell.planner.proof.Margins.RESPONSE_ERROR;
+import static tidewell.planner.proof.Margins.UNSTATED_METER_ERROR;
 import static tidewell.planner.proof.Ticks.index;
 
 import tidewell.planner.estimate.Response;
@@ -14,9 +15,11 @@ final class Sums {
     final double[] most = new double[Ticks.KEPT];
     final double[] noise = new double[Ticks.KEPT];
     final double[] variance = new double[Ticks.KEPT];
+    final double[] unmetered = new double[Ticks.KEPT];
 
     void clear(long tick) {
-        least[index(tick)] = most[index(tick)] = noise[index(tick)] = variance[index(tick)] = 0;
+        least[index(tick)] =
+                most[index(tick)] = noise[index(tick)] = variance[index(tick)] = unmetered[index(tick)] = 0;
     }
 
     void bound(long tick, double leastWatts, double mostWatts) {
@@ -24,10 +27,10 @@ final class Sums {
         most[index(tick)] += mostWatts;
     }
 
-    /** Adds a unit whose meter shows this, or would. It may be off by its stated error, or read high. */
+    /** Adds a unit whose meter shows this, or would. It may be off by its error, and no battery gives more than it is asked. */
     void metered(long tick, TrackedUnit unit, double watts) {
-        double errorWatts = unit.meterError() * Math.abs(watts);
-        double askedWatts = unit.metersHigh() ? watts / unit.response.gain() : watts;
+        double errorWatts = (unit.meterError() > 0 ? unit.meterError() : UNSTATED_METER_ERROR) * Math.abs(watts);
+        double askedWatts = watts / Math.max(1, unit.response.gain());
         bound(tick, Math.min(askedWatts, watts - errorWatts), Math.max(askedWatts, watts + errorWatts));
     }
 

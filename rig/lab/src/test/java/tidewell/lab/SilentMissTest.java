@@ -1,0 +1,45 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tidewell.scenario.Recipe;
+
+/** Meters that are late, frozen or off, in scenes that make the pool miss targets. */
+class SilentMissTest {
+    private static Tally tally(String keys) {
+        return Run.of(Recipe.parse("{pools: 1, " + keys + "}"), Contender.TIDEWELL)
+                .tally();
+    }
+
+    @Test
+    void aVerdictWaitsForLateMetersToShowUnitsThatHaveStoppedFollowing() {
+        Tally tally = tally("""
+                units: 150, duration_s: 60, columns: {sim_meter_ms: 3000, meter_lag_ms: 1500},
+                nameplate_ratio: 1.3, activations: [{from_s: 0, to_s: 60, level: 0.9}],
+                events: [{at_s: 19.6, do: ignore, units: {share: 0.15}, for_s: 8},
+                         {at_s: 49.6, do: ignore, units: {share: 0.4, draw: 1}, for_s: 8}]""");
+
+        assertThat(tally.misses()).isPositive();
+        assertThat(tally.silentMisses()).isZero();
+    }
+
+    @Test
+    void metersThatAllReadHighDoNotProveWhatWasNeverAsked() {
+        Tally tally = tally("seed: 492, units: 60, shape: sharp, columns: {sim_meter_gain: 1.03}");
+
+        assertThat(tally.misses()).isPositive();
+        assertThat(tally.silentMisses()).isZero();
+    }
+
+    @Test
+    void aMeterThatFrozeAtRestDoesNotProveThatItsUnitStaysThere() {
+        Tally tally = tally("""
+                seed: 415, units: 600, duration_s: 60, nameplate_ratio: 2.1, columns: {command_gap_ms: 5000},
+                activations: [{from_s: 15, to_s: 120, level: 0.9}],
+                events: [{at_s: 21.21, do: repeat, units: {share: 0.15, draw: 1}, for_s: 12},
+                         {at_s: 45.46, do: repeat, units: {share: 0.4, draw: 2}, for_s: 12}]""");
+
+        assertThat(tally.falseClaims()).isZero();
+    }
+}
