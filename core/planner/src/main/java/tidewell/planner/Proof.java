@@ -38,7 +38,7 @@ public final class Proof {
      *
      * @param noise the part of the variance that is drawn anew with each reading, and so averages out
      * @param variance the rest
-     * @param unmeteredWatts the load of the units whose responses stand in for readings that are still to come
+     * @param unmeteredWatts the load of the units whose readings are still to come, or to be borne out
      */
     public Proof(
             long startMillis,

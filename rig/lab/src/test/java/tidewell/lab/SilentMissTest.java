@@ -3,6 +3,8 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.scenario.Recipe;
 
 /** Meters that are late, frozen or off, in scenes that make the pool miss targets. */
@@ -19,6 +21,19 @@ class SilentMissTest {
                 nameplate_ratio: 1.3, activations: [{from_s: 0, to_s: 60, level: 0.9}],
                 events: [{at_s: 19.6, do: ignore, units: {share: 0.15}, for_s: 8},
                          {at_s: 49.6, do: ignore, units: {share: 0.4, draw: 1}, for_s: 8}]""");
+
+        assertThat(tally.misses()).isPositive();
+        assertThat(tally.silentMisses()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 11, 12, 13, 16})
+    void aCoarseMeterThatHasFrozenDoesNotHideADrain(int seed) {
+        Tally tally = tally("seed: " + seed + """
+                , units: 600, duration_s: 40, columns: {sim_meter_step_w: 200, sim_house_kw: 0},
+                activations: [{from_s: 0, to_s: 40, level: 0.9}],
+                events: [{at_s: 15.3, do: repeat, units: {maker: m1}},
+                         {at_s: 25.3, do: drain, units: {maker: m1}, to_pct: 0}]""");
 
         assertThat(tally.misses()).isPositive();
         assertThat(tally.silentMisses()).isZero();

@@ -131,6 +131,7 @@ public final class Delivery {
         seconds = atSeconds;
         steadySeconds = surpriseWatts = surpriseVariance = lostWatts = 0;
         double offWatts = 0;
+        boolean wasSound = unit.meter.health() == Meter.Health.SOUND;
         if (isBelievable(report, news, trajectory)) {
             offWatts = take(report.getDeliveredW(), trajectory, expected);
             if (mayBeFrozen()) {
@@ -141,6 +142,10 @@ public final class Delivery {
             allowAnyOrder();
             // A noisy meter that has frozen says nothing at all. Any other may be right about a unit that is not.
             allow(news == Register.News.FROZEN && unit.register.showsNoise() ? 0 : plausibleWatts(report));
+            if (wasSound && news == Register.News.FROZEN) {
+                // The repeats that were taken for readings proved nothing.
+                evidence.bounded(leastWatts - fromWatts, mostWatts - fromWatts, vouchedSeconds(), fromSeconds);
+            }
         }
         if (fromLeastWatts < fromMostWatts || leastWatts < mostWatts) {
             evidence.bounded(
@@ -309,6 +314,11 @@ public final class Delivery {
     /** The time of the anchor. */
     public double seconds() {
         return seconds;
+    }
+
+    /** The same, less any time for which a repeated value may yet turn out to have been frozen. */
+    public double vouchedSeconds() {
+        return Math.min(seconds, unit.register.vouchedSeconds());
     }
 
     public double watts() {

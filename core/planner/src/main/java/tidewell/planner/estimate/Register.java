@@ -93,6 +93,9 @@ final class Register {
     private double contradictedSeconds = Double.NEGATIVE_INFINITY;
     private double aliveSeconds = Double.NEGATIVE_INFINITY;
 
+    /** When the newest delivery record that agrees with the value began. A fault may have struck within it. */
+    private double agreedSeconds = Double.NEGATIVE_INFINITY;
+
     Register(double lagSeconds, double noiseWatts) {
         this.lagSeconds = (float) lagSeconds;
         this.noiseWatts = (float) noiseWatts;
@@ -257,6 +260,7 @@ final class Register {
     private void compareWith(DeliveryRecord record, double atSeconds) {
         boolean agrees = Math.abs((double) record.getDeliveredW() - watts) < Math.abs(watts / 2.0);
         if (agrees) {
+            agreedSeconds = atSeconds - record.getInForceMs() * 1e-3;
             aliveSeconds = atSeconds;
         }
         if (changedSeconds < atSeconds - record.getInForceMs() * 1e-3) {
@@ -293,7 +297,12 @@ final class Register {
         return usedSeconds - lagSeconds;
     }
 
-    /** The length of that time. */
+    /** Up to this time the value is known to be no recording, since it changed or the energy counter bore it out. */
+    double vouchedSeconds() {
+        return repeated ? Math.max(changedSeconds - lagSeconds, agreedSeconds) : Double.POSITIVE_INFINITY;
+    }
+
+    /** The length of the time that the newest reading describes. */
     double spanSeconds() {
         return spanSeconds;
     }

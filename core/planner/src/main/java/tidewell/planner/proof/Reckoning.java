@@ -123,12 +123,16 @@ final class Reckoning {
         double sinceSeconds = delivery.seconds() - unit.response.deadSeconds();
         double mostWatts = Math.max(delivery.watts(), unit.commands.furthestWatts(1, sinceSeconds));
         double leastWatts = Math.min(delivery.watts(), -unit.commands.furthestWatts(-1, sinceSeconds));
+        double loadWatts = Math.max(mostWatts, -leastWatts);
+        long unvouched = ticks.after(delivery.vouchedSeconds());
+        if (unvouched <= ticks.newest()) {
+            onward.unmetered[index(unvouched)] += loadWatts;
+        }
         if (unit.isPrompt() && delivery.seconds() == link.reportSeconds()) {
             // Its next reading is so near that it costs little to count it as anything until then.
             boundFrom(delivery.seconds(), leastWatts, mostWatts);
             return;
         }
-        double loadWatts = Math.max(mostWatts, -leastWatts);
         boolean steady = unit.isSteady(ticks.newest() * Ticks.SECONDS);
         if (loadWatts == 0 && steady && unit.cutWatts() == 0) {
             return;
@@ -144,9 +148,6 @@ final class Reckoning {
         sample.addFrom(Column.PENDING_LEAST, pending, leastWatts);
         sample.addFrom(Column.PENDING_MOST, pending, mostWatts);
         long unmetered = ticks.after(delivery.seconds());
-        if (unmetered <= ticks.newest()) {
-            onward.unmetered[index(unmetered)] += loadWatts;
-        }
         if (!steady) {
             follow(unit, sample, ticks.newest());
         } else if (unmetered <= ticks.newest()) {
