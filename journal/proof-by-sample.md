@@ -35,3 +35,25 @@ on RegD had 0.6% notices. Whole pools that report every 5 s had 48%, and need a 
 
 When units were asked to report more slowly while idle, 2% of the bounds were false, with no target missed. A meter that had changed
 every 2 s, because it was read every 2 s, was taken for a 2 s register once its unit was quick again. Only repeats show a refresh now.
+
+## A sweep for silent misses
+
+Two had been seen on the real fleet, in 43,600 targets, and neither was traced. So 498 random lab scenes were run at 0792598e: 60 to 2,600 units, every kind of
+hardware, sharp, RegD and steady targets, and one of 18 faults four times in each. Their 26,998 targets had 17 silent misses, and 26 false verdicts of `met`. The second
+count is the keener one, since a notice that was owed anyway can hide a false verdict.
+
+| cause | silent | mended by |
+| --- | --- | --- |
+| All meters read 3% high. The excess was struck only from a gain of 1.02 plus two deviations, which many units never showed. | 14 | Nothing beyond the setpoint is proof. Meters that state no accuracy share 0.3%. |
+| Units stopped following behind late meters. `met` was said 1.3 to 1.9 s after the due time, on responses alone. | 3 | The verdict waits for readings until 0.65 s before the deadline. Units that fall short stay in their kind's sample, which had held only survivors. |
+| A meter froze at rest. Its unit got a ceiling of zero and was believed, while it gave what it was asked. | 0, but false verdicts | A value that stands still under a ceiling, or against its prediction, counts as anything that the unit was told. |
+| A coarse meter froze, and then its battery was drained. This was a scene of its own, with 16 seeds. | 5 in 240 | Repeats wait for a record that agrees, and are struck out once the meter is found frozen. |
+
+Waiting until the last call itself would gain 0.3 s of readings. But the followers would then judge before they heard the coordinator, so it was not built.
+Nor was a rule that each kind needs a reading from after the tick: the slowest kinds have none from the last 2 s, so nearly every sharp step would get a notice.
+
+The real calm fleet at 3,000 units a pool had 4 notices in 330 targets before. With the first two remedies it had 5, whether the shared error was 0 or 0.3%.
+
+One false verdict is not mended. On the real fleet, 16 s after a cold start, a kind that rests and rings had been learned with a time constant of 2 s where the truth is 0.8 s. After a
+sharp step its units gave twice what their responses said, and the upper bound was 1.6 bands too low. The margin for a kind's shared error is a fixed tenth of its movement. It should follow how
+wrong that kind has lately been.
