@@ -55,6 +55,8 @@ final class Clients {
     /** For each unit, the lowest stamp that is still worth sending: none that it has, or that a later one replaces. */
     private long[] wantedFrom = {};
 
+    private final ReadAhead readAhead = new ReadAhead(slot -> clocks.touch(slot) + wantedFrom[slot]);
+
     private Layout layout = new Layout(0, List.of());
     private long announcedBase;
 
@@ -119,7 +121,9 @@ final class Clients {
             return Optional.empty();
         }
         var receipts = Receipts.newBuilder();
-        for (Report report : batch.getReportsList()) {
+        for (int i = 0; i < batch.getReportsCount(); i++) {
+            readAhead.before(batch, i);
+            Report report = batch.getReports(i);
             int slot = report.getSlot();
             if (!client.equals(clientBySlot[slot])) {
                 clientBySlot[slot] = client;

@@ -67,6 +67,11 @@ public final class ClockPairs {
         return rows[pair] - rows[other] > (rows[pair + 1] - rows[other + 1]) * (1 - DRIFT);
     }
 
+    /** Reads from each part of a unit's row, for {@link ReadAhead}. */
+    long touch(int slot) {
+        return rows[slot * COLUMNS] + rows[slot * COLUMNS + COLUMNS / 2] + rows[slot * COLUMNS + COLUMNS - 1];
+    }
+
     public long bootId(int slot) {
         return rows[slot * COLUMNS + BOOT_ID];
     }

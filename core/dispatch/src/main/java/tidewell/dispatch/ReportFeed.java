@@ -30,6 +30,9 @@ final class ReportFeed {
     /** How many holders have lost their link to the unit since it was last heard. */
     private byte[] linksClosed = {};
 
+    private final ReadAhead readAhead = new ReadAhead(
+            slot -> slot < linksClosed.length ? rows[slot * COLUMNS] + rows[slot * COLUMNS + NEWEST_RECORD] : 0);
+
     private long replacedEpoch = -1;
 
     ReportFeed(PoolState state, Planner planner, Ledger ledger, Consumer<Report> withRecords) {
@@ -65,7 +68,9 @@ final class ReportFeed {
             planner.cloudHeard(batch.getCloud(), heardMillis);
         }
         long epoch = state.last().getEpoch();
-        for (Report report : batch.getReportsList()) {
+        for (int i = 0; i < batch.getReportsCount(); i++) {
+            readAhead.before(batch, i);
+            Report report = batch.getReports(i);
             if (state.roster().has(report.getSlot()) && advance(report)) {
                 if (!state.heirs().maySteer(report.getSlot())) {
                     planner.heard(report, heardMillis);

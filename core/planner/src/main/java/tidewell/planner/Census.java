@@ -86,12 +86,7 @@ final class Census {
         }
     }
 
-    Census(
-            List<TrackedUnit> units,
-            Collection<Maker> makers,
-            double nowSeconds,
-            double listenedSeconds,
-            double deadlineSeconds) {
+    Census(Collection<Maker> makers, double nowSeconds, double listenedSeconds, double deadlineSeconds) {
         this.deadlineSeconds = deadlineSeconds;
         this.makers = makers;
         this.nowSeconds = nowSeconds;
@@ -102,7 +97,6 @@ final class Census {
         setAside = new int[makers.size()];
         up = new Side(1, makers.size());
         down = new Side(-1, makers.size());
-        units.forEach(this::add);
     }
 
     /** How many units are silent or deaf. */
@@ -134,7 +128,7 @@ final class Census {
                 Math.round(uncoveredWatts));
     }
 
-    private void add(TrackedUnit unit) {
+    void add(TrackedUnit unit) {
         if (unit.isRetired()) {
             return;
         }
