@@ -86,7 +86,12 @@ final class Census {
         }
     }
 
-    Census(Collection<Maker> makers, double nowSeconds, double listenedSeconds, double deadlineSeconds) {
+    Census(
+            List<TrackedUnit> units,
+            Collection<Maker> makers,
+            double nowSeconds,
+            double listenedSeconds,
+            double deadlineSeconds) {
         this.deadlineSeconds = deadlineSeconds;
         this.makers = makers;
         this.nowSeconds = nowSeconds;
@@ -97,6 +102,7 @@ final class Census {
         setAside = new int[makers.size()];
         up = new Side(1, makers.size());
         down = new Side(-1, makers.size());
+        units.forEach(this::add);
     }
 
     /** How many units are silent or deaf. */
@@ -128,7 +134,7 @@ final class Census {
                 Math.round(uncoveredWatts));
     }
 
-    void add(TrackedUnit unit) {
+    private void add(TrackedUnit unit) {
         if (unit.isRetired()) {
             return;
         }

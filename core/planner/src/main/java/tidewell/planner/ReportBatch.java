@@ -1,7 +1,6 @@
 package tidewell.planner;
 
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjDoubleConsumer;
 import tidewell.planner.control.UnitTable;
@@ -20,10 +19,7 @@ final class ReportBatch {
     private final ObjDoubleConsumer<Report> reader;
     private final Report[] reports = new Report[BATCH];
     private final double[] heardSeconds = new double[BATCH];
-
-    /** Slots and not units: the collector's fence after each stored reference would keep the reads from overlapping. */
-    private final int[] slots = new int[BATCH];
-
+    private final TrackedUnit[] fetched = new TrackedUnit[BATCH];
     private int count;
 
     /** Means nothing. It keeps the compiler from leaving out the reads. */
@@ -59,42 +55,26 @@ final class ReportBatch {
         fetch(slotAt, from, to, table.isInUse());
     }
 
-    /** Passes on every unit in the order of slots, fetched in the same way. */
-    void forEachUnit(Consumer<TrackedUnit> action) {
-        for (int from = 0; from < units.size(); from += BATCH) {
-            int to = Math.min(from + BATCH, units.size());
-            fetch(IntUnaryOperator.identity(), from, to, true);
-            units.subList(from, to).forEach(action);
-        }
-    }
-
     /** Each loop is short, and reads only what the one before has fetched the address of. So many reads overlap. */
     private void fetch(IntUnaryOperator slotAt, int from, int to, boolean whole) {
         int size = to - from;
         double sum = 0;
         for (int i = 0; i < size; i++) {
-            slots[i] = slotAt.applyAsInt(from + i);
+            fetched[i] = units.get(slotAt.applyAsInt(from + i));
+            sum += fetched[i].touch();
         }
         for (int i = 0; i < size; i++) {
-            sum += fetched(i).touch();
-        }
-        for (int i = 0; i < size; i++) {
-            sum += fetched(i).link.touch() + fetched(i).commands.touch();
+            sum += fetched[i].link.touch() + fetched[i].commands.touch();
         }
         for (int i = 0; whole && i < size; i++) {
-            sum += fetched(i).touchParts();
+            sum += fetched[i].touchParts();
         }
         for (int i = 0; i < size; i++) {
-            sum += fetched(i).commands.touchRows()
-                    + (whole ? fetched(i).response.touchCovariance() : 0);
+            sum += fetched[i].commands.touchRows() + (whole ? fetched[i].response.touchCovariance() : 0);
         }
         for (int i = 0; i < size; i++) {
-            sum += table.touch(slots[i]);
+            sum += table.touch(fetched[i].slot);
         }
         touched += sum;
-    }
-
-    private TrackedUnit fetched(int place) {
-        return units.get(slots[place]);
     }
 }
