@@ -161,6 +161,6 @@ public final class Meter {
     }
 
     double touch() {
-        return retestSeconds + wildInARow;
+        return wrongUntilSeconds + (health == Health.SOUND ? 0 : 1);
     }
 }

@@ -327,6 +327,6 @@ final class Register {
     }
 
     double touch() {
-        return aliveSeconds + watts;
+        return settledSeconds + aliveSeconds + (drifts ? 1 : 0);
     }
 }

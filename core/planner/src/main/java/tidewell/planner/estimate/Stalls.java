@@ -284,6 +284,6 @@ final class Stalls {
     }
 
     double touch() {
-        return busySeconds + heading;
+        return originSeconds + minWatts + (pause == Pause.NONE ? 0 : 1);
     }
 }

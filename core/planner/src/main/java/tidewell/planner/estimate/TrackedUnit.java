@@ -221,7 +221,10 @@ public final class TrackedUnit {
         limit(trajectory);
     }
 
-    /** Each part of a unit has this method, which reads from both ends of its memory for the {@code ReportBatch}. */
+    /**
+     * Each part of a unit has this method, which reads from both ends of its memory for the {@code ReportBatch}. The JVM
+     * lays fields out by size, widest first, and references last.
+     */
     public double touch() {
         return cutSeconds + slot;
     }
