@@ -85,3 +85,37 @@ tables that a report touches 11.2. Relaying and the ticks came to under 4 togeth
 
 We guessed that the tables wait for memory, and read a batch's rows ahead, as the planner does. Their share fell from 11.2 to 9.3. But that of parsing, which had not changed, fell from 11.7 to 10.1 in the same
 recording, so nothing was shown, and the change was dropped. A real gain needs reports as flat rows from the socket to the estimator, or fewer replicas that follow each unit. Neither was built.
+
+## A reference stored with each report
+
+Dated readings made a report dearer, so `bench` was profiled again at 0792598e: 25 s of three nodes, 10,049 samples of CPU time. The shared 32-core machine had a load of 25 to 140
+in all these runs. So shares can be compared, and totals hardly.
+
+| work | share of Java threads |
+| --- | --- |
+| the planner follows reports; a fifth of it is fetching units | 26% |
+| MQTT threads | 12% |
+| parsing, clock pairs and the feed | 15% |
+| peer, disk and HTTP threads | 11% |
+| applying entries, mostly commands | 6% |
+| surveys and plans | 6% |
+| figures for people | 4% |
+| proofs and verdicts | 2% |
+| Raft, ticks and the rest | 18% |
+
+We had suspected the proofs, and logarithms. Neither matters. The largest single cost was in no profile of Java code: the kernel's count for each thread showed G1's refinement at 33 of about 330 CPU
+seconds. A report stored up to four references in its unit: three enums, mostly unchanged, and the kind's newest mean. Each store in an old object makes the collector scan 512 bytes around it.
+
+| change | result | kept |
+| --- | --- | --- |
+| An ordinary report stores no reference (762ea28a). | Refinement fell from 0.24 to 0.01 cores late in the drill. The collector's pauses had taken 10 CPU seconds for 143 of the pool threads, against 21 for 171. One run each. The lab took 5% less CPU. | yes |
+| The feed and the clock pairs read 64 rows ahead (4d91e3d7). | Against parsing, which had not changed, their cost fell from 1.36 to 1.00, which is about 2% of the Java threads. One run. The earlier attempt above saw the same 2 points, but no change against parsing. | yes |
+| The census fetches units as reports do (4d91e3d7). | Dearer: from 0.49 of parsing to over 0.55. Units in the order of slots gain too little from it. | no |
+| The planner's read-ahead keeps slots and not references, to spare the collector's fence (4d91e3d7). | From 0.83 of parsing to 0.79, and 3% more CPU in the lab together with the census. Nothing shown. | no |
+| Three parts of a unit are touched at their true ends. | The JVM orders fields by size, so the touched ones lay side by side. The first read of the register's far end was 1% of all samples. The gain was not measured. | yes |
+
+The lab's table for `calm`, `maker-outage` and `real-three-failures` was the same byte for byte before and after the first four.
+
+`bench` gave 19,100 units for each busy core before, 21,900 after the first change, and 18,300 with the first four. All had the profiler on, and delivered 86.2%, 93.6% and 98.2% as the machine's load varied.
+They cannot be set against the 32,000 to 37,000 of 0.3.0 on a quiet machine. A run of 0.3.0 and two newer builds side by side overloaded the machine, and was stopped. **Whether this release is as cheap as 0.3.0 is not shown,
+and the aim of 100,000 is missed.** No remaining method has over 3% apart from sending on sockets. The aim needs followers that do not follow every unit, and less work for each pool.
