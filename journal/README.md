@@ -11,6 +11,10 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [Links that are late, and not lost](late-links.md)
 - [Bringing a pool back to half charge](rebalancing.md)
 - [A keep-alive, and why there is none](keep-alive.md)
+- [Work that fits each unit](work-for-each-unit.md)
+- [A reserve that plans keep](reserve.md)
+- [How long a silence stays in doubt](holds-and-trips.md)
+- [Commands that are safe if nothing follows](safe-commands.md)
 
 ## Real batteries
 

@@ -31,10 +31,6 @@ public final class Recipe {
             "three-failures",
             "partition",
             "shortfall",
-            "trips",
-            "peak-failover",
-            "tight-outage",
-            "quick-makers",
             "real-calm",
             "real-sharp",
             "real-three-failures");
