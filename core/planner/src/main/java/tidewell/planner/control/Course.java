@@ -69,6 +69,7 @@ public final class Course {
         }
         scale = furthest;
         lead(targets, survey.nowSeconds());
+        stopShort(Ringing.of(survey.tiers, targets), survey.nowSeconds());
         double commitSeconds = survey.commitTime.seconds();
         double[] planned =
                 Math.abs(survey.absentees.heldWatts()) > target.bandWatts ? CLOSE_MOVE_SECONDS : MOVE_SECONDS;
@@ -91,6 +92,19 @@ public final class Course {
             aim[step] += lead;
             low[step] = Math.min(low[step], leeway - BAND_SHARE);
             high[step] = Math.max(high[step], leeway + BAND_SHARE);
+        }
+    }
+
+    /** Draws the aim, and the corridor's edge ahead, back by what ringing units will add by themselves. */
+    private void stopShort(Ringing ringing, double nowSeconds) {
+        for (int step = 0; step <= STEPS; step++) {
+            double bands = ringing.bandsAt(nowSeconds + step * STEP_SECONDS);
+            aim[step] -= bands;
+            if (bands > 0) {
+                high[step] = Math.max(low[step], high[step] - bands);
+            } else if (bands < 0) {
+                low[step] = Math.min(high[step], low[step] - bands);
+            }
         }
     }
 

@@ -100,6 +100,7 @@ final class RowWriter {
         table.put(unit.slot, UnitTable.UP_PREFERRED_WATTS, preferredWatts(upWatts, unit.charge.joules(1)));
         table.put(unit.slot, UnitTable.DOWN_PREFERRED_WATTS, preferredWatts(downWatts, unit.charge.joules(-1)));
         table.put(unit.slot, UnitTable.NAMEPLATE_WATTS, unit.nameplateWatts);
+        table.put(unit.slot, UnitTable.OVERSHOOT, unit.kind.overshootShare());
         table.put(unit.slot, UnitTable.GAIN, response.gain());
         table.put(unit.slot, UnitTable.DELAY_SECONDS, unit.link.latencySeconds() + response.deadSeconds());
         table.put(unit.slot, UnitTable.TAU_SECONDS, response.tauSeconds());

@@ -120,6 +120,11 @@ public final class Targets {
         return weight == 0 ? 0 : Math.clamp(agreement / weight, 0, 1) * stepWatts(last);
     }
 
+    /** How far the newest target is from the one before. */
+    double newestStepWatts() {
+        return newestAmended ? 0 : stepWatts(targets.size() - 1);
+    }
+
     /** The part of the newest step that is no ramp. */
     double jumpWatts() {
         return newestAmended ? 0 : stepWatts(targets.size() - 1) - rampStepWatts();

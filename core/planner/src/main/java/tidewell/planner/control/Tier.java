@@ -1,6 +1,7 @@
 package tidewell.planner.control;
 
 import static tidewell.planner.control.Tuning.LAG_EXPONENT;
+import static tidewell.planner.control.Tuning.RINGING_RAMP_TAUS;
 import static tidewell.planner.control.Tuning.TYPICAL_MOVE;
 
 import java.util.Arrays;
@@ -66,12 +67,13 @@ final class Tier {
 
     double meteredWatts;
 
-    // Over the units that may be moved, the first as the weight of the next three.
+    // Over the units that may be moved, the first as the weight of the next four.
     private double swingWatts;
     private double delayWeighted;
 
     private double tauWeighted;
     private double gainWeighted;
+    private double overshootWeighted;
     private double rampWattsPerSecond;
 
     /** The tier's sums in one direction. All are positive. */
@@ -123,7 +125,7 @@ final class Tier {
     void clear() {
         count = 0;
         levelWatts = meteredWatts = swingWatts = delayWeighted = tauWeighted = gainWeighted = rampWattsPerSecond = 0;
-
+        overshootWeighted = 0;
         up.clear();
         down.clear();
     }
@@ -157,6 +159,7 @@ final class Tier {
 
             tauWeighted += swing * table.value(slot, UnitTable.TAU_SECONDS);
             gainWeighted += swing * table.value(slot, UnitTable.GAIN);
+            overshootWeighted += swing * table.value(slot, UnitTable.OVERSHOOT);
             rampWattsPerSecond += table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
         }
     }
@@ -206,6 +209,12 @@ final class Tier {
     /** How much more the tier would deliver, this long after it was asked for all its usable power. */
     double addedWatts(int sign, double afterSeconds) {
         return swingWatts == 0 ? 0 : Math.max(0, side(sign).roomWatts) * shareAfter(afterSeconds);
+    }
+
+    /** How far it swings past the end of a step of this size. Its ramp limit bounds the speed that carries it there. */
+    double overshootWatts(double stepWatts) {
+        double freeWatts = RINGING_RAMP_TAUS * tauSeconds() * rampWattsPerSecond;
+        return overshootWeighted / swingWatts * Math.min(stepWatts, freeWatts);
     }
 
     double gain() {

@@ -60,6 +60,21 @@ final class Tuning {
     /** The corridor gives way to that by this much of the band, so that a wrong guess still leaves power inside it. */
     static final double LEAD_BAND_SHARE = 0.4;
 
+    /** So much overshoot, in bands, fits between the share that steering keeps to and the edge of the band. */
+    static final double HARMLESS_OVERSHOOT_BANDS = 0.2;
+
+    /** Units peak at different ages, so a kind's mean response shows less overshoot than there is, by about this factor. */
+    static final double OVERSHOOT_MARGIN = 2;
+
+    /** A ringing tier has passed its peak so many lags after a step. */
+    static final double PEAK_LAGS = 4;
+
+    /** The rest of a step that stopped short is made over this long. */
+    static final double RELEASE_SECONDS = 0.8;
+
+    /** A step overshoots no more than one that the ramp limit allows in so many settling times. */
+    static final double RINGING_RAMP_TAUS = 3;
+
     /** Moves are at least so many commits apart. */
     static final double COMMITS_PER_MOVE = 2;
 

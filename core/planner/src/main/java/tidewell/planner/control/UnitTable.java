@@ -61,7 +61,10 @@ public final class UnitTable {
     /** The time between its reports. */
     static final int PERIOD_SECONDS = 23;
 
-    private static final int VALUES = 24;
+    /** The share of a step by which it swings past a new setpoint. */
+    static final int OVERSHOOT = 24;
+
+    private static final int VALUES = 25;
 
     public static final int DEAF = 1;
     static final int CLOSED = 2;

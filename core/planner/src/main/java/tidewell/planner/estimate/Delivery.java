@@ -1,10 +1,14 @@
 package tidewell.planner.estimate;
 
+import static tidewell.planner.estimate.Tuning.CREST_SHARE;
+import static tidewell.planner.estimate.Tuning.LEAST_RINGING_SECONDS;
 import static tidewell.planner.estimate.Tuning.LONGEST_STILL_SECONDS;
 import static tidewell.planner.estimate.Tuning.NOISE_DEVIATIONS;
+import static tidewell.planner.estimate.Tuning.REBOUND_SHARE;
 import static tidewell.planner.estimate.Tuning.RINGING_LAGS;
 import static tidewell.planner.estimate.Tuning.STEADY_RUN_SECONDS;
 import static tidewell.planner.estimate.Tuning.SWING_SHARE;
+import static tidewell.planner.estimate.Tuning.TELLING_CREST_SHARE;
 
 import tidewell.protocol.unit.Report;
 
@@ -166,7 +170,8 @@ public final class Delivery {
     private void fadeSwing(double seconds) {
         if (swingWatts > 1) {
             double lagSeconds = unit.response.deadSeconds() + unit.response.tauSeconds();
-            float share = (float) Decay.after(seconds / (RINGING_LAGS * lagSeconds));
+            double ringingSeconds = Math.max(showsRinging() ? LEAST_RINGING_SECONDS : 0, RINGING_LAGS * lagSeconds);
+            float share = (float) Decay.after(seconds / ringingSeconds);
             swingWatts *= share;
             sagWatts *= share;
         }
@@ -223,10 +228,15 @@ public final class Delivery {
                 NOISE_DEVIATIONS * noiseWatts + unit.register.stepWatts() + (capped ? 0 : SWING_SHARE * sagWatts);
         boolean below = unit.meter.looksShort(reading, expected.watts(), goalWatts)
                 && response.leastWatts(trajectory, sign) - sign * reading > doubtWatts;
+        watchForCrest(reading);
+        boolean swings = showsRinging()
+                && (below
+                        ? !capped && isRebounding(sign, reading, trajectory.startWatts(), expected.watts())
+                        : isCresting(sign, reading, expected.watts()));
         boolean still = standsStill(reading, goalWatts);
         if (!freed
                 && sign * trajectory.schedule.watts(step) > 0
-                && (below || (still && seconds > stillSeconds + LONGEST_STILL_SECONDS))) {
+                && ((below && !swings) || (still && seconds > stillSeconds + LONGEST_STILL_SECONDS))) {
             unit.meter.fellShort(sign, reading, unit.link.reportSeconds());
             lostWatts = Meter.mayCountKilowatts(reading, expected.watts()) ? 0 : -surpriseWatts;
             believe(reading);
@@ -235,7 +245,10 @@ public final class Delivery {
             return 0;
         }
         // A reading under a ceiling, or just through one, may show the ceiling and not the response.
-        if (!freed && !unit.meter.hasCeiling(sign) && !(still && seconds > stillSeconds + LONGEST_STILL_SECONDS / 3)) {
+        if (!freed
+                && !swings
+                && !unit.meter.hasCeiling(sign)
+                && !(still && seconds > stillSeconds + LONGEST_STILL_SECONDS / 3)) {
             response.learn(expected, reading);
         }
         boolean atRest = Math.abs(expected.watts()) < noiseWatts && trajectory.schedule.watts(step) == 0;
@@ -252,6 +265,35 @@ public final class Delivery {
         // What was off in the middle of the span has partly settled by its end.
         believe(trajectory.endWatts() + offWatts * response.tauSeconds() / (response.tauSeconds() + spanSeconds / 2));
         return offWatts;
+    }
+
+    /** A slower meter smooths a swing away, and its next reading is too long to wait for. */
+    private boolean showsRinging() {
+        return unit.kind.overshoot.isSeen() && unit.isPrompt();
+    }
+
+    private void watchForCrest(int reading) {
+        if (!unit.kind.overshoot.isSeen() && unit.isPrompt()) {
+            int sign = reading > 0 ? 1 : -1;
+            double askedWatts = Math.max(sign * watts, unit.commands.furthestWatts(sign, Double.NEGATIVE_INFINITY));
+            double clearWatts = TELLING_CREST_SHARE * askedWatts + 2 * NOISE_DEVIATIONS * unit.response.noiseWatts();
+            if (askedWatts > 0 && sign * reading > askedWatts + clearWatts) {
+                unit.kind.overshoot.crested();
+            }
+        }
+    }
+
+    /** The top of a swing, which a first-order response could explain only by a gain that the unit does not have. */
+    private boolean isCresting(int sign, int reading, double expectedWatts) {
+        double askedWatts = unit.response.gain() * unit.commands.furthestWatts(sign, Double.NEGATIVE_INFINITY);
+        double beyondWatts = sign * reading - Math.max(askedWatts, sign * expectedWatts);
+        return beyondWatts > NOISE_DEVIATIONS * unit.response.noiseWatts() && beyondWatts < CREST_SHARE * swingWatts;
+    }
+
+    /** The way back from a swing looks like a failure. The next reading tells, since a unit that has failed stays down. */
+    private boolean isRebounding(int sign, int reading, double fromWatts, double expectedWatts) {
+        return sign * (fromWatts - reading) > NOISE_DEVIATIONS * unit.response.noiseWatts()
+                && sign * (expectedWatts - reading) < REBOUND_SHARE * swingWatts;
     }
 
     /** No mean of even an instant response shows nearly the whole of a move that came late in its span. */

@@ -21,6 +21,7 @@ public final class Kind {
     public final int number;
 
     final ResponsePrior response = new ResponsePrior();
+    final Overshoot overshoot = new Overshoot();
     final Threshold minWatts = new Threshold(Stalls.MOST_MIN_WATTS, Stalls::likelyMinWatts, this::stallsChanged);
     final Threshold restSeconds =
             new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds, this::stallsChanged);
@@ -98,6 +99,11 @@ public final class Kind {
     /** How much its dead time differs from one command to the next. */
     public double jitterSeconds() {
         return response.jitterSeconds();
+    }
+
+    /** The share of a step by which its inverters swing past a new setpoint. */
+    public double overshootShare() {
+        return overshoot.share();
     }
 
     /** A settled unit's reading was this much further from its goal, in square watts, than noise explains. */

@@ -29,6 +29,7 @@ public final class TrackedUnit {
     final Register register;
     final Stalls stalls;
     public final Identity identity;
+    private final Overshoot.Step step;
 
     private Unit enrolled;
     private Unit.Standing standing;
@@ -67,6 +68,7 @@ public final class TrackedUnit {
                 Response.METER_NOISE * nameplateWatts);
         stalls = new Stalls(kind);
         identity = new Identity();
+        step = kind.overshoot.new Step();
     }
 
     /** Takes a change that leaves the battery as it was. Otherwise what was learned is void, and this says false. */
@@ -88,6 +90,7 @@ public final class TrackedUnit {
     public void commanded(long stamp, int setpointWatts, double holdSeconds, double atSeconds) {
         link.commandSent(atSeconds);
         if (commands.sent(stamp, setpointWatts, holdSeconds, atSeconds, link.latencySeconds())) {
+            step.asked(setpointWatts, atSeconds + link.latencySeconds());
             double baselineWatts = charge.baselineWatts();
             stalls.asked(
                     baselineWatts + response.gain() * setpointWatts,
@@ -153,6 +156,9 @@ public final class TrackedUnit {
                 delivery.read(report, news, readingSeconds, trajectory, expected, witness);
                 lostWatts += delivery.lostWatts();
                 surprisedWatts += delivery.surpriseWatts();
+            }
+            if (news == Register.News.FRESH && isPrompt() && meter.health() == Meter.Health.SOUND) {
+                step.read(report.getDeliveredW(), readingSeconds, response);
             }
         }
         if (unbroken && link.periodSeconds() < 1.5 * UnitLink.REPORT_PERIOD_SECONDS) {

@@ -33,6 +33,29 @@ final class Tuning {
     /** Readings cannot tell timing from ringing, so one figure is learned, and this gives the other. */
     static final double MISFIT_PER_JITTER_SECOND = 0.3;
 
+    // Learning a kind's overshoot.
+
+    /** A kind rings once so many readings have been clearly beyond all that was asked. */
+    static final int TELLING_CRESTS = 3;
+
+    /** That is by this share, and by twice the usual allowance for noise. */
+    static final double TELLING_CREST_SHARE = 0.03;
+
+    /** A step shows its overshoot if it is this many deviations of the meter's noise. */
+    static final double TELLING_STEP_DEVIATIONS = 15;
+
+    /** A change of less than this share of a step, while that still rings, is taken as part of it. */
+    static final double SAME_STEP_SHARE = 0.1;
+
+    /** Each point of a kind's step response starts from so many readings of zero. */
+    static final int OVERSHOOT_PRIOR_READINGS = 4;
+
+    /** It rests on about this many at most, so that it follows a change of firmware. */
+    static final int OVERSHOOT_READINGS = 100;
+
+    /** Noise and wrong gains make kinds that do not ring seem to overshoot by up to this share of a step. */
+    static final double LEAST_OVERSHOOT = 0.03;
+
     // Judging a reading.
 
     /** A reading within this many deviations of the meter's noise is no news. */
@@ -46,6 +69,15 @@ final class Tuning {
 
     /** Ringing dies away in about so many times the unit's lag. */
     static final double RINGING_LAGS = 3;
+
+    /** It takes at least this long, since a first-order fit to prompt readings of a swing shows hardly any lag. */
+    static final double LEAST_RINGING_SECONDS = 3;
+
+    /** A reading beyond its goal by up to this share of the last move may be the top of a swing. */
+    static final double CREST_SHARE = 0.5;
+
+    /** A reading that falls short by up to this share of the last move, and is still falling, may be the way back. */
+    static final double REBOUND_SHARE = 1;
 
     /** No response is so slow that nothing happens for this long. A slow one could otherwise explain any failure. */
     static final double LONGEST_STILL_SECONDS = 3.5;
