@@ -19,6 +19,10 @@ Through losses the reserve saves wear, since less is moved in haste. On the calm
 
 Asking for cover within 1.1 s or 0.8 s and not 1.7 s loads the slowest units hardest. That gained nothing, and with no slack around the duties it lost two points on trips and added a fifth to travel. Building the reserve two to four times as fast gave up to half a point.
 
+The slack of a quarter around each duty turned out to swallow the reserve in a tight fleet: the uncovered power was no lower with it than without, and its test passed by the luck of a seed.
+So there is no slack while a reserve is being built. With two quick makers and 1.5 kW of nameplate for each sold, three seeds then left 176, 27 and 0 kW uncovered, against 596, 186 and 510 kW with no reserve.
+Over seven families (one seed, 1,500 units in 3 pools) delivery went from 92.15% to 92.37%, which is noise, travel from 1.89 to 2.01, and notices from 17.1% to 18.4%.
+
 A bound on each maker's load within a tier was not built. Load is shared by usable power there, so a maker that owns most of a tier carries most of it.
 
 ## Nameplate for each kW sold

@@ -32,8 +32,10 @@ final class Drift {
         double ramp = targets.rampWattsPerSecond() / bandWatts;
         double jump = first ? targets.jumpWatts() / bandWatts : 0;
         double quickLagSeconds = quickLagSeconds(tiers);
+        // Slack would swallow the reserve, which moves a tier's duty by less than that.
+        double slackShare = duties.isBuildingReserve() ? 0 : DUTY_SLACK_SHARE;
         double[] away = IntStream.range(0, tiers.size())
-                .mapToDouble(i -> awayWatts(duties.restingWatts(i), tiers.get(i).levelWatts) / bandWatts)
+                .mapToDouble(i -> awayWatts(duties.restingWatts(i), tiers.get(i).levelWatts, slackShare) / bandWatts)
                 .toArray();
         double[] drifts = new double[away.length];
         for (int i = 0; i < away.length; i++) {
@@ -51,8 +53,8 @@ final class Drift {
         return drifts;
     }
 
-    private static double awayWatts(double dutyWatts, double levelWatts) {
-        double slackWatts = DUTY_SLACK_SHARE * Math.abs(dutyWatts);
+    private static double awayWatts(double dutyWatts, double levelWatts, double slackShare) {
+        double slackWatts = slackShare * Math.abs(dutyWatts);
         return Math.clamp(levelWatts, dutyWatts - slackWatts, dutyWatts + slackWatts) - levelWatts;
     }
 
