@@ -54,6 +54,8 @@ Nor was a rule that each kind needs a reading from after the tick: the slowest k
 
 The real calm fleet at 3,000 units a pool had 4 notices in 330 targets before. With the first two remedies it had 5, whether the shared error was 0 or 0.3%.
 
+There was time to run only 71 of the scenes again in order. Their false bounds fell from 5.3% to 0.3%, and their notices rose from 22% to 27% of delivered targets. Most are small pools under faults.
+
 One false verdict is not mended. On the real fleet, 16 s after a cold start, a kind that rests and rings had been learned with a time constant of 2 s where the truth is 0.8 s. After a
 sharp step its units gave twice what their responses said, and the upper bound was 1.6 bands too low. The margin for a kind's shared error is a fixed tenth of its movement. It should follow how
 wrong that kind has lately been.
