@@ -1,5 +1,6 @@
 """Checks Tidewell's promises from outside. Exits with 0 if all are kept, 1 if one is not, and 2 if the run failed."""
 import argparse
+import gc
 import logging
 import signal
 import sys
@@ -14,6 +15,7 @@ from .local.trial import audit_here
 from .run import Run
 
 MAX_WAIT_S = 900
+NEVER = 1 << 30
 
 
 def parse() -> argparse.Namespace:
@@ -33,6 +35,8 @@ def parse() -> argparse.Namespace:
         mode.add_argument("--seed", type=int, required=True)
         mode.add_argument("--duration-s", type=int, default=150, help="how long targets are sent")
         mode.add_argument("--shards", type=int, default=0, help="how many shards each of the audit's pools has")
+    parser.set_defaults(founders=0)
+    local.add_argument("--founders", type=int, choices=[5, 6], default=0, help="more nodes than a pool has replicas")
     for mode in here:
         mode.add_argument("--replicas", type=int, choices=[3, 4, 5], default=3)
         mode.add_argument("--split", type=int, default=0, help="split the running pools into this many shards")
@@ -69,6 +73,8 @@ def record(options: argparse.Namespace) -> History:
 def main() -> int:
     options = parse()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # A full collection walks the whole history, and would stop the clocks by which notices are judged.
+    gc.set_threshold(700, 10, NEVER)
     # It would warn of every write to a node that has just been killed.
     logging.getLogger("asyncio").setLevel(logging.ERROR)
     try:

@@ -55,5 +55,6 @@ def winding_down_does_not_stray(history: History) -> Cases:
     for pool in history.pools:
         last = max((each for each in targets(history) if each.pool == pool.name), key=lambda each: each.epoch)
         powers = powers_kw(history, pool.name, last.due + DEADLINE_S, inf)
-        stray_kw = max(max(powers) - max(last.target_kw, 0), min(last.target_kw, 0) - min(powers))
-        yield stray_kw < MAX_STRAY_SHARE * pool.sold_kw, (last, "strays by", stray_kw, "of", pool.sold_kw)
+        outward = [kw if last.target_kw > 0 else -kw for kw in powers]
+        for where, stray_kw in ("beyond the target", max(outward) - abs(last.target_kw)), ("past zero", -min(outward)):
+            yield stray_kw < MAX_STRAY_SHARE * pool.sold_kw, (where, stray_kw, "of", pool.sold_kw, last)

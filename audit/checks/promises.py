@@ -120,6 +120,7 @@ PROMISES = [
             targets.minority_accepts_nothing, _changed("attempts", answer="accepted")),
     Promise("5b", "No command leaves a node over 1 s after it lost its majority",
             targets.minority_falls_silent, _commands_linger),
+    _probed("5c", "A shard stops within 3 s of losing its pool's majority"),
     Promise("disks", "A minority of slow or full disks delays no target",
             targets.few_bad_disks_delay_nothing, _changed("attempts", answered=FAR_FUTURE)),
     Promise("hold", "A setpoint runs out within 10 s", fence.holds_are_bounded, _changed("commands", hold_ms=10_001)),

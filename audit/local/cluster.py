@@ -34,10 +34,10 @@ def free_ports() -> tuple[socket.socket, range]:
 class Cluster:
     """The founders, and one spare node that joins later."""
 
-    def __init__(self, tidewell: Launcher, pki: Path, replicas: int) -> None:
+    def __init__(self, tidewell: Launcher, pki: Path, founders: int, replicas: int) -> None:
         self.tidewell = tidewell
-        self.founders = list(range(replicas))
-        self.spare = replicas
+        self.founders = list(range(founders))
+        self.spare, self.replicas = founders, replicas
         self.port_holder, block = free_ports()
         ports = iter(block)
         self.ports = {node: {kind: next(ports) for kind in PORT_KINDS} for node in [*self.founders, self.spare]}

@@ -12,13 +12,14 @@ from .harm import IN_FLIGHT_S, Harm
 
 READY_S = 60
 LAST_CALM_S = 5
+GRANT_S = 3
 
 
 class Faults:
     def __init__(self, harm: Harm, seed: int) -> None:
         self.harm, self.cluster, self.run = harm, harm.cluster, harm.run
         self.chance = random.Random(f"faults {seed}")
-        self.minority = (len(self.cluster.founders) - 1) // 2
+        self.minority = (self.cluster.replicas - 1) // 2
 
     def inject(self, duration_s: float) -> None:
         end = now() + duration_s - LAST_CALM_S
@@ -30,6 +31,8 @@ class Faults:
                 self._kill, self._pause, self._blink, self._partition, partial(self._partition, True),
                 self._two_failovers, self._blackout, *(partial(self._damage, damage) for damage in [
                     disks.empty_disk, disks.old_disk, disks.torn_write, disks.flipped_byte])]
+            if len(self.cluster.founders) > self.cluster.replicas:
+                episodes += [self._part_pool_from_shards] * 4
             self.chance.shuffle(episodes)
             for episode in episodes:
                 if now() > end:
@@ -68,10 +71,29 @@ class Faults:
 
     def _partition(self, one_way: bool = False) -> None:
         """With four replicas, a cut in both directions splits them evenly."""
-        even = len(self.cluster.founders) % 2 == 0 and not one_way
+        even = self.cluster.replicas % 2 == 0 and not one_way
         side = self._aim(self.minority + 1) if even else self._some()
         with self.harm.cut_off(side, one_way):
             time.sleep(self.chance.uniform(3, 8))
+
+    def _part_pool_from_shards(self) -> None:
+        """A pool's majority is cut off from the other nodes, where a shard may keep a majority of its own."""
+        def replicas() -> list[int]:
+            return next((view["replicas"] for node in self.run.nodes.http
+                         if (view := self.run.nodes.view(pool, node))), [])
+
+        pool = self.chance.choice(self.run.fleet.pools)
+        if len(before := replicas()) != self.cluster.replicas:
+            return
+        side = self.chance.sample(before, self.minority + 1)
+        with self.harm.cut_off(side):
+            start = now()
+            time.sleep(2 * GRANT_S)
+            granted = {self.run.nodes.known[node].mqtt for node in side}
+            late = [each for each in self.run.history.commands
+                    if each.pool == pool and each.arrived > start + GRANT_S and each.sender not in granted]
+        if replicas() == before:
+            self.run.history.probe("5c", f"late commands of {pool} from nodes other than {side}", [], late[:1])
 
     def _two_failovers(self) -> None:
         first = self._aim(1)

@@ -44,7 +44,7 @@ class Harm:
             self.cluster.relays.cut(links, True)
             time.sleep(IN_FLIGHT_S)
 
-        even = 2 * len(side) == len(self.cluster.founders)
+        even = 2 * len(side) == len(self.cluster.founders) == self.cluster.replicas
         rest = [node for node in list(self.cluster.processes) if node not in side]
         links = [(near, far) for near in side for far in self.cluster.ports if far not in side]
         links += [] if one_way else [(far, near) for near, far in links]

@@ -29,14 +29,14 @@ STAGES_S = 400
 def audit_here(tidewell: Launcher, options: Namespace) -> History:
     mode, seed, replicas, duration_s = options.mode, options.seed, options.replicas, options.duration_s
     pki, scenario = tidewell.out / "pki", tidewell.out / "load"
-    cluster = Cluster(tidewell, pki, replicas)
+    cluster = Cluster(tidewell, pki, max(options.founders, replicas), replicas)
     upgrade = Upgrade(tidewell, options.earlier) if mode == "upgrade" else None
     trouble = upgrade.play if upgrade else _trouble(cluster, mode, seed, duration_s)
     load: list[subprocess.Popen[bytes]] = []
     try:
         tidewell.must("generate", "--out", scenario, "--seed", seed, "--units", options.load_units,
                       "--pools", LOAD_POOLS, "--duration-s", duration_s + UPKEEP_S if mode == "local" else STAGES_S,
-                      "--nodes", replicas, "--replicas", replicas, "--direct-share", 0.02)
+                      "--nodes", len(cluster.founders), "--replicas", replicas, "--direct-share", 0.02)
         tidewell.must("pki", "init", pki, "--hosts", ",".join([HOST] * len(cluster.ports)),
                       "--pools", scenario / "pools.csv", "--fleet", scenario / "fleet.csv")
         for node in cluster.founders:
