@@ -101,6 +101,9 @@ class Upgrade:
                          f"prove --pool {pool} --unit {unit} --day {self.day} --out {out}/proof.json"]:
                 run.history.probe("upgrade", f"the {name} launcher's `{line}` exits with", 0, launcher.run(
                     *line.split(), "--node", run.nodes.any(), "--tls", run.pki / "admin"))
+            verifier = self.earlier.program.parent / "examples/verify/verify-proof.mjs"
+            run.history.probe("upgrade", "the earlier verifier of that proof exits with", 0, subprocess.run(
+                ["node", verifier, out / "proof.json", out / "kept.txt"], capture_output=True).returncode)
 
     @contextmanager
     def _example_agent(self, run: Run) -> Iterator[None]:
