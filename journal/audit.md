@@ -180,7 +180,79 @@ Two things were seen that break no promise, and are not mended:
 - In seed 411 `backup` twice waited about two minutes for a node that had lost power and was back in 5 s. Its message then blamed
   the port or `--tls`. The next backup went on from there, and verified. So only two exports ran among that run's faults.
 
-Seed 503 (`local`, 3 replicas, 32 faults, the code of `2050ba3`) kept the five promises, and **broke `revoked`** in one probe of five. A node that had been killed and restarted
-6 s before did not answer the operator who was not revoked. The revoked one was turned away throughout. The likely cause is the audit's own: it reuses a connection that is
-under 8 s old without a retry, and this one would have died with the node. The reply was not recorded, so that is not proven. The check was neither changed nor run again.
-The next step is to record the reply, and to ask on a new connection.
+Seed 503 (`local`, 3 replicas, 32 faults, the code of `2050ba3`) kept the five promises, and broke `revoked` in one probe of five: a node that had
+just been restarted did not answer the operator who was not revoked. The probe now records its replies. That node gives `RemoteDisconnected` on the
+connection that died with it, and 200 on a new one. The revoked operator gets 403. So the fault was the audit's.
+
+## Release 0.4.0
+
+The new checks were written from the docs, before any of the code that they judge was read. On 0.3.0 (seed 615) `answers` broke `3f`, `3h`, `owners`, `times`,
+`stray`, `standing`, `slow-links`, `seq`, `clock`, `impossible`, `privacy`, `status` and `awards`. Only doctoring has shown `3g`, `5c`, `rejoin` and `upgrade` to fail.
+0.3.0 kept `3e` through six double hiccups, so that ambush is not known to be sharp enough.
+
+### Checks that were replaced
+
+| check | why | what it asks now |
+| --- | --- | --- |
+| `vouch` | A node that died a second earlier is no longer waited for (seed 602). | The same, of nodes that die together. `rejoin` asks that dispatch resumes in the other case. |
+| `rights` | The roster holds owners. | 403 for the operator. A forged report goes to its bucket's holder, since another drops it without a word. |
+| `figures` | `delivered_*` is now rebuilt. | The same exact sums of `metered_*`, and `paid` holds `delivered_*` against true power. |
+| `sealed`, `statements` | An upgrade adds columns, and only a statement's own release makes it again. | Every earlier column is unchanged, and no statement is rewritten. |
+| `proved` | A unit may change hands. | Only its rightful owners. `owners` checks each row. |
+
+### What it found
+
+| fault | seeds | outcome |
+| --- | --- | --- |
+| A `Hello` with a large unknown field was refused. | 601 to 625 | Mended (`3c4bce37`). |
+| After a restart of all, a pool at zero was `unconfirmed` and not `short`. `restored` and `unconfirmed` came in turn. | 611 | Mended (`3c8de9b1`). |
+| Units that stood at their limit were sent zero every 4 s, so a short pool sawed between 120 and 74 kW. It took meters without noise. | 611 | Mended (`e4dea631`). No check caught it: it showed in a trace. |
+| At a round trip of 0.8 s one pool accepted nothing for six periods. With shards 9 of 21 periods were accepted. | 611, 623 | Better (`e503e07e`, `3c8de9b1`): 0 or 1 of 16 periods is lost, and with shards up to 3. `slow-links` still breaks. |
+| The paid energy was up to 1.0% over the truth, in both directions at once, with late commands. | 631, 634, 702, 705 | Partly mended (`0d28d7ab`). It is still 0.6 to 0.7% in 711 and 716, and 2.6% in 715, where the audit's own stalls of 1.9 s can explain it. |
+| A pool with shards swings about 2% of its sold power past zero as it winds down. Shards offset slow units with setpoints of the other sign. | 642, 712 | Open. No pool with one log did. |
+| A notice was streamed and not logged, though the epoch has one of the other kind. In 637 its node was healthy. In 715 the pool could commit nothing. | 637, 715 | Open. |
+| A pool that had recovered stayed `unconfirmed` for 12 s, with no `restored`. | 631, 632, 641 | Open. It errs on the safe side. |
+
+### Wrong guesses
+
+- The audit's stalls grew with its history, which pointed to its own garbage collections. With the full ones off, stalls of 1 to 3 s still came on the crowded machine.
+- `stray` first counted the stalls of units' links that outlast the last target. Targets now go on for 15 s after the last mishap, as a drill ends its events.
+- `3h` broke in seed 705. It took a restarted node for reachable once its process was launched, though every stream stayed silent for 8 s, which is the operator's
+  own alarm. A node now counts as down until its first heartbeat, and excuses a lapse only if that comes after the deadline. The history was judged again, not rerun.
+- Seed 613 upgraded only one node, since the audit left its own signal file behind. Seed 636 never started, for a wrong option of the audit's.
+
+### Runs
+
+All shared 32 cores with much else, at a load of 50 to 190, with 600 simulated units as load (1,500 in 601 and 602). `heartbeat` broke by up to 0.3 s in about half of them,
+and is left out below. So is the large `Hello`.
+
+| seed | build | mode | faults | stall | broken |
+| --- | --- | --- | --- | --- | --- |
+| 601, 602 | `fe8d817` | `local`, `staged` | 32, 33 | 0.4 s | the checks that were replaced |
+| 611 | `e1fde2e` | `answers` | 23 | 0.8 s | `slow-links`, `status`, `stray`, the old `proved` |
+| 612 | `e1fde2e` | `rejoin` | 35 | 0.3 s | |
+| 614 | `e1fde2e` | `local`, shards | 27 | 0.4 s | `stray`; two probes that knew no shards |
+| 621 | `e5b93a3` | `upgrade` | 7 | 1.1 s | |
+| 622 | `e5b93a3` | `local`, split | 27 | 1.0 s | `stray`, 2.7% beyond the target; `3f` once, raised in time and read during a stall |
+| 623 | `e5b93a3` | `answers`, shards | 23 | 0.8 s | `slow-links`; `3f` twice, in the same way; a repeat after 4.19 s |
+| 624, 625 | `e5b93a3` | `staged`, `rejoin`, shards | 33, 35 | 0.9 s | |
+| 631, 632 | `3c8de9b1` | `answers`, and with shards | 23 each | 0.5 s | `paid`, `standing`; `standing`, `slow-links` |
+| 633 | `3c8de9b1` | `local`, shards, 5 replicas | 29 | 2.8 s | |
+| 634 | `3c8de9b1` | `rejoin`, 5 replicas | 31 | 0.8 s | `paid` |
+| 635 | `3c8de9b1` | `upgrade` | 7 | 0.7 s | |
+| 637 | `3c8de9b1` | `local`, 6 founders, shards | 29 | 0.4 s | `4f` |
+| 641, 642 | `be265c80` | `answers`, and with shards | 23 each | 0.4 s | `standing`, `slow-links`; `stray`, `slow-links` |
+| 701 | `762ea28a` | `local` | 24 | 1.2 s | `limits` |
+| 702 | `762ea28a` | `local`, 6 founders, shards | 26 | 1.8 s | `paid` |
+| 703, 704 | `762ea28a` | `staged`, `answers` | 33, 23 | 1.5 s | |
+| 705 | `762ea28a` | `answers`, shards | 23 | 0.5 s | `1f` (4.5 s, from a node that had just started), `paid`, `limits`, `slow-links`; the first `3h` |
+| 706, 707 | `762ea28a` | `rejoin`, `upgrade` | 35, 7 | 0.8 s | |
+| 711 | `0d28d7ab` | `local`, split | 26 | 1.3 s | `paid` |
+| 712 | `0d28d7ab` | `staged`, shards | 33 | 1.0 s | `stray` |
+| 713 | `0d28d7ab` | `rejoin`, shards | 35 | 0.9 s | |
+| 714 | `0d28d7ab` | `answers` | 23 | 0.6 s | `slow-links`; `status`, for one sound unit that was listed as `commands_lost` |
+| 715 | `0d28d7ab` | `local`, 5 replicas | 29 | 2.5 s | `4f`, `paid` |
+| 716 | `0d28d7ab` | `local`, 4 replicas | 29 | 1.6 s | `paid` |
+
+In 701 and 705 a flood of 600 packets drew no DISCONNECT that could be read within 2 s. A lone node of `0d28d7ab` gave one 40 times of 40, so the cause is not known.
+None of these runs had separate machines, a real power loss, or slow meters.

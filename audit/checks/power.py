@@ -5,7 +5,7 @@ from math import inf
 
 from ..history import Attempt, History
 from .cases import KILLS, Cases, grouped, own_stall
-from .notices import DEADLINE_S, LAST_CALL_S, band_kw, powers_kw, targets
+from .notices import DEADLINE_S, band_kw, powers_kw, targets
 
 MAX_STRAY_SHARE = 0.01
 
@@ -29,12 +29,17 @@ def _lapses(history: History, taken: list[Attempt]) -> Iterator[tuple[float, flo
             yield times[0], times[-1]
 
 
+def _heard_again(history: History, node: int, after: float) -> float:
+    """A process that has been started cannot be reached until its stream has a first heartbeat."""
+    return min((each.start for each in history.silences if each.node == node and each.start > after), default=after)
+
+
 def _told_otherwise(history: History, pool: str, start: float) -> bool:
     """A target was not accepted, every stream fell silent, or the pool still ran a release with no such promise."""
     periods = grouped((each for each in history.attempts
                        if each.pool == pool and abs(each.due - start) <= DEADLINE_S), lambda each: each.due)
     down = {node for span in history.spans if span.fault in KILLS | {"pause"} for node in span.nodes
-            if span.earliest < start + DEADLINE_S and span.end > start - LAST_CALL_S}
+            if span.earliest < start + DEADLINE_S and _heard_again(history, node, span.end) > start + DEADLINE_S}
     return (any(all(each.answer != "accepted" for each in attempts) for attempts in periods.values())
             or len(down) >= next(each.replicas for each in history.pools if each.name == pool)
             or any(span.fault == "earlier_release" and start < span.end for span in history.spans))
