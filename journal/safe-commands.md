@@ -13,3 +13,21 @@ Only the side away from zero is priced, since stopping short harms nobody.
 
 The time from a plan to its commit is measured, as the median of the last three, and delays every move of the plan. Moves are at least two commits apart, and no revision is begun that the next target would have to wait for (5af12d38).
 With both, all 100 targets that jumped at random were delivered with 200 ms between nodes.
+
+## Targets that jump every period
+
+With no delay at all, a live run later delivered only 71 of 80 such targets. Unlearned priors were the first guess, and wrong: in the lab the misses came as late as 92 s, in runs.
+Power would stop just short of a target, by the planner's own stricter margin, when the next one came. Steering then turned back for the old target, which made the new one late, and so on.
+
+Three series of random targets on 6,000 ideal units in 4 pools, 192 scored targets each, in the lab:
+
+| design | delivered %, series 1 | series 2 | series 3 |
+| --- | --- | --- | --- |
+| 0.3.0 | 100 | 100 | 98.4 |
+| turn back for any open target | 93.8 | 100 | 90.1 |
+| count an older target as reached within 0.9 of a band | 97.4 | not run | 97.9 |
+| that, and press for each target by the time the next is due | 100 | not run | 99.5 |
+| never turn back from over ten bands (chosen) | 100 | 100 | 99.5 |
+
+The last is one condition, and left the lab's figures for `calm`, `maker-outage`, `share-trip`, `loss-of-coordinators` and three `real-*` families unchanged (3,000 units, 2 seeds). Ten was the only value tried.
+Its price is that a lone spike which a pool is too slow to reach within one period is given up, though the target after it may have had time to spare.

@@ -18,6 +18,7 @@ import static tidewell.planner.control.Tuning.NEGLIGIBLE_BANDS;
 import static tidewell.planner.control.Tuning.PROOF_SECONDS;
 import static tidewell.planner.control.Tuning.PROOF_WEIGHT;
 import static tidewell.planner.control.Tuning.REACH_WEIGHT;
+import static tidewell.planner.control.Tuning.TURN_BACK_BANDS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,7 +112,10 @@ public final class Course {
     private void addReach(Targets.Target open, double withinSeconds, double weight) {
         int sign = open.stillToGo(1.5 * BAND_SHARE * open.bandWatts);
         int lastStep = Math.min(STEPS, (int) (withinSeconds / STEP_SECONDS));
-        if (sign != 0 && lastStep > 0) {
+        // Power that turned back from so far would be late for the newest target, and then for each one after it.
+        boolean leftBehind =
+                sign * (open.watts - target.watts) > TURN_BACK_BANDS * Math.max(open.bandWatts, target.bandWatts);
+        if (sign != 0 && lastStep > 0 && !leftBehind) {
             double level = bands(open.watts - sign * BAND_SHARE * open.bandWatts);
             reaches.add(new Reach(open, sign, level, lastStep, weight));
         }

@@ -34,6 +34,9 @@ final class Tuning {
     /** The same for each band by which a target is not reached. */
     static final double REACH_WEIGHT = 30;
 
+    /** An older target is no longer steered for once the newest lies this many bands the other way. */
+    static final double TURN_BACK_BANDS = 10;
+
     /** A target reached this long before its deadline can be proved by the meters in time to spare a notice. */
     static final double PROOF_SECONDS = 1.6;
 
