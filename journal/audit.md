@@ -208,7 +208,7 @@ The new checks were written from the docs, before any of the code that they judg
 | After a restart of all, a pool at zero was `unconfirmed` and not `short`. `restored` and `unconfirmed` came in turn. | 611 | Mended (`3c8de9b1`). |
 | Units that stood at their limit were sent zero every 4 s, so a short pool sawed between 120 and 74 kW. It took meters without noise. | 611 | Mended (`e4dea631`). No check caught it: it showed in a trace. |
 | At a round trip of 0.8 s one pool accepted nothing for six periods. With shards 9 of 21 periods were accepted. | 611, 623 | Better (`e503e07e`, `3c8de9b1`): 0 or 1 of 16 periods is lost, and with shards up to 3. `slow-links` still breaks. |
-| The paid energy was up to 1.0% over the truth, in both directions at once, with late commands. | 631, 634, 702, 705 | Partly mended (`0d28d7ab`). It is still 0.6 to 0.7% in 711 and 716, and 2.6% in 715, where the audit's own stalls of 1.9 s can explain it. |
+| The paid energy was up to 1.0% over the truth, in both directions at once, with late commands. | 631, 634, 702, 705 | Partly mended (`0d28d7ab`). It is still 0.6 to 0.7% in 711 and 716, 1.2% in 721 with no stall, and 2.6% in 715, where the audit's own stalls of 1.9 s can explain it. |
 | A pool with shards swings about 2% of its sold power past zero as it winds down. Shards offset slow units with setpoints of the other sign. | 642, 712 | Open. No pool with one log did. |
 | A notice was streamed and not logged, though the epoch has one of the other kind. In 637 its node was healthy. In 715 the pool could commit nothing. | 637, 715 | Open. |
 | A pool that had recovered stayed `unconfirmed` for 12 s, with no `restored`. | 631, 632, 641 | Open. It errs on the safe side. |
@@ -253,6 +253,7 @@ and is left out below. So is the large `Hello`.
 | 714 | `0d28d7ab` | `answers` | 23 | 0.6 s | `slow-links`; `status`, for one sound unit that was listed as `commands_lost` |
 | 715 | `0d28d7ab` | `local`, 5 replicas | 29 | 2.5 s | `4f`, `paid` |
 | 716 | `0d28d7ab` | `local`, 4 replicas | 29 | 1.6 s | `paid` |
+| 721, 722 | `339ac49c` | `local` for 50 s, and with shards, as the machine grew quiet | 11, 14 | 0.1 s | `paid` in 721 |
 
 In 701 and 705 a flood of 600 packets drew no DISCONNECT that could be read within 2 s. A lone node of `0d28d7ab` gave one 40 times of 40, so the cause is not known.
 None of these runs had separate machines, a real power loss, or slow meters.
