@@ -40,6 +40,8 @@ final class Commander {
     /** When the window of the newest entry with commands closes. */
     private long openUntilMillis;
 
+    private long lastTokens;
+
     Commander(Parts parts, Clients clients) {
         this.parts = parts;
         this.clients = clients;
@@ -53,6 +55,12 @@ final class Commander {
         Optional<ClockEcho> echo =
                 ownEcho(allocation).filter(reading -> nowMillis < reading.getClockMs() + allocation.getFenceMs());
         PoolPlanner planner = parts.planner();
+        // Neither token ever falls, so their sum rises whenever one does.
+        long tokens = entry.getToken() + allocation.getPoolToken();
+        if (lastTokens != 0 && tokens != lastTokens) {
+            planner.leaderChanged(nowMillis);
+        }
+        lastTokens = tokens;
         if (echo.isEmpty()) {
             planner.commandsMissed(nowMillis);
             return false;

@@ -128,8 +128,9 @@ final class Reckoning {
         if (unvouched <= ticks.newest()) {
             onward.unmetered[index(unvouched)] += loadWatts;
         }
-        if (unit.isPrompt() && delivery.seconds() == link.reportSeconds()) {
-            // Its next reading is so near that it costs little to count it as anything until then.
+        // A prompt unit's next reading is so near that it costs little to count it as anything until then.
+        boolean prompt = unit.isPrompt() && delivery.seconds() == link.reportSeconds();
+        if (prompt || !commands.foretellPower(listenedSeconds)) {
             boundFrom(delivery.seconds(), leastWatts, mostWatts);
             return;
         }
