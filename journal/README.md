@@ -24,6 +24,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [A second link that is nearly quiet](standby-link.md)
 - [The agent, and how a maker's is tested](agent.md)
 - [A stock inverter](sunspec.md)
+- [Inverters that ring](ringing.md)
 
 ## Verdicts and notices
 
