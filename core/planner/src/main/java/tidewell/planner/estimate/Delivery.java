@@ -23,6 +23,9 @@ public final class Delivery {
     /** Between instant readings that are as near as this, a straight line is as good as the response. */
     private static final double STRAIGHT_SECONDS = 1.25;
 
+    /** The newest record of a unit under steady load ends at most this long ago. */
+    private static final double RECORD_AGE_SECONDS = 4;
+
     private final TrackedUnit unit;
 
     // At the anchor: the best guess, and the bounds that the meter can vouch for.
@@ -164,7 +167,9 @@ public final class Delivery {
     /** A value that stands still when it should not shows a unit that has stopped following, or only a meter that has. */
     private boolean mayBeFrozen() {
         double doubtWatts = NOISE_DEVIATIONS * Math.sqrt(surpriseVariance) + unit.register.stepWatts();
-        return unit.register.isRepeated() && (unit.meter.hasCeiling() || Math.abs(surpriseWatts) > doubtWatts);
+        // A unit that is held at its ceiling never moves, so only its records can ever clear its meter.
+        boolean capped = unit.meter.hasCeiling() && !unit.register.isBorneOutSince(seconds - RECORD_AGE_SECONDS);
+        return unit.register.isRepeated() && (capped || Math.abs(surpriseWatts) > doubtWatts);
     }
 
     private void fadeSwing(double seconds) {

@@ -302,6 +302,11 @@ final class Register {
         return repeated ? Math.max(changedSeconds - lagSeconds, agreedSeconds) : Double.POSITIVE_INFINITY;
     }
 
+    /** Whether the energy counter has agreed with the present value, as far as a time that is no earlier than this. */
+    boolean isBorneOutSince(double seconds) {
+        return agreedSeconds > Math.max(changedSeconds, seconds);
+    }
+
     /** The length of the time that the newest reading describes. */
     double spanSeconds() {
         return spanSeconds;
