@@ -59,3 +59,24 @@ There was time to run only 71 of the scenes again in order. Their false bounds f
 One false verdict is not mended. On the real fleet, 16 s after a cold start, a kind that rests and rings had been learned with a time constant of 2 s where the truth is 0.8 s. After a
 sharp step its units gave twice what their responses said, and the upper bound was 1.6 bands too low. The margin for a kind's shared error is a fixed tenth of its movement. It should follow how
 wrong that kind has lately been.
+
+## What 60,000 units on real processes showed
+
+The lab's sweeps had come out clean, and then `peak-failover` on the real fleet did not. Each run scores 1,200 targets.
+
+| build | runs | silent misses | notice share |
+| --- | --- | --- | --- |
+| 762ea28a | 5 | 5 | 34% |
+| 97ab6898, with the four fixes above | 10 | 6 | 50% |
+| ae67e686, before its last rebase: no prediction counts for 8 s after a change of leader | 15 | 1 | 60% |
+
+The first five were all due within 4 s of a coordinator's pause, and had no notice at all, so they were false `met`. That suggested holds that ran out
+behind late meters. It is a guess: the histories kept no commands. The rule was chosen because it is sound whatever the cause, and costs nothing with prompt meters.
+
+The second row showed that failovers are not the whole of it. One miss came 12 s after a cold start, and the one that is left came 16 s after a pause, on a sharp
+signal. So the margin for a predicted response is too narrow while a whole kind moves. Next: keep the commands and power of such a run, replay its seed with the lab's count of false
+bounds, and let the margin grow with the error that a kind's last large move really had.
+
+The stricter rule for repeats had a fault of its own, which the seeded world of shards found in one seed of 90. A unit with an exact meter and a ceiling is held at that
+ceiling, so its reading never changed, and it counted as anything for ever. An agreeing record now clears it (f576f73c). An unrelated change of steering had made that seed pass,
+so the fix was checked on the commit before.
