@@ -23,13 +23,13 @@ class StatedEnergyTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "shape: smooth",
-                "shape: sharp",
-                "hardware: real, shape: sharp",
-                "columns: {sim_report_ms: 5000}, period_s: 4, deadline_s: 30, shape: sharp"
+                "duration_s: 900",
+                "duration_s: 300, shape: sharp",
+                "duration_s: 300, hardware: real, shape: sharp",
+                "duration_s: 300, columns: {sim_report_ms: 5000}, period_s: 4, deadline_s: 30, shape: sharp"
             })
     void theEnergyThatIsPaidIsWithinHalfAPercentOfTheTruth(String keys) throws IOException {
-        expectPaid(run("duration_s: 300, " + keys));
+        expectPaid(run(keys));
     }
 
     /** At a reversal the late units pull against the others, which nobody is to be paid for. */
