@@ -257,3 +257,13 @@ and is left out below. So is the large `Hello`.
 
 In 701 and 705 a flood of 600 packets drew no DISCONNECT that could be read within 2 s. A lone node of `0d28d7ab` gave one 40 times of 40, so the cause is not known.
 None of these runs had separate machines, a real power loss, or slow meters.
+
+## After the last fixes of 0.4.0
+
+The planner's last changes came after those runs, so two more ran on f576f73c, beside the test suite: `local` with seed 801 (32 faults) and `answers` with seed 802 (23 faults).
+Both kept the five promises, and each broke one lesser check. Neither was run again.
+
+| check | what happened |
+| --- | --- |
+| `paid` | One pool was paid 0.75% more than its true downward energy. |
+| `standing` | In two scenes the pool recovered from a shortfall, and `restored` did not come in time. The warning stood, so this errs on the safe side. It is not traced. The audit's meters have no noise, so units that are left with a ceiling may prove nothing. |
