@@ -25,9 +25,11 @@ def parse() -> argparse.Namespace:
     staged = modes.add_parser("staged", help="the same, with faults aimed at targets, and the runbook's cases")
     answers = modes.add_parser("answers", help="the same, with what could draw a wrong notice, status or statement")
     rejoin = modes.add_parser("rejoin", help="the same, with quick failovers, and dead nodes that come back")
+    steps = modes.add_parser("steps", help="the same, with a fault at each sharp step of the target")
+    moves = modes.add_parser("moves", help="the same, with a fault at each stage of a split, a drain and a mending")
     upgrade = modes.add_parser("upgrade", help="start an earlier release, and upgrade it in turn under load")
     upgrade.add_argument("--earlier", type=Path, required=True, help="the launcher in a checkout of that release")
-    here = [local, staged, answers, rejoin, upgrade]
+    here = [local, staged, answers, rejoin, steps, moves, upgrade]
     remote = modes.add_parser("remote", help="use a running cluster, whose faults are yours to cause")
     again = modes.add_parser("judge", help="judge a saved history again")
     for mode in *here, remote:
@@ -35,8 +37,10 @@ def parse() -> argparse.Namespace:
         mode.add_argument("--seed", type=int, required=True)
         mode.add_argument("--duration-s", type=int, default=150, help="how long targets are sent")
         mode.add_argument("--shards", type=int, default=0, help="how many shards each of the audit's pools has")
+        mode.add_argument("--hardware", choices=["ideal", "real"], default="ideal", help="of the audit's own units")
     parser.set_defaults(founders=0)
     local.add_argument("--founders", type=int, choices=[5, 6], default=0, help="more nodes than a pool has replicas")
+    moves.set_defaults(founders=5)
     for mode in here:
         mode.add_argument("--replicas", type=int, choices=[3, 4, 5], default=3)
         mode.add_argument("--split", type=int, default=0, help="split the running pools into this many shards")
@@ -61,7 +65,8 @@ def record(options: argparse.Namespace) -> History:
         history = audit_here(tidewell, options)
     else:
         stations = options.iec104.split(",") if options.iec104 else []
-        run = Run(tidewell, options.pki, options.nodes.split(","), stations, options.seed, options.shards)
+        run = Run(tidewell, options.pki, options.nodes.split(","), stations, options.seed, options.shards,
+                  options.hardware)
         run.prepare()
         run.dispatch(options.duration_s, lambda: options.until and await_true(options.until.exists, MAX_WAIT_S))
         history = run.collect()

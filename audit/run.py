@@ -32,10 +32,10 @@ def say(text: str) -> None:
 
 class Run:
     def __init__(self, tidewell: Launcher, pki: Path, addresses: list[str], stations: list[str], seed: int,
-                 shards: int = 0) -> None:
+                 shards: int, hardware: str) -> None:
         self.tidewell, self.pki, self.stations, self.shards = tidewell, pki, stations, shards
         self.history = History()
-        self.fleet = Fleet(seed, self.history)
+        self.fleet = Fleet(seed, self.history, hardware)
         self.station_pool = f"audit{seed}-iec104"
         self.operator_names = [f"audit{seed}-first", f"audit{seed}-second"]
         self._issue_identities()

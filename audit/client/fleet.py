@@ -6,7 +6,8 @@ from pathlib import Path
 
 from ..history import SAMPLE_S, History, Pool, Sample, now, owner_of
 from .gateway import DelayLine, Gateway
-from .unit import Unit
+from .hardware import COMMERCIAL, HOMES, IDEAL, LATE_COMMERCIAL
+from .unit import Enrolment, Unit
 from .web import identity
 
 POOLS = 2
@@ -15,32 +16,36 @@ NEWCOMERS_IN_POOL = 12
 MOVERS = 3
 MAKERS = ["audit-a", "audit-b", "audit-c"]
 DIRECT_EVERY = 10
+COMMERCIAL_EVERY = 9
 SLOW_SHARE = 0.08
 SOLD_SHARE = 0.3
 LAG_S = 1.8
 
 
 def units_table(units: list[Unit]) -> str:
-    return "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner\n" + "".join(
-        f"{unit.name},{unit.pool},{unit.maker},{unit.link},{unit.nameplate_w / 1000},{unit.nameplate_w / 1000},40,"
-        f"{owner_of(unit.name)}\n" for unit in units)
+    return "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,meter_lag_ms,command_gap_ms\n" + "".join(
+        f"{unit.name},{unit.pool},{unit.maker},{unit.link},{unit.nameplate_w / 1000},{unit.nameplate_w / 1000},"
+        f"{max(40, unit.nameplate_w // 400)},{owner_of(unit.name)},{unit.data_sheet.meter_lag_ms},"
+        f"{unit.data_sheet.gap_ms}\n" for unit in units)
 
 
 class Fleet:
     """Every agent runs from the start, and asks for a slot until its unit is enrolled in its pool."""
 
-    def __init__(self, seed: int, history: History) -> None:
-        self.history = history
+    def __init__(self, seed: int, history: History, hardware: str) -> None:
+        self.history, self.hardware = history, hardware
         self.chance = random.Random(f"fleet {seed}")
         self.pools = [f"audit{seed}-{number}" for number in range(POOLS)]
         self.late_pool = f"audit{seed}-late"
+        # With real hardware, not one meter of this pool is current. The seed decides whether the staged faults hit it.
+        self.late_metered = self.pools[seed % POOLS]
         self.units = [unit for pool in self.pools for unit in self._make(pool, range(UNITS_IN_POOL), MAKERS)]
         # A restore swaps their slots: in the first pool always within one maker, where no certificate tells them apart.
         later = range(UNITS_IN_POOL, UNITS_IN_POOL + NEWCOMERS_IN_POOL)
         self.newcomers = [*self._make(self.pools[0], later, MAKERS[-1:]), *self._make(self.late_pool, later, MAKERS)]
         # Each unit that will move has a second agent, with a fresh journal, for its new pool.
         movers = self.chance.sample([unit for unit in self.units[1:] if unit.link == "direct"], MOVERS)
-        self.moves = {old: Unit(old.name, self.pools[self.pools.index(old.pool) - 1], old.maker, old.link, history,
+        self.moves = {old: Unit(old.enrolment._replace(pool=self.pools[self.pools.index(old.pool) - 1]), history,
                                 self.chance) for old in movers}
         self.agents = [*self.units, *self.newcomers, *self.moves.values()]
         self.gateways: list[Gateway] = []
@@ -48,8 +53,18 @@ class Fleet:
         self.running = True
 
     def _make(self, pool: str, numbers: range, makers: list[str]) -> list[Unit]:
-        return [Unit(f"{pool}-u{number}", pool, self.chance.choice(makers),
-                     "cloud" if number % DIRECT_EVERY else "direct", self.history, self.chance) for number in numbers]
+        return [Unit(self._enrolment(pool, number, self.chance.choice(makers)), self.history, self.chance)
+                for number in numbers]
+
+    def _enrolment(self, pool: str, number: int, maker: str) -> Enrolment:
+        home = Enrolment(f"{pool}-u{number}", pool, maker, "cloud" if number % DIRECT_EVERY else "direct",
+                         self.chance.choice([5, 8, 10, 15]) * 1000, IDEAL)
+        if self.hardware == "ideal":
+            return home
+        if number % COMMERCIAL_EVERY:
+            return home._replace(data_sheet=HOMES[MAKERS.index(maker)])
+        return home._replace(nameplate_w=self.chance.choice([30, 40, 50]) * 1000,
+                             data_sheet=LATE_COMMERCIAL if pool == self.late_metered else COMMERCIAL)
 
     def pool(self, name: str, replicas: int) -> Pool:
         nameplate_w = sum(unit.nameplate_w for unit in self.agents if unit.pool == name)

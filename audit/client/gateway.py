@@ -1,5 +1,6 @@
 """One MQTT client with its links to the nodes: a maker's cloud, or a unit with a link of its own."""
 import asyncio
+import itertools
 import random
 import ssl
 from collections import defaultdict
@@ -12,7 +13,6 @@ from .protobuf import Message, nested, uint
 from .unit import Order, Unit
 
 TICKS_PER_S = 6
-TICKS_PER_REPORT = 3
 LONELY_S = 5
 FIRST_ROUND_TRIP_S = 0.5
 # Only a restore makes the layout's version leap by this much.
@@ -51,22 +51,24 @@ class Gateway:
         self.sets_slots_version = True
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:
-        tick = 0
         await asyncio.sleep(random.random())
-        while True:
+        next_tick = now()
+        for tick in itertools.count():
             began = now()
             if tick % TICKS_PER_S == 0:
                 self._tend_links(tasks)
             for unit in self.units.values():
-                if (slot := unit.slot) is not None and (slot + tick) % TICKS_PER_REPORT == 0 and began >= unit.on_at:
+                its_turn = (unit.report_phase + tick) % (unit.next_report_ms() * TICKS_PER_S // 1000) == 0
+                if (slot := unit.slot) is not None and its_turn and began >= unit.on_at:
                     self.up[unit.name].carry(
                         partial(self._relay, unit.pool, slot, unit.slot_version, unit.report(slot, now())))
             if self.cloud:
                 for pool, (_, shards) in self.layouts.items():
                     for shard in range(len(shards)):
                         self._send(pool, shard)
-            tick += 1
-            await asyncio.sleep(began + 1 / TICKS_PER_S - now())
+            # A stated period must be kept, so small delays do not add up. A long stall is not made up for.
+            next_tick = max(next_tick + 1 / TICKS_PER_S, now())
+            await asyncio.sleep(next_tick - now())
 
     def _relay(self, pool: str, slot: int, slot_version: int, report: bytes) -> None:
         shard = slot % len(self.layouts[pool][1])

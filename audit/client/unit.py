@@ -1,17 +1,20 @@
-"""One battery and its agent, by the rules of docs/reference/unit-protocol.md."""
+"""The agent of one battery, by the rules of docs/reference/unit-protocol.md."""
 import math
 import random
 from collections import deque
+from collections.abc import Iterator
 from itertools import islice
 from typing import NamedTuple
 
 from ..history import BLIP_W, Command, Delivery, History, Receipt, now
+from .battery import Battery
+from .hardware import IDEAL, Hardware
+from .meter import Meter, Shown
 from .protobuf import Message, fixed64, nested, sint, uint
 
-MAX_HOLD_MS = 10_000
+MAX_HOLD_MS = MAX_PERIOD_MS = 10_000
 MAX_RECORDS_IN_REPORT = 64
 MAX_DRIFT = 0.001
-SETTLING_S = 0.2
 
 
 class Order(NamedTuple):
@@ -24,16 +27,27 @@ class Order(NamedTuple):
     shard_token: int
 
 
+class Enrolment(NamedTuple):
+    name: str
+    pool: str
+    maker: str
+    link: str
+    nameplate_w: int
+    data_sheet: Hardware
+
+
 class Unit:
-    def __init__(self, name: str, pool: str, maker: str, link: str, history: History, chance: random.Random) -> None:
-        self.name, self.pool, self.maker, self.link = name, pool, maker, link
-        self.history = history
-        self.chance = chance
-        self.nameplate_w = chance.choice([5, 8, 10, 15]) * 1000
-        # What the battery can do, and what its reports say that it can.
-        self.able_w = self.limit_w = self.nameplate_w
+    def __init__(self, enrolment: Enrolment, history: History, chance: random.Random) -> None:
+        self.enrolment, self.history = enrolment, history
+        self.name, self.pool, self.maker, self.link, self.nameplate_w, self.data_sheet = enrolment
+        self.chance = random.Random(chance.random())
+        hardware = IDEAL if self.data_sheet == IDEAL else self.data_sheet.specimen(self.chance)
+        self.battery = Battery(hardware, self.nameplate_w, now(), self.chance)
+        # What its reports say that the battery can do.
+        self.limit_w = self.nameplate_w
         self.charge_pct = 50
         self.counter_blips = False
+        self.report_phase = self.chance.getrandbits(16)
         self.slot: int | None = None
         self.slot_version = 0
         self.token = 0
@@ -43,51 +57,54 @@ class Unit:
 
     def reboot(self, at: float, off_s: float) -> None:
         """Cuts the power. The open record is lost."""
+        self.battery.trip(at)
         self.on_at = at + off_s
+        self.meter = Meter(self.battery, self.nameplate_w, self.on_at, self.chance)
         self.boot_id = self.chance.getrandbits(64) | 1
         self.origin_ms = self.chance.choice([0, 1 << 31, 1 << 32, 1 << 40]) + self.chance.randrange(10_000)
         self.ms_per_s = 1000 * (1 + self.chance.choice([-MAX_DRIFT, 0, MAX_DRIFT]))
         self.stamp = (0, 0)
         self.first_since_boot = True
-        self.applied_at = self.steered_at = at
+        self.applied_at = self.gap_ends = at
         self.hold_ends: float | None = None
         self.setpoint_w = 0
-        self.from_w = self.metered_ws = 0.0
+        self.counted_ws = 0.0
+        self.period_ms, self.owes_report = self.data_sheet.report_ms, False
 
     def weaken(self, share: float, admitted: bool) -> None:
-        at = now()
-        self.power_w(at)
-        self._advance(at)
-        self.able_w = round(self.nameplate_w * share)
-        self.limit_w = self.able_w if admitted else self.nameplate_w
+        self._run_out(at := now())
+        self.battery.limit(at, round(self.nameplate_w * share))
+        self.limit_w = self.battery.able_w if admitted else self.nameplate_w
 
     def power_w(self, at: float) -> float:
-        if self.hold_ends is not None and self.hold_ends <= at:
-            self._steer(self.hold_ends, 0)
-        return self._response_w(at)
+        self._run_out(at)
+        return self.battery.power_w(at)
+
+    def next_report_ms(self) -> int:
+        """The period to keep now. A change is acknowledged within the shortest, whatever the pace."""
+        return self.data_sheet.report_ms if self.owes_report else self.period_ms
 
     def report(self, slot: int, at: float) -> bytes:
-        delivered_w = round(self.power_w(at))
-        age_ms = int((at - self.applied_at) * self.ms_per_s) if self.stamp[0] else 0
+        self._run_out(at)
+        self.owes_report, shown = False, self.meter.read(at)
+        age_ms = self._ms(at - self.applied_at) if self.stamp[0] else 0
         left_ms = math.ceil((self.hold_ends - at) * self.ms_per_s) if self.hold_ends else 0
         return b"".join([
             uint(1, slot), fixed64(2, self.boot_id), uint(3, self._clock_ms(at)),
             uint(4, self.stamp[0]), uint(5, self.stamp[1]), uint(6, age_ms), sint(7, self.setpoint_w), uint(8, left_ms),
-            sint(9, delivered_w), sint(10, 0), uint(11, self.charge_pct),
-            uint(12, self.limit_w), uint(13, self.limit_w),
+            sint(9, shown.watts), sint(10, 0), uint(11, self.charge_pct),
+            uint(12, self.limit_w), uint(13, self.limit_w), *self._declarations(shown, at),
             *(record for _, record in islice(self.records, MAX_RECORDS_IN_REPORT))])
 
     def handle(self, order: Order) -> None:
         at, fields = now(), order.fields
+        self._run_out(at)
         outcome = self._judge(order, at) if at >= self.on_at else "lost"
         if outcome != "lost":
             self.token = max(self.token, order.token)
             self.receipt((fields.uint(6), fields.uint(7)))
         if outcome == "applied":
-            self.power_w(at)
-            self._steer(at, fields.sint(4))
-            self.stamp, self.applied_at = order.stamp, at
-            self.hold_ends = at + min(fields.uint(5), MAX_HOLD_MS) / self.ms_per_s
+            self._apply(order, at)
         own_boot = fields.uint(2) == self.boot_id
         expires = self.on_at + (fields.uint(3) - self.origin_ms) / self.ms_per_s if own_boot else 0
         self.history.commands.append(Command(self.pool, self.name, *order.stamp, order.token, fields.sint(4),
@@ -111,28 +128,56 @@ class Unit:
             return "wrong_boot"
         if self._clock_ms(at) >= order.fields.uint(3):
             return "late"
-        return "applied" if order.stamp > self.stamp else "superseded"
+        if order.stamp <= self.stamp:
+            return "superseded"
+        return "too_soon" if at < self.gap_ends and self._is_change(order.fields.sint(4)) else "applied"
 
     def _clock_ms(self, at: float) -> int:
         return self.origin_ms + int((at - self.on_at) * self.ms_per_s)
 
-    def _aim_w(self) -> int:
-        return max(-self.able_w, min(self.able_w, self.setpoint_w))
+    def _ms(self, seconds: float) -> int:
+        return max(0, int(seconds * self.ms_per_s))
 
-    def _response_w(self, at: float) -> float:
-        return self._aim_w() + (self.from_w - self._aim_w()) * math.exp(-max(0, at - self.steered_at) / SETTLING_S)
+    def _declarations(self, shown: Shown, at: float) -> Iterator[bytes]:
+        """An ideal unit makes none."""
+        if self.period_ms != IDEAL.report_ms:
+            yield uint(17, self.period_ms)
+        if self.data_sheet.follows_pace:
+            yield uint(18, self.data_sheet.report_ms)
+        if shown.first_seen is not None:
+            yield uint(19, self._ms(at - shown.first_seen))
+        if shown.span_s is not None:
+            yield uint(20, self._ms(shown.span_s))
+        if self.gap_ends > at:
+            yield uint(22, self._ms(self.gap_ends - at) + 1)
 
-    def _advance(self, at: float) -> None:
-        reached_w = self._response_w(at)
-        self.metered_ws += self._aim_w() * (at - self.steered_at) + (self.from_w - reached_w) * SETTLING_S
-        self.from_w, self.steered_at = reached_w, at
+    def _is_change(self, setpoint_w: int) -> bool:
+        """As a maker's command gap counts them."""
+        return setpoint_w not in (0, self.setpoint_w)
+
+    def _apply(self, order: Order, at: float) -> None:
+        setpoint_w, shortest_ms = order.fields.sint(4), self.data_sheet.report_ms
+        pace_ms = min(order.fields.uint(8), MAX_PERIOD_MS) if self.data_sheet.follows_pace else 0
+        period_ms = max(1, pace_ms // shortest_ms) * shortest_ms
+        self.owes_report |= (setpoint_w, period_ms) != (self.setpoint_w, self.period_ms)
+        if self._is_change(setpoint_w):
+            self.gap_ends = at + self.data_sheet.gap_ms / self.ms_per_s
+        self._steer(at, setpoint_w)
+        self.stamp, self.applied_at, self.period_ms = order.stamp, at, period_ms
+        self.hold_ends = at + min(order.fields.uint(5), MAX_HOLD_MS) / self.ms_per_s
+
+    def _run_out(self, at: float) -> None:
+        if self.hold_ends is not None and self.hold_ends <= at:
+            self._steer(self.hold_ends, 0)
 
     def _steer(self, at: float, setpoint_w: int) -> None:
-        self._advance(at)
+        """A record comes from the energy counter, which has no lag and no steps."""
+        counted_ws = self.battery.energy_ws(at)
         if self.hold_ends is not None:
             in_force_s = max(at - self.applied_at, 0.001)
-            self._close(round(self.metered_ws / in_force_s), in_force_s)
-        self.metered_ws, self.setpoint_w, self.hold_ends = 0, setpoint_w, None
+            self._close(round((counted_ws - self.counted_ws) / in_force_s), in_force_s)
+        self.battery.steer(at, setpoint_w)
+        self.counted_ws, self.setpoint_w, self.hold_ends = counted_ws, setpoint_w, None
 
     def _close(self, mean_w: int, in_force_s: float) -> None:
         if self.counter_blips:

@@ -10,7 +10,7 @@ from ..history import History
 from ..launcher import Launcher
 from ..run import Run
 from ..threads import together
-from . import ambushes, rejoining, runbook, upkeep, wrong_answers
+from . import ambushes, moves, rejoining, runbook, steps, upkeep, wrong_answers
 from .cluster import HOST, Cluster
 from .faults import Faults
 from .harm import Harm
@@ -24,6 +24,7 @@ LOAD_POOLS = 3
 LOAD_LEAD_S = 10
 UPKEEP_S = 50
 STAGES_S = 400
+PLAYS = {"rejoin": rejoining.play, "steps": steps.play, "moves": moves.play}
 
 
 def audit_here(tidewell: Launcher, options: Namespace) -> History:
@@ -42,7 +43,7 @@ def audit_here(tidewell: Launcher, options: Namespace) -> History:
         for node in cluster.founders:
             cluster.start(node)
         stations = [f"{HOST}:{port}" for port in cluster.station_ports.values()]
-        run = Run(tidewell, pki, cluster.addresses("http_port"), stations, seed, options.shards)
+        run = Run(tidewell, pki, cluster.addresses("http_port"), stations, seed, options.shards, options.hardware)
         run.prepare()
         load = _start_load(tidewell, cluster, pki, scenario / "scenario.yaml")
         harm = Harm(cluster, run)
@@ -72,7 +73,7 @@ def _trouble(cluster: Cluster, mode: str, seed: int, duration_s: float) -> Calla
         return partial(_stage, LiveDisks(cluster), seed)
     if mode == "answers":
         return partial(wrong_answers.provoke, WallClocks(cluster), seed)
-    return partial(rejoining.play, seed) if mode == "rejoin" else partial(_disturb, seed, duration_s)
+    return partial(PLAYS[mode], seed) if mode in PLAYS else partial(_disturb, seed, duration_s)
 
 
 def _disturb(seed: int, duration_s: float, harm: Harm) -> None:

@@ -45,6 +45,8 @@ class Upgrade:
             run.history.spans.append(Span("earlier_release", cluster.founders, start, start, now()))
             run.statements.note_upgrade()
             self._use_documented_commands(run)
+            self._use_documented_requests(run)
+            self._follow_earlier_load(run)
             with harm.killed("empty_disk", nodes := harm.coordinator_first()[:1]):
                 disks.empty_disk(cluster.data(nodes[0]), run.fleet.chance)
             run.await_ready()
@@ -88,13 +90,16 @@ class Upgrade:
 
     def _use_documented_commands(self, run: Run) -> None:
         """As the earlier docs give them, with today's launcher and with the earlier one."""
-        pool, unit = run.fleet.pools[0], self.rows[0].unit
+        pool, unit, load = run.fleet.pools[0], self.rows[0].unit, self.tidewell.out / "load"
         for name, launcher in ("later", self.tidewell), ("earlier", self.earlier):
             out = self.stored / f"by-{name}"
             out.mkdir()
             for line in ["pools list --csv", f"pools set {pool} ramp_down_ms=4000", f"units show {unit}",
                          f"units list {pool}", f"units change {unit} owner=Ada --dry-run", "nodes list",
-                         "nodes rebalance", f"query epoch --pool {pool} --epoch 7",
+                         "nodes rebalance", "iec104-points", f"pools create by-{name} sold_kw=20000",
+                         f"pools apply {load}/pools.csv", f"units apply {load}/fleet.csv --dry-run",
+                         f"backup {out}/backup", f"export --pool {pool} --format parquet --out {out}/export",
+                         f"query epoch --pool {pool} --epoch 7",
                          f"query commands --pool {pool} --unit {unit}", f"query unreported --pool {pool}",
                          f"statement --pool {pool} --day {self.day} --out {out}/statements",
                          f"checkpoint --pool {pool} --out {out}/kept.txt",
@@ -104,6 +109,39 @@ class Upgrade:
             verifier = self.earlier.program.parent / "examples/verify/verify-proof.mjs"
             run.history.probe("upgrade", "the earlier verifier of that proof exits with", 0, subprocess.run(
                 ["node", verifier, out / "proof.json", out / "kept.txt"], capture_output=True).returncode)
+
+    def _use_documented_requests(self, run: Run) -> None:
+        """The earlier docs' lines for curl."""
+        def curl(who: str, path: str, *options: str) -> str:
+            folder = run.pki / who
+            return subprocess.run(
+                ["curl", "--silent", "--max-time", "8", "--cacert", folder / "ca.pem", "--cert", folder / "cert.pem",
+                 "--key", folder / "key.pem", *options, f"https://{run.nodes.any()}{path}"],
+                capture_output=True, text=True).stdout
+
+        probe, pool = partial(run.history.probe, "upgrade"), "by-earlier"
+        run.tidewell.must("pki", "issue", run.pki, "operator", pool, "--pools", pool)
+        run.await_ready()
+        probe("curl sends a target", '{"answer":"accepted","epoch":1}', curl(
+            f"operator-{pool}", f"/v1/pools/{pool}/targets", "-H", "Content-Type: application/json",
+            "-d", '{"seq": 1, "target_kw": 1200.5, "age_ms": 0}').strip())
+        requests: list[tuple[str, str, list[str], str]] = [
+            (f"operator-{pool}", "/v1/notices", ["-N"], f'data: {{"pool":"{pool}","epoch":1'),
+            ("admin", f"/v1/pools/{pool}/epochs/1?limit=5", [], '"target_kw":1200.5'),
+            ("viewer", "/v1/ready", ["-w", "%{http_code}"], "200"),
+            ("admin", "/v1/units?dry_run=true", ["-w", "%{http_code}", "-H", "Content-Type: text/csv",
+                                                 "--data-binary", f"@{self.tidewell.out}/load/fleet.csv"], "200")]
+        for who, path, options, words in requests:
+            said = curl(who, path, *options)
+            probe(f"curl on {path} says {said[:300]!r}, which has {words}", True, words in said)
+
+    def _follow_earlier_load(self, run: Run) -> None:
+        """The load's operator and simulated units are the earlier release's programs."""
+        since = now()
+        time.sleep(MIXED_S)
+        run.history.probe("upgrade", "the earlier operator's new targets are delivered by the earlier units", True, any(
+            row.delivered_w and row.setpoint_w for row in run.records.rows("p02") if row.proposed > since)
+            and any(each.revision == 0 and each.proposed > since for each in run.records.revisions("p02")))
 
     @contextmanager
     def _example_agent(self, run: Run) -> Iterator[None]:

@@ -95,7 +95,8 @@ def _judge_fleet(run: Run, standing: Standing) -> None:
               [each.name for each in idle if each.name not in listed])
         probe("sound units that are listed", {},
               {each.name: listed[each.name] for each in sound[30:] if each.name in listed})
-        true_kw = sum(each.able_w for each in standing.units if each.slot is not None and each not in silent) / 1000
+        true_kw = sum(each.battery.able_w for each in standing.units
+                      if each.slot is not None and each not in silent) / 1000
         usable_kw = _view(run, pool)["up"]["usable_kw"]
         probe(f"usable power of {usable_kw} kW is within the true {true_kw} kW", True, usable_kw <= true_kw)
         for unit in idle:
