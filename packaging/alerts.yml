@@ -52,6 +52,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.pool }} could not hold what it sold for 45 minutes without its largest maker. Trade energy, or sell less."
+      - alert: ReserveIsBeingSpent
+        expr: avg_over_time(max by (pool) (tidewell_pool_condition{condition="spending_reserve"})[5m:]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pool }} could not make up for a lost maker in time. Enrol quick units, or sell less."
       - alert: OperatorSilent
         expr: min by (pool) (tidewell_pool_condition{condition="operator_silent"}) == 1
         for: 1m

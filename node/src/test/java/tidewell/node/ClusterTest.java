@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,19 @@ class ClusterTest {
                 JsonNode verdict = listener.until(event -> event.path("epoch").asLong() == epoch);
                 assertThat(verdict.path("seq").asLong()).isEqualTo(41);
             }
+        }
+    }
+
+    @Test
+    void aListenerGetsAPoolsConditionsAndThenTheirChanges() throws Exception {
+        int node = replicas("up").getFirst();
+        Predicate<JsonNode> ofThePool = event -> event.path("pool").asString().equals("up");
+        try (var listener = new NoticeListener(new NodeClient(cluster.address(node), null), "/v1/conditions", null)) {
+            assertThat(listener.until(ofThePool).path("conditions").toString()).doesNotContain("short");
+            cluster.accepted(node, "up", 1, 50);
+            JsonNode changed =
+                    listener.until(ofThePool.and(event -> event.toString().contains("short")));
+            assertThat(changed.path("epoch").asLong()).isPositive();
         }
     }
 

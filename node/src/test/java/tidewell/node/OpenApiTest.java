@@ -83,7 +83,7 @@ class OpenApiTest {
     @Test
     void everyReadAnswersAsDescribed() throws Exception {
         for (String path : description.path("paths").propertyNames()) {
-            if (description.path("paths").path(path).has("get") && !path.matches("/v1/(notices|verdicts)")) {
+            if (description.path("paths").path(path).has("get") && !path.matches("/v1/(notices|verdicts|conditions)")) {
                 Eventually.holds(
                         path + " answers",
                         () -> call("get", path, "seal=true", JSON, "").statusCode() == 200);

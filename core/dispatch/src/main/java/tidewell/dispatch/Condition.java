@@ -15,6 +15,8 @@ public enum Condition {
     OPERATOR_SILENT,
     /** The pool could not hold what it has sold through the loss of its worst failure domain. */
     UNCOVERED,
+    /** The target in force uses power that would be needed at once if the worst failure domain were lost. */
+    SPENDING_RESERVE,
     /** No target has come yet, or nothing is sold and none is in force. */
     IDLE,
     /** None of the others. */
@@ -31,6 +33,9 @@ public enum Condition {
         }
         if (!pool.covered(1) || !pool.covered(-1)) {
             holding.add(UNCOVERED);
+        }
+        if (pool.isSpendingReserve()) {
+            holding.add(SPENDING_RESERVE);
         }
         if (pool.epoch() == 0) {
             holding.add(IDLE);

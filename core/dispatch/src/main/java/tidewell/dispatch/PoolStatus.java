@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import tidewell.planner.Figures;
 import tidewell.protocol.Award;
+import tidewell.protocol.Pools;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 
@@ -68,9 +69,25 @@ public record PoolStatus(
      * @param sign 1 for upward, -1 for downward
      */
     public boolean covered(int sign) {
+        return lack(sign).isEmpty();
+    }
+
+    /** Why it is not {@link #covered}. */
+    public Optional<Lack> lack(int sign) {
         Award ahead = Award.most(settings, wallSeconds, wallSeconds + Figures.COVER_MINUTES * 60L);
+        long awardWatts = sign > 0 ? ahead.upWatts() : ahead.downWatts();
         Figures.Direction way = sign > 0 ? figures.up() : figures.down();
-        return way.firmWatts() >= (operatorSilent ? 0 : sign * targetWatts)
-                && Math.min(way.lastingWatts(), way.inTimeWatts()) >= (sign > 0 ? ahead.upWatts() : ahead.downWatts());
+        if (way.firmWatts() < Math.max(awardWatts, operatorSilent ? 0 : sign * targetWatts)) {
+            return Optional.of(Lack.POWER);
+        }
+        if (way.inTimeWatts() < awardWatts) {
+            return Optional.of(Lack.SPEED);
+        }
+        return way.lastingWatts() < awardWatts ? Optional.of(Lack.CHARGE) : Optional.empty();
+    }
+
+    /** Whether the loss of the worst failure domain, now, would take power out of the band before it was made up. */
+    public boolean isSpendingReserve() {
+        return targetStands() && figures.uncoveredWatts() > Pools.bandWatts(settings, targetWatts);
     }
 }

@@ -28,6 +28,7 @@ class ConditionTest {
     private Figures.Direction down = up;
     private long epoch = 7;
     private long targetWatts;
+    private long uncoveredWatts;
     private boolean silent;
     private Optional<Notice> trouble = Optional.empty();
 
@@ -74,29 +75,38 @@ class ConditionTest {
         assertThat(conditions(AWARDED, HOUR)).containsExactly(Condition.NORMAL);
     }
 
+    @Test
+    void beforeAnAwardBeginsWhatIsLackingIsJudgedAgainstThatAward() {
+        up = way(799, 700, 2_000);
+        assertThat(status(AWARDED, 4 * HOUR - 60).lack(1)).contains(Lack.POWER);
+        up = way(900, 850, 799);
+        assertThat(status(AWARDED, 4 * HOUR - 60).lack(1)).contains(Lack.SPEED);
+        up = way(900, 799, 900);
+        assertThat(status(AWARDED, 4 * HOUR - 60).lack(1)).contains(Lack.CHARGE);
+    }
+
+    @Test
+    void theReserveIsBeingSpentWhileOverABandOfALossWouldStayUncovered() {
+        targetWatts = 1_000;
+        uncoveredWatts = 30;
+        assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.NORMAL);
+        uncoveredWatts = 31;
+        assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.SPENDING_RESERVE);
+        silent = true;
+        assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.OPERATOR_SILENT);
+    }
+
     private static Figures.Direction way(long firmWatts, long lastingWatts, long inTimeWatts) {
         return new Figures.Direction(firmWatts, firmWatts, 0, lastingWatts, inTimeWatts, 0, 0, 0);
     }
 
     private Set<Condition> conditions(PoolSettings pool, long second) {
-        var figures = new Figures(10, 10, 0, 0, 0, up, down, List.of());
+        return status(pool, second).conditions();
+    }
+
+    private PoolStatus status(PoolSettings pool, long second) {
+        var figures = new Figures(10, 10, 0, 0, 0, up, down, List.of(), List.of(), uncoveredWatts);
         return new PoolStatus(
-                        pool,
-                        1,
-                        List.of(0),
-                        0,
-                        1,
-                        true,
-                        epoch,
-                        0,
-                        epoch,
-                        targetWatts,
-                        0,
-                        0,
-                        figures,
-                        trouble,
-                        silent,
-                        second)
-                .conditions();
+                pool, 1, List.of(0), 0, 1, true, epoch, 0, epoch, targetWatts, 0, 0, figures, trouble, silent, second);
     }
 }

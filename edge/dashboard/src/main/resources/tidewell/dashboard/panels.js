@@ -14,6 +14,7 @@ const CONDITIONS = {
   unconfirmed: { words: "Unconfirmed", level: "warning" },
   operator_silent: { words: "Operator silent", level: "warning" },
   uncovered: { words: "Reserve low", level: "warning" },
+  spending_reserve: { words: "Reserve in use", level: "warning" },
   idle: { words: "Idle", level: "calm" },
   normal: { words: "Normal", level: "calm" },
 };

@@ -1,17 +1,15 @@
 package tidewell.node.api;
 
+import static tidewell.node.api.EventStreams.write;
+
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -23,12 +21,9 @@ import tidewell.node.pool.NoticeBoard;
 import tidewell.node.pool.NoticeBoard.Posted;
 import tidewell.protocol.log.Notice;
 import tidewell.web.Access;
-import tidewell.web.HttpException;
 import tidewell.web.Json;
 import tidewell.web.Request;
-import tidewell.web.Response;
 import tidewell.web.Router;
-import tidewell.web.identity.Identity;
 
 /**
  * {@code GET /v1/notices} and {@code /v1/verdicts}, as server-sent events. An event's id names this process and a place on its board. A listener
@@ -36,7 +31,6 @@ import tidewell.web.identity.Identity;
  * misses nothing.
  */
 public final class NoticeRoute {
-    public static final int MAX_STREAMS_PER_IDENTITY = 64;
 
     private static final Duration FRESH_LISTENER_GETS = Duration.ofSeconds(10);
     private static final Duration HEARTBEAT = Duration.ofSeconds(1);
@@ -54,9 +48,10 @@ public final class NoticeRoute {
 
     private final NoticeBoard board;
     private final Function<String, Optional<Placement>> directory;
-    private final Map<Identity, Semaphore> streams = new ConcurrentHashMap<>();
+    private final EventStreams streams;
 
-    public NoticeRoute(NoticeBoard board, Function<String, Optional<Placement>> directory) {
+    public NoticeRoute(NoticeBoard board, Function<String, Optional<Placement>> directory, EventStreams streams) {
+        this.streams = streams;
         this.board = board;
         this.directory = directory;
     }
@@ -77,32 +72,19 @@ public final class NoticeRoute {
     private void mount(Router router, String path, Bulletin bulletin) {
         var source = new Source(
                 bulletin, HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + "-");
-        router.get(
-                path,
-                Access.LISTEN,
-                request -> Response.stream("text/event-stream", out -> listen(source, request, out)));
+        router.get(path, Access.LISTEN, request -> streams.open(request, out -> listen(source, request, out)));
     }
 
     private void listen(Source source, Request request, OutputStream out) throws IOException, InterruptedException {
-        Semaphore open = streams.computeIfAbsent(request.identity(), _ -> new Semaphore(MAX_STREAMS_PER_IDENTITY));
-        if (!open.tryAcquire()) {
-            throw HttpException.unavailable(
-                    request.identity() + " already follows " + MAX_STREAMS_PER_IDENTITY + " streams here: close one");
-        }
-        try {
-            Optional<String> resume = request.header("Last-Event-ID");
-            long seen =
-                    resume.map(source::place).orElseGet(() -> source.bulletin().numberBefore(FRESH_LISTENER_GETS));
-            Predicate<Posted> wanted =
-                    posted -> request.identity().mayRead(posted.pool()) && (posted.isNews() || resume.isPresent());
-            // An id with no data moves the listener's place, so that it has one before its first notice.
-            write(out, "retry: 250\nid: " + source.idPrefix() + seen + "\n\n");
-            while (true) {
-                out.flush();
-                seen = writeNews(source, wanted, seen, out);
-            }
-        } finally {
-            open.release();
+        Optional<String> resume = request.header("Last-Event-ID");
+        long seen = resume.map(source::place).orElseGet(() -> source.bulletin().numberBefore(FRESH_LISTENER_GETS));
+        Predicate<Posted> wanted =
+                posted -> request.identity().mayRead(posted.pool()) && (posted.isNews() || resume.isPresent());
+        // An id with no data moves the listener's place, so that it has one before its first notice.
+        write(out, "retry: 250\nid: " + source.idPrefix() + seen + "\n\n");
+        while (true) {
+            out.flush();
+            seen = writeNews(source, wanted, seen, out);
         }
     }
 
@@ -144,9 +126,5 @@ public final class NoticeRoute {
                 notice.getCause(),
                 notice.getNode(),
                 Instant.EPOCH.plus(notice.getRaisedUs(), ChronoUnit.MICROS));
-    }
-
-    private static void write(OutputStream out, String text) throws IOException {
-        out.write(text.getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.Condition;
+import tidewell.dispatch.Lack;
 import tidewell.planner.Figures;
 import tidewell.protocol.Shards;
 
@@ -127,32 +128,37 @@ final class Diagnosis {
                     "Check the operator's connection, unless no activation is expected.",
                     view.pool()));
         }
-        if (view.is(Condition.UNCOVERED)) {
-            found.add(lackOfCover(view));
+        for (Lack lack : Lack.values()) {
+            if (view.lacks(lack)) {
+                found.add(lackOfCover(lack, view.pool()));
+            }
+        }
+        if (view.is(Condition.SPENDING_RESERVE)) {
+            found.add(Finding.warning(
+                    "the reserve is being spent: the loss of a maker could not be made up in time",
+                    "It is rebuilt when the target falls or units come back. If it lasts, enrol quick units or sell less.",
+                    view.pool()));
         }
     }
 
-    private static Finding lackOfCover(PoolView view) {
-        String pool = view.pool();
-        PoolView.Direction way = view.up().covered() ? view.down() : view.up();
-        double targetKw = view.up().covered() ? -view.targetKw() : view.targetKw();
-        boolean powerSuffices = way.firmKw() >= Math.max(way.soldKw(), targetKw);
-        if (powerSuffices && way.inTimeKw() < way.soldKw()) {
-            return Finding.warning(
-                    "the units are too slow to reach what is sold by the deadline",
-                    "Sell no more than in_time_kw, enrol quicker units, or agree a longer deadline.",
-                    pool);
-        }
-        if (powerSuffices && way.lastingKw() < way.firmKw()) {
-            return Finding.warning(
-                    "the charge would not hold what is sold for " + Figures.COVER_MINUTES + " minutes",
-                    "Trade energy now: rebalance_kw says how much.",
-                    pool);
-        }
-        return Finding.warning(
-                "the reserve would not cover the loss of the largest maker",
-                "Check charge and silent units. If it lasts, enrol more units or sell less.",
-                pool);
+    private static Finding lackOfCover(Lack lack, String pool) {
+        return switch (lack) {
+            case POWER ->
+                Finding.warning(
+                        "the reserve would not cover the loss of the largest maker",
+                        "Check charge and silent units. If it lasts, enrol more units or sell less.",
+                        pool);
+            case SPEED ->
+                Finding.warning(
+                        "the units are too slow to reach what is sold by the deadline",
+                        "Sell no more than in_time_kw, enrol quicker units, or agree a longer deadline.",
+                        pool);
+            case CHARGE ->
+                Finding.warning(
+                        "the charge would not hold what is sold for " + Figures.COVER_MINUTES + " minutes",
+                        "Trade energy now: rebalance_kw says how much.",
+                        pool);
+        };
     }
 
     private void checkMakers(List<PoolView> views) {

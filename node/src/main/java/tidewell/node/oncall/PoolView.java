@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.Condition;
+import tidewell.dispatch.Lack;
 import tidewell.dispatch.PoolStatus;
 import tidewell.input.Words;
 import tidewell.node.pool.HostedPool;
@@ -76,7 +77,11 @@ public record PoolView(
         }
     }
 
-    /** See {@link Figures.Direction}. */
+    /**
+     * See {@link Figures.Direction}.
+     *
+     * @param lacks the {@link Lack} while it is not covered. A node of 0.3.0 does not say.
+     */
     public record Direction(
             double soldKw,
             double usableKw,
@@ -85,10 +90,11 @@ public record PoolView(
             double reserveKw,
             double lastingKw,
             boolean covered,
+            @Nullable String lacks,
             double energyKwh,
             double sellableQuarterHourKw,
             double sellableFourHoursKw) {
-        static Direction of(Figures.Direction way, long soldWatts, boolean covered) {
+        static Direction of(Figures.Direction way, long soldWatts, Optional<PoolStatus> status, int sign) {
             return new Direction(
                     kilo(soldWatts),
                     kilo(way.usableWatts()),
@@ -96,7 +102,8 @@ public record PoolView(
                     kilo(way.firmWatts()),
                     kilo(way.reserveWatts()),
                     kilo(way.lastingWatts()),
-                    covered,
+                    status.filter(it -> it.covered(sign)).isPresent(),
+                    status.flatMap(it -> it.lack(sign)).map(Words::of).orElse(null),
                     kilo(way.energyWattHours()),
                     kilo(way.sellableQuarterHourWatts()),
                     kilo(way.sellableFourHoursWatts()));
@@ -142,20 +149,18 @@ public record PoolView(
                 kilo(figures.uncoveredWatts()),
                 kilo(status.map(PoolStatus::shortWatts).orElse(0L)),
                 kilo(Rebalance.watts(figures.up(), figures.down(), settings.getSoldW())),
-                Direction.of(
-                        figures.up(),
-                        award.upWatts(),
-                        status.filter(it -> it.covered(1)).isPresent()),
-                Direction.of(
-                        figures.down(),
-                        award.downWatts(),
-                        status.filter(it -> it.covered(-1)).isPresent()),
+                Direction.of(figures.up(), award.upWatts(), status, 1),
+                Direction.of(figures.down(), award.downWatts(), status, -1),
                 figures.makers(),
                 figures.suspects().stream().map(Suspect::of).toList());
     }
 
     boolean is(Condition condition) {
         return conditions.contains(Words.of(condition));
+    }
+
+    boolean lacks(Lack lack) {
+        return Words.of(lack).equals(up.lacks()) || Words.of(lack).equals(down.lacks());
     }
 
     boolean covered() {

@@ -83,6 +83,20 @@ paths:
           description: Server-sent events, without end.
           content: {text/event-stream: {}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/conditions:
+    get:
+      operationId: followConditions
+      tags: [operator]
+      x-access: listen
+      summary: Follows the conditions of the pools that this node replicates, such as a reserve that is being spent
+      description: >-
+        An event for each pool at once, and another whenever its conditions change. Each has `pool`, `epoch`,
+        `conditions` and `uncovered_kw`, as in the status.
+      responses:
+        "200":
+          description: Server-sent events, without end.
+          content: {text/event-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: nodeStatus
@@ -986,6 +1000,7 @@ components:
         firm_kw: {type: number, description: "What is left after losing the worst failure domain."}
         reserve_kw: {type: number}
         covered: {type: boolean, description: "firm_kw reaches the target, and lasting_kw and in_time_kw every award of the next 45 minutes."}
+        lacks: {enum: [power, speed, charge], description: "Why it is not covered: firm_kw, in_time_kw or lasting_kw is too low."}
         energy_kwh: {type: number}
         sellable_quarter_hour_kw: {type: number}
         sellable_four_hours_kw: {type: number}
@@ -1011,7 +1026,7 @@ components:
         conditions:
           type: array
           description: Each that holds, worst first.
-          items: {enum: [no_coordinator, short, unconfirmed, operator_silent, uncovered, idle, normal]}
+          items: {enum: [no_coordinator, short, unconfirmed, operator_silent, uncovered, spending_reserve, idle, normal]}
         phase: {enum: [starting, asking, catching_up, current]}
         waiting_for: {type: array, items: {type: integer}, description: "Those it must hear from after a restart."}
         voters: {type: array, items: {type: integer}, description: "A dead replica is none until it is back."}
@@ -1033,7 +1048,7 @@ components:
         held_kw: {type: number}
         uncovered_kw:
           type: number
-          description: The part of the worst failure domain's load that the other units could not take over in time. Above 0, the reserve is being spent.
+          description: The part of the worst failure domain's load that the other units could not take over in time. Above band_kw, the condition is spending_reserve.
         short_kw: {type: number, description: "What is missing while the pool is short."}
         rebalance_kw:
           type: number

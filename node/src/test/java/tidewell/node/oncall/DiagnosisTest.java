@@ -17,7 +17,7 @@ import tools.jackson.databind.DeserializationFeature;
 
 class DiagnosisTest {
     private static final List<Integer> NODES = List.of(0, 1, 2);
-    private static final Map<String, Object> AMPLE = way(900, 900, 900);
+    private static final Map<String, Object> AMPLE = Map.of("covered", true);
 
     private List<String> pools = List.of("p1", "p2");
     private final Map<String, Object> view = new HashMap<>(Map.of(
@@ -78,17 +78,20 @@ class DiagnosisTest {
     @Test
     void lostCoverWarnsAndAShortfallIsCritical() {
         view.put("conditions", List.of("uncovered"));
-        view.put("up", way(400, 400, 900));
+        view.put("up", lacking("power"));
         assertThat(screen(0, 1, 2))
                 .contains("WARNING   the reserve would not cover")
                 .doesNotContain("CRITICAL", "covers");
-        view.put("up", way(900, 100, 900));
-        assertThat(screen(0, 1, 2)).contains("the charge would not hold what is sold for 45 minutes");
-        view.put("target_kw", 901);
-        assertThat(screen(0, 1, 2)).contains("the reserve would not cover");
-        view.put("target_kw", 500);
-        view.put("up", way(900, 900, 100));
-        assertThat(screen(0, 1, 2)).contains("too slow");
+
+        view.put("up", lacking("charge"));
+        view.put("down", lacking("speed"));
+        assertThat(screen(0, 1, 2))
+                .contains("the charge would not hold what is sold for 45 minutes", "too slow")
+                .doesNotContain("would not cover");
+
+        view.put("conditions", List.of("spending_reserve"));
+        assertThat(screen(0, 1, 2)).contains("WARNING   the reserve is being spent");
+
         view.put("conditions", List.of("short"));
         assertThat(screen(0, 1, 2)).contains("CRITICAL  a target is not being met");
         view.put("conditions", List.of("operator_silent"));
@@ -104,10 +107,8 @@ class DiagnosisTest {
                 .satisfies(text -> assertThat(text.lines()).hasSizeLessThan(36));
     }
 
-    private static Map<String, Object> way(double firmKw, double lastingKw, double inTimeKw) {
-        boolean covered = Math.min(lastingKw, inTimeKw) >= 500;
-        return Map.of(
-                "sold_kw", 500, "firm_kw", firmKw, "lasting_kw", lastingKw, "in_time_kw", inTimeKw, "covered", covered);
+    private static Map<String, Object> lacking(String what) {
+        return Map.of("covered", false, "lacks", what);
     }
 
     private String screen(int... answering) {
