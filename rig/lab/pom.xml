@@ -33,6 +33,11 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
+      <artifactId>tidewell-catalog</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
       <artifactId>tidewell-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>

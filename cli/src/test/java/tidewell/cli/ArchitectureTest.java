@@ -50,7 +50,7 @@ class ArchitectureTest {
             entry("simulator", "protocol input web agent mqtt scenario"),
             entry("checker", "input scenario"),
             entry("drill", "input web scenario checker"),
-            entry("lab", "protocol testkit input agent planner dispatch scenario simulator checker"),
+            entry("lab", "protocol testkit input agent planner dispatch catalog scenario simulator checker"),
             entry("testkit", "protocol"),
             entry("cli", "input web node scenario drill"));
 

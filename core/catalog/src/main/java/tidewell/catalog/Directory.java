@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.Delta;
@@ -177,22 +176,13 @@ public final class Directory {
 
     private Layout layout(PoolRow group) {
         PoolRow pool = poolRow(Shards.poolOf(group.getSettings().getName())).orElse(group);
-        if (pool.getSettings().getShardsCount() == 0) {
-            return new Layout(pool.getLayoutVersion(), holders(pool));
-        }
-        var tree = new ShardTree(pool);
         List<PoolRow> shards = shardRows(pool).toList();
-        List<Layout.Holder> poolReplicas = holders(pool);
-        var buckets = IntStream.range(0, tree.buckets())
-                .mapToObj(bucket -> tree.ownerOf(bucket)
-                        .map(shard -> Layout.Bucket.heldBy(
-                                shard.getNumber(),
-                                holders(shards.get(shard.getNumber())),
-                                Shards.localSlot(shard, bucket)))
-                        .orElseGet(() -> Layout.Bucket.heldBy(Shards.NONE, poolReplicas, bucket)))
-                .toList();
         long version = shards.stream().mapToLong(PoolRow::getLayoutVersion).reduce(pool.getLayoutVersion(), Math::max);
-        return new Layout(version, holders(group), poolReplicas, buckets);
+        return new ShardTree(pool)
+                .layoutOf(
+                        Shards.numberOf(group.getSettings().getName()),
+                        version,
+                        number -> holders(number == Shards.NONE ? pool : shards.get(number)));
     }
 
     private List<Layout.Holder> holders(PoolRow group) {

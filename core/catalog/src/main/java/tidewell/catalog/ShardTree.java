@@ -3,7 +3,10 @@ package tidewell.catalog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
@@ -13,8 +16,8 @@ import tidewell.protocol.log.Unit;
  * A pool's shards, as its row lists them. The pool's own log is the root, and a log that is split hands all its slots
  * to its children. Everything else that is known of a shard follows from this list.
  */
-record ShardTree(PoolRow pool) {
-    List<Shard> shards() {
+public record ShardTree(PoolRow pool) {
+    public List<Shard> shards() {
         return pool.getSettings().getShardsList();
     }
 
@@ -34,18 +37,61 @@ record ShardTree(PoolRow pool) {
     }
 
     /** All leaves are split together and alike, so every modulus divides the newest. */
-    int buckets() {
+    public int buckets() {
         return shards().isEmpty() ? 1 : shards().getLast().getModulus();
     }
 
+    /** Gives each log that has no children this many. They own their units at once only if there are none yet. */
+    public ShardTree split(int children) {
+        List<Shard> parents = shards().isEmpty()
+                ? List.of(
+                        Shard.newBuilder().setNumber(Shards.NONE).setModulus(1).build())
+                : leaves();
+        var next = pool.toBuilder();
+        for (int child = 0; child < children; child++) {
+            for (Shard parent : parents) {
+                next.getSettingsBuilder()
+                        .addShards(Shard.newBuilder()
+                                .setNumber(next.getSettings().getShardsCount())
+                                .setModulus(parent.getModulus() * children)
+                                .setResidue(parent.getResidue() + child * parent.getModulus())
+                                .setParent(parent.getNumber())
+                                .setInheritedSlots(pool.getSlots())
+                                .setStage(pool.getSlots() == 0 ? Shard.Stage.OWNING : Shard.Stage.WAITING));
+            }
+        }
+        return new ShardTree(next.build());
+    }
+
+    public ShardTree with(Shard changed) {
+        var next = pool.toBuilder();
+        next.getSettingsBuilder().setShards(changed.getNumber(), changed);
+        return new ShardTree(next.build());
+    }
+
+    /** @param replicas those of the log with a number */
+    public Layout layoutOf(int number, long version, IntFunction<List<Layout.Holder>> replicas) {
+        List<Layout.Holder> poolReplicas = replicas.apply(Shards.NONE);
+        if (shards().isEmpty()) {
+            return new Layout(version, poolReplicas);
+        }
+        var buckets = IntStream.range(0, buckets())
+                .mapToObj(bucket -> ownerOf(bucket)
+                        .map(shard -> Layout.Bucket.heldBy(
+                                shard.getNumber(), replicas.apply(shard.getNumber()), Shards.localSlot(shard, bucket)))
+                        .orElseGet(() -> Layout.Bucket.heldBy(Shards.NONE, poolReplicas, bucket)))
+                .toList();
+        return new Layout(version, replicas.apply(number), poolReplicas, buckets);
+    }
+
     /** Empty while the pool's own log has the slot. */
-    Optional<Shard> ownerOf(int slot) {
+    public Optional<Shard> ownerOf(int slot) {
         return shards().stream()
                 .filter(shard -> shard.getStage() == Shard.Stage.OWNING && Shards.owns(shard, slot))
                 .max(Comparator.comparingInt(Shard::getModulus));
     }
 
-    PoolSettings settingsOf(Shard shard) {
+    public PoolSettings settingsOf(Shard shard) {
         return pool.getSettings().toBuilder()
                 .setName(group(shard))
                 .setSoldW(Math.max(1, pool.getSettings().getSoldW() / shard.getModulus()))
@@ -76,7 +122,7 @@ record ShardTree(PoolRow pool) {
     }
 
     /** A log's units as it should enrol them: those that are not its own to steer, yet or any more, are retired. */
-    List<Unit> asEnrolledBy(PoolSettings log, List<Unit> bySlot) {
+    public List<Unit> asEnrolledBy(PoolSettings log, List<Unit> bySlot) {
         Shard slots = Shards.slotsOf(log);
         int number = Shards.numberOf(log.getName());
         List<Shard> heirs = childrenOf(number).stream()

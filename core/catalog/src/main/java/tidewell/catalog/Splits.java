@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolRow;
@@ -12,10 +13,7 @@ import tidewell.catalog.wire.ReplicaReport;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Shard;
 
-/**
- * Splits a pool's logs as it grows. One new shard at a time takes its units over, while the rest of the pool covers for
- * them: its parent retires them, their last commands run out, and only then are they the new shard's to steer.
- */
+/** Splits a pool's logs as it grows, and takes the new shards through their {@link Handover}. */
 final class Splits {
     /** A pool that is split while it runs is without one new shard's units at a time, and must be able to spare them. */
     private static final int LEAST_WHILE_RUNNING = 11;
@@ -25,23 +23,19 @@ final class Splits {
 
     private static final int CHILDREN_OF_A_SHARD = 3;
 
-    /** Time for the parent to take the units to zero in step with their substitutes. Nothing but delivery rests on it. */
-    private static final long DRAINING_MILLIS = 2_000;
-
-    private record Step(String group, Shard.Stage stage) {}
-
-    /** When each step under way was first seen to be in its log. */
-    private final Map<Step, Long> committedAtMillis = new HashMap<>();
+    private final Map<String, Handover> handoverByPool = new HashMap<>();
 
     void step(Draft draft, Census census) {
         for (var pool : draft.base().directory().poolRows()) {
-            if (!pool.getSettings().hasShard()) {
-                var tree = new ShardTree(pool);
-                tree.shards().stream()
-                        .filter(shard -> shard.getStage() != Shard.Stage.OWNING)
-                        .findFirst()
-                        .ifPresentOrElse(
-                                shard -> handOver(draft, census, tree, shard), () -> splitIfDue(draft, census, tree));
+            if (pool.getSettings().hasShard()) {
+                continue;
+            }
+            var tree = new ShardTree(pool);
+            if (Handover.isUnderWay(tree)) {
+                handOver(draft, census, tree);
+            } else {
+                handoverByPool.remove(pool.getSettings().getName());
+                splitIfDue(draft, census, tree);
             }
         }
     }
@@ -81,24 +75,8 @@ final class Splits {
     /** Gives each of the pool's logs that has no children this many, and returns their rows, still to be placed. */
     static List<PoolRow.Builder> split(Draft draft, String name, int children) {
         var pool = redefine(draft, name);
-        var before = new ShardTree(pool.build());
-        List<Shard> parents = before.shards().isEmpty()
-                ? List.of(
-                        Shard.newBuilder().setNumber(Shards.NONE).setModulus(1).build())
-                : before.leaves();
-        for (int child = 0; child < children; child++) {
-            for (Shard parent : parents) {
-                pool.getSettingsBuilder()
-                        .addShards(Shard.newBuilder()
-                                .setNumber(pool.getSettings().getShardsCount())
-                                .setModulus(parent.getModulus() * children)
-                                .setResidue(parent.getResidue() + child * parent.getModulus())
-                                .setParent(parent.getNumber())
-                                .setInheritedSlots(pool.getSlots())
-                                .setStage(pool.getSlots() == 0 ? Shard.Stage.OWNING : Shard.Stage.WAITING));
-            }
-        }
-        var tree = new ShardTree(pool.build());
+        var tree = new ShardTree(pool.build()).split(children);
+        pool.setSettings(tree.pool().getSettings());
         var rows = new ArrayList<PoolRow.Builder>();
         for (Shard shard : tree.leaves()) {
             rows.add(tree.describe(shard, draft.pool(tree.group(shard))).setLayoutVersion(draft.version()));
@@ -106,51 +84,23 @@ final class Splits {
         return rows;
     }
 
-    /** Each step waits until the log that it concerns has committed the one before. */
-    private void handOver(Draft draft, Census census, ShardTree tree, Shard shard) {
-        var directory = draft.base().directory();
+    private void handOver(Draft draft, Census census, ShardTree tree) {
         String pool = tree.pool().getSettings().getName();
-        String group = tree.group(shard);
-        String awaited = shard.getStage() == Shard.Stage.WAITING ? group : Shards.group(pool, shard.getParent());
-        Optional<ReplicaReport> current = leaderOf(awaited, directory, census)
-                .filter(leader -> leader.getEnrolmentVersion() >= tree.pool().getSplitVersion());
-        if (current.isEmpty()) {
-            return;
-        }
-        var next = shard.toBuilder();
-        long waitedMillis = census.nowMillis()
-                - committedAtMillis.computeIfAbsent(new Step(group, shard.getStage()), _ -> census.nowMillis());
-        switch (shard.getStage()) {
-            case WAITING -> advance(draft, pool, next.setStage(Shard.Stage.DRAINING));
-            case DRAINING -> {
-                if (waitedMillis >= DRAINING_MILLIS) {
-                    advance(draft, pool, next.setStage(Shard.Stage.RELEASED));
-                }
-            }
-            case RELEASED -> {
-                // A parent that has had no target since its own split still has its parent's epochs behind it.
-                long afterEpoch = tree.shards().stream()
-                        .mapToLong(Shard::getAfterEpoch)
-                        .reduce(current.get().getEpoch(), Math::max);
-                if (waitedMillis >= Transfers.QUIET_AFTER_MILLIS) {
-                    advance(draft, pool, next.setStage(Shard.Stage.CLOSED).setAfterEpoch(afterEpoch));
-                }
-            }
-            case CLOSED -> {
-                advance(draft, pool, next.setStage(Shard.Stage.OWNING));
-                draft.pool(group).setLayoutVersion(draft.version());
-                committedAtMillis.keySet().removeIf(step -> step.group().equals(group));
-            }
-            case OWNING, UNRECOGNIZED -> {}
-        }
-    }
-
-    private static Optional<ReplicaReport> leaderOf(String group, Directory directory, Census census) {
-        return directory.poolRow(group).flatMap(census::coordinator);
-    }
-
-    private static void advance(Draft draft, String name, Shard.Builder shard) {
-        redefine(draft, name).getSettingsBuilder().setShards(shard.getNumber(), shard);
+        IntFunction<Optional<Long>> epochs = number -> draft.base()
+                .directory()
+                .poolRow(Shards.group(pool, number))
+                .flatMap(census::coordinator)
+                .filter(leader -> leader.getEnrolmentVersion() >= tree.pool().getSplitVersion())
+                .map(ReplicaReport::getEpoch);
+        handoverByPool
+                .computeIfAbsent(pool, _ -> new Handover())
+                .next(tree, epochs, census.nowMillis())
+                .ifPresent(shard -> {
+                    redefine(draft, pool).getSettingsBuilder().setShards(shard.getNumber(), shard);
+                    if (shard.getStage() == Shard.Stage.OWNING) {
+                        draft.pool(tree.group(shard)).setLayoutVersion(draft.version());
+                    }
+                });
     }
 
     private static PoolRow.Builder redefine(Draft draft, String name) {

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import tidewell.protocol.ReplicatedLog;
 
 /** Raft, reduced to its delays: an entry takes a sync and a round trip to commit, and a lost leader an election. */
@@ -35,15 +37,18 @@ final class IdealLog {
     private final SplittableRandom random;
     private final Consumer<ByteString> whenCommitted;
     private final List<Stored> entries = new ArrayList<>();
-    private final View[] views = new View[Cluster.NODES];
+    private final List<Integer> members;
+    private final Map<Integer, View> views = new TreeMap<>();
     private int committed;
     private int forgotten;
     private long term = 1;
     private int leader;
     private long electionMillis = NEVER;
 
-    IdealLog(Cluster cluster, SplittableRandom random, Consumer<ByteString> whenCommitted) {
+    IdealLog(Cluster cluster, List<Integer> members, SplittableRandom random, Consumer<ByteString> whenCommitted) {
         this.cluster = cluster;
+        this.members = members;
+        leader = members.getFirst();
         this.random = random;
         this.whenCommitted = whenCommitted;
     }
@@ -54,13 +59,13 @@ final class IdealLog {
 
     /** Starts a new process. Whatever became of its disk, it catches up from the leader's snapshot. */
     void start(Node node) {
-        View source = views[leader];
+        View source = views.get(leader);
         var view = new View(node);
         if (source != null && source.applied > 0) {
             node.replica.restore(source.node.replica.snapshot());
             view.appended = view.applied = source.applied;
         }
-        views[node.id] = view;
+        views.put(node.id, view);
         node.replica.start(view);
     }
 
@@ -71,10 +76,9 @@ final class IdealLog {
         } else if (electionMillis == NEVER) {
             electionMillis = nowMillis + random.nextInt(SHORTEST_ELECTION_MILLIS, LONGEST_ELECTION_MILLIS);
         } else if (nowMillis >= electionMillis) {
-            IntStream.range(0, views.length)
+            members.stream()
                     .filter(this::hasMajority)
-                    .boxed()
-                    .max(Comparator.comparingInt(id -> views[id].appended))
+                    .max(Comparator.comparingInt(id -> view(id).appended))
                     .ifPresent(this::elect);
         }
         while (committed < entries.size() && isOnAMajority(committed, nowMillis)) {
@@ -82,7 +86,7 @@ final class IdealLog {
             whenCommitted.accept(entries.get(committed++).bytes);
         }
         int appliedByAll = committed;
-        for (View view : views) {
+        for (View view : views.values()) {
             view.follow(nowMillis);
             appliedByAll = Math.min(appliedByAll, view.applied);
         }
@@ -91,15 +95,19 @@ final class IdealLog {
         }
     }
 
+    private View view(int id) {
+        return Objects.requireNonNull(views.get(id));
+    }
+
     private boolean hasMajority(int id) {
-        return IntStream.range(0, views.length).anyMatch(peer -> peer != id && cluster.connects(id, peer));
+        return members.stream().anyMatch(peer -> peer != id && cluster.connects(id, peer));
     }
 
     private boolean isOnAMajority(int index, long nowMillis) {
         Stored entry = entries.get(index);
-        for (int peer = 0; peer < views.length; peer++) {
+        for (int peer : members) {
             if (peer != leader
-                    && views[peer].appended > index
+                    && view(peer).appended > index
                     && cluster.connects(leader, peer)
                     && nowMillis >= entry.sentMillis + entry.syncMillis + 2 * cluster.delayMillis(leader, peer)) {
                 return true;
@@ -111,9 +119,9 @@ final class IdealLog {
     private void elect(int id) {
         leader = id;
         term++;
-        entries.subList(Math.max(committed, views[id].appended), entries.size()).clear();
+        entries.subList(Math.max(committed, view(id).appended), entries.size()).clear();
         entries.subList(committed, entries.size()).forEach(entry -> entry.sentMillis = cluster.time.nowMillis());
-        for (View view : views) {
+        for (View view : views.values()) {
             view.appended = Math.min(view.appended, entries.size());
         }
     }
@@ -174,7 +182,7 @@ final class IdealLog {
 
         @Override
         public List<Integer> members() {
-            return Cluster.MEMBERS;
+            return members;
         }
 
         @Override

@@ -20,6 +20,7 @@ import tidewell.checker.PoolScore;
 import tidewell.input.InputException;
 import tidewell.input.Subcommand;
 import tidewell.input.Words;
+import tidewell.protocol.Shards;
 
 @Command(name = "lab", description = "Try planners against simulated fleets in virtual time, and print their scores.")
 public final class LabCommand implements Subcommand, Runnable {
@@ -53,6 +54,19 @@ public final class LabCommand implements Subcommand, Runnable {
     @Option(names = "--pools", paramLabel = "N", description = "Pools in a family's fleet. Default: ${DEFAULT-VALUE}.")
     int pools = 6;
 
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "Shards of each pool, on as many nodes. Default: as the family says.")
+    @Nullable
+    Integer shards;
+
+    @Option(
+            names = "--split-at",
+            paramLabel = "SECONDS",
+            description = "Start with one log, and split it into --shards at this time.")
+    double splitAtSeconds = -1;
+
     @Option(names = "--signal", paramLabel = "FILE", description = "A t_s,signal table, in place of smooth targets.")
     @Nullable
     Path signal;
@@ -68,6 +82,11 @@ public final class LabCommand implements Subcommand, Runnable {
     public void run() {
         requireWithin("--seeds", seeds, MAX_SEEDS);
         requireWithin("--threads", threads, MAX_THREADS);
+        if (shards != null) {
+            requireWithin("--shards", shards, Shards.MAX_AT_ONCE);
+        } else if (splitAtSeconds >= 0) {
+            throw new InputException("--split-at needs --shards.");
+        }
         List<Contender> contenders =
                 plannerNames.stream().map(LabCommand::contender).toList();
         List<String> chosen = names.isEmpty()
@@ -102,22 +121,28 @@ public final class LabCommand implements Subcommand, Runnable {
         LongStream.range(0, seeds)
                 .map(run -> firstSeed + run)
                 .parallel()
-                .forEach(seed -> families.cases(name, seed).parallelStream().forEach(pool -> {
-                    Recording recording = Trial.run(pool, contender);
-                    PoolScore score = pool.judge(recording);
-                    tally.add(pool, recording, score);
-                    total.add(pool, recording, score);
-                    if (traceFolder != null) {
-                        String file = String.join(
-                                "-",
-                                Path.of(name).getFileName().toString(),
-                                Words.of(contender),
-                                "" + seed,
-                                pool.pool().name());
-                        Trace.write(traceFolder.resolve(file + ".csv"), pool, recording, score);
-                    }
-                }));
+                .forEach(seed -> families.cases(name, seed).parallelStream()
+                        .map(this::sharded)
+                        .forEach(pool -> {
+                            Recording recording = Trial.run(pool, contender);
+                            PoolScore score = pool.judge(recording);
+                            tally.add(pool, recording, score);
+                            total.add(pool, recording, score);
+                            if (traceFolder != null) {
+                                String file = String.join(
+                                        "-",
+                                        Path.of(name).getFileName().toString(),
+                                        Words.of(contender),
+                                        "" + seed,
+                                        pool.pool().name());
+                                Trace.write(traceFolder.resolve(file + ".csv"), pool, recording, score);
+                            }
+                        }));
         return tally;
+    }
+
+    private PoolCase sharded(PoolCase pool) {
+        return shards == null ? pool : pool.with(Sharding.of(shards, shards, splitAtSeconds));
     }
 
     private static String row(String family, Contender contender, Tally tally) {

@@ -9,7 +9,7 @@ import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 import tidewell.testkit.NoLedger;
 
-/** One process of the lab's cluster: the production replica of a pool, on a clock and a loop that faults can stop. */
+/** The production replica of one of a pool's logs, on a clock and a loop that faults can stop. */
 final class Node implements Clock, Loop {
     enum State {
         RUNNING,
@@ -28,14 +28,24 @@ final class Node implements Clock, Loop {
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private State state = State.RUNNING;
 
-    Node(int id, long processId, Planner planner, Cluster cluster) {
+    Node(int id, int shard, long processId, Planner planner, Cluster cluster) {
         this.id = id;
         this.planner = planner;
         this.cluster = cluster;
         originMillis = processId * CLOCK_ORIGINS_APART_MILLIS;
         var world = new Surroundings(
-                id, processId, this, this, (to, message) -> cluster.send(this, to, message), cluster::noticed);
-        replica = new PoolReplica(world, planner, new NoLedger());
+                id,
+                processId,
+                this,
+                this,
+                (to, message) -> cluster.send(id, to, shard, peer -> peer.receive(id, message)),
+                cluster::noticed);
+        replica = new PoolReplica(
+                world,
+                planner,
+                new NoLedger(),
+                shard,
+                (to, log, message) -> cluster.send(id, to, log, peer -> peer.receiveFromGroup(id, message)));
     }
 
     boolean isRunning() {

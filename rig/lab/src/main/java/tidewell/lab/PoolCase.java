@@ -22,7 +22,8 @@ record PoolCase(
         List<SimUnit> units,
         List<Target> targets,
         List<Event> events,
-        double shiftSeconds) {
+        double shiftSeconds,
+        Sharding sharding) {
 
     /**
      * The pools that have units and targets. Each one's events are moved by its own draw of up to
@@ -48,7 +49,12 @@ record PoolCase(
                         .filter(target -> target.pool().equals(pool.name()))
                         .toList(),
                 scenario.events(),
-                spreadSeconds * new SplittableRandom(seed).nextDouble());
+                spreadSeconds * new SplittableRandom(seed).nextDouble(),
+                Sharding.of(scenario.shards(), scenario.nodes(), -1));
+    }
+
+    PoolCase with(Sharding other) {
+        return new PoolCase(seed, pool, deadlineMillis, units, targets, events, shiftSeconds, other);
     }
 
     <E extends Event> List<E> events(Class<E> kind) {

@@ -47,6 +47,7 @@ final class Recording {
     private final PoolCase pool;
     private final PoolSettings settings;
     private final LongSupplier clock;
+    private final Map<Integer, Notices> noticesByTarget = new HashMap<>();
     private final Map<Long, Integer> targetsByEpoch = new HashMap<>();
 
     Recording(PoolCase pool, PoolSettings settings, LongSupplier clock) {
@@ -65,6 +66,9 @@ final class Recording {
         Allocation allocation = entry.getAllocation();
         int count = allocation.getSetpoints().getSlotsCount();
         commands += count;
+        if (allocation.getPoolToken() != 0) {
+            return;
+        }
         revisions.add(new Revision(
                 clock.getAsLong(),
                 commands < MOST_COMMANDS_KEPT
@@ -75,9 +79,16 @@ final class Recording {
             int target = (int) allocation.getSeq() - 1;
             long watts = allocation.getTargetW();
             targetsByEpoch.put(allocation.getEpoch(), target);
-            accepted.computeIfAbsent(target, _ -> new Notices()).owed =
-                    Math.abs(allocation.getAllocatedW() - watts) > Pools.bandWatts(settings, watts);
+            noticesOf(target).owed = Math.abs(allocation.getAllocatedW() - watts) > Pools.bandWatts(settings, watts);
         }
+    }
+
+    void answered(int target) {
+        accepted.put(target, noticesOf(target));
+    }
+
+    private Notices noticesOf(int target) {
+        return noticesByTarget.computeIfAbsent(target, _ -> new Notices());
     }
 
     private static Entry parse(ByteString bytes) {
@@ -91,7 +102,7 @@ final class Recording {
     void noticed(Notice notice) {
         Integer target = targetsByEpoch.get(notice.getEpoch());
         if (target != null && clock.getAsLong() <= pool.dueMillis(target) + settings.getDeadlineMs()) {
-            Notices notices = accepted.computeIfAbsent(target, _ -> new Notices());
+            Notices notices = noticesOf(target);
             notices.shortfall |= notice.getKind() == Notice.Kind.SHORT;
             notices.unconfirmed |= notice.getKind() == Notice.Kind.UNCONFIRMED;
         }

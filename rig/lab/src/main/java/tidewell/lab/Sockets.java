@@ -2,6 +2,8 @@ package tidewell.lab;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import tidewell.dispatch.UnitLink;
@@ -15,50 +17,69 @@ import tidewell.simulator.Network;
 
 /** The connections between a fleet's clients and the lab's nodes. The fleet adds its own delays and losses. */
 final class Sockets implements Network {
+    private record End(int shard, int machine) {}
+
     private final String pool;
+    private final Map<String, Integer> slotByName = new HashMap<>();
     private final Cluster cluster;
     private final Consumer<Downlink> toFleet;
-    private final Map<Client, Socket[]> open = new HashMap<>();
+    private final Map<Client, Map<End, Socket>> open = new HashMap<>();
 
-    Sockets(String pool, Cluster cluster, Consumer<Downlink> toFleet) {
+    Sockets(String pool, List<Unit> roster, Cluster cluster, Consumer<Downlink> toFleet) {
         this.pool = pool;
+        roster.forEach(unit -> slotByName.put(unit.getName(), unit.getSlot()));
         this.cluster = cluster;
         this.toFleet = toFleet;
     }
 
     @Override
     public void connect(Client client) {
-        Cluster.MEMBERS.forEach(node -> socket(client, node));
+        cluster.layout()
+                .buckets()
+                .forEach(bucket ->
+                        bucket.holders().forEach(holder -> socket(client, new End(bucket.shard(), holder.node()))));
     }
 
     @Override
     public void send(Client from, String pool, Reports reports) {
         ByteString payload = reports.toByteString();
-        for (Layout.Holder holder : Cluster.LAYOUT.holdersOf(reports.getShard())) {
-            Socket socket = socket(from, holder.node());
+        Layout.Bucket bucket = cluster.layout()
+                .buckets()
+                .get(reports.getShard() % cluster.layout().buckets().size());
+        for (Layout.Holder holder : bucket.holders()) {
+            Socket socket = socket(from, new End(bucket.shard(), holder.node()));
             socket.node.run(() -> socket.node.replica.reports(socket, payload, socket.node.nowMillis()));
         }
     }
 
     @Override
     public void disconnect(Client client) {
-        for (Socket socket : open.getOrDefault(client, new Socket[0])) {
+        for (Socket socket : open.getOrDefault(client, Map.of()).values()) {
             socket.node.run(() -> socket.node.replica.closed(socket));
         }
         open.remove(client);
     }
 
     /** Dials the node first if it has not been dialled since it started. */
-    private Socket socket(Client client, int id) {
-        Socket[] sockets = open.computeIfAbsent(client, _ -> new Socket[Cluster.NODES]);
-        Node node = cluster.node(id);
-        if (sockets[id] == null || !sockets[id].node.equals(node)) {
-            var socket = new Socket(node);
-            sockets[id] = socket;
-            Hello hello = Hello.newBuilder().addAllUnits(client.units(pool)).build();
-            node.run(() -> node.replica.hello(socket, hello));
+    private Socket socket(Client client, End end) {
+        Map<End, Socket> sockets = open.computeIfAbsent(client, _ -> new LinkedHashMap<>());
+        Node node = cluster.group(end.shard()).node(end.machine());
+        Socket socket = sockets.get(end);
+        if (socket == null || !socket.node.equals(node)) {
+            var dialled = new Socket(node);
+            sockets.put(end, dialled);
+            List<Layout.Bucket> buckets = cluster.layout().buckets();
+            Hello hello = Hello.newBuilder()
+                    .addAllUnits(client.units(pool).stream()
+                            .filter(name -> buckets.get(slotByName.getOrDefault(name, 0) % buckets.size())
+                                            .shard()
+                                    == end.shard())
+                            .toList())
+                    .build();
+            node.run(() -> node.replica.hello(dialled, hello));
+            return dialled;
         }
-        return sockets[id];
+        return socket;
     }
 
     private final class Socket implements UnitLink {

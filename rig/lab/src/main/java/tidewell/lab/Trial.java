@@ -41,11 +41,14 @@ final class Trial implements History {
         startMillis = Math.min(0, pool.dueMillis(0)) - LEAD_IN_MILLIS - pool.longestReportMillis();
         recording = new Recording(pool, settings, this::nowMillis);
         cluster = new Cluster(pool, settings, newPlanner, time, recording);
-        sockets = new Sockets(settings.getName(), cluster, this::toFleet);
+        sockets = new Sockets(settings.getName(), pool.roster(), cluster, this::toFleet);
         fleet = new Fleet(pool.seed(), pool.units(), startMillis * 1000, sockets, this);
         fleet.schedule(pool.events(Event.OnUnits.class), Math.round(pool.shiftSeconds() * 1e6));
         time.schedule(() -> fleet.clients().forEach(sockets::connect), CONNECT_MILLIS);
         pool.events(Event.OnNodes.class).forEach(event -> at(pool.startMillis(event), () -> cluster.suffer(event)));
+        if (pool.sharding().splitAtSeconds() >= 0) {
+            at(Math.round((pool.sharding().splitAtSeconds() + pool.shiftSeconds()) * 1000), cluster::split);
+        }
         for (int i = 0; i < pool.targets().size(); i++) {
             int target = i;
             at(pool.dueMillis(target), () -> offer(target));
@@ -70,6 +73,7 @@ final class Trial implements History {
             }
             if (time.nowMillis() % Claims.EVERY_MILLIS == 0
                     && nowMillis() > pool.dueMillis(0) + settings.getDeadlineMs()
+                    && pool.sharding().shards() == 0
                     && coordinator().isRunning()) {
                 recording.claims.ask(coordinator(), nowMillis());
             }
@@ -106,6 +110,7 @@ final class Trial implements History {
             coordinator().replica.offer(new Offer(target + 1, watts, ageMillis), answer -> {
                 if (answer instanceof Answer.Accepted) {
                     answered.set(target);
+                    recording.answered(target);
                 }
             });
         }

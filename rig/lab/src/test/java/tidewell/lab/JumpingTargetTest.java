@@ -22,7 +22,8 @@ class JumpingTargetTest {
         List<Target> jumps = IntStream.range(0, 35)
                 .mapToObj(i -> new Target(2.0 * i, calm.pool().name(), random.nextDouble(-soldKw, soldKw)))
                 .toList();
-        var pool = new PoolCase(calm.seed(), calm.pool(), calm.deadlineMillis(), calm.units(), jumps, List.of(), 0);
+        var pool = new PoolCase(
+                calm.seed(), calm.pool(), calm.deadlineMillis(), calm.units(), jumps, List.of(), 0, calm.sharding());
 
         assertThat(Run.of(pool, pool.settings(), Contender.TIDEWELL).score().verdicts())
                 .filteredOn(PoolScore.Verdict::scored)

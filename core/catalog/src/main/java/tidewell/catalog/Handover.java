@@ -1,0 +1,70 @@
+package tidewell.catalog;
+
+import java.util.Optional;
+import java.util.function.IntFunction;
+import tidewell.protocol.log.Shard;
+
+/**
+ * The steps by which a pool's new shards take their units over, one shard at a time, while the rest of the pool covers for
+ * them: the parent retires them, their last commands run out, and only then are they the new shard's to steer.
+ */
+public final class Handover {
+    /** Time for the parent to take the units to zero in step with their substitutes. Nothing but delivery rests on it. */
+    private static final long DRAINING_MILLIS = 2_000;
+
+    /** The step under way, and when it was first seen to be in its log. */
+    private Shard step = Shard.getDefaultInstance();
+
+    private long committedMillis;
+
+    public static boolean isUnderWay(ShardTree tree) {
+        return takingOver(tree).isPresent();
+    }
+
+    private static Optional<Shard> takingOver(ShardTree tree) {
+        return tree.shards().stream()
+                .filter(shard -> shard.getStage() != Shard.Stage.OWNING)
+                .findFirst();
+    }
+
+    /**
+     * A shard at its next stage, once the log that it concerns has committed the one before.
+     *
+     * @param epochs the newest epoch of the log with a number, if its leader has committed this tree
+     */
+    public Optional<Shard> next(ShardTree tree, IntFunction<Optional<Long>> epochs, long nowMillis) {
+        return takingOver(tree)
+                .flatMap(shard -> epochs.apply(
+                                shard.getStage() == Shard.Stage.WAITING ? shard.getNumber() : shard.getParent())
+                        .flatMap(epoch -> after(shard, tree, epoch, nowMillis)));
+    }
+
+    private Optional<Shard> after(Shard shard, ShardTree tree, long epoch, long nowMillis) {
+        if (!shard.equals(step)) {
+            step = shard;
+            committedMillis = nowMillis;
+        }
+        long waitedMillis = nowMillis - committedMillis;
+        Shard.Builder next = shard.toBuilder();
+        switch (shard.getStage()) {
+            case WAITING -> next.setStage(Shard.Stage.DRAINING);
+            case DRAINING -> {
+                if (waitedMillis >= DRAINING_MILLIS) {
+                    next.setStage(Shard.Stage.RELEASED);
+                }
+            }
+            case RELEASED -> {
+                if (waitedMillis >= Transfers.QUIET_AFTER_MILLIS) {
+                    // A parent that has had no target since its own split still has its parent's epochs behind it.
+                    next.setStage(Shard.Stage.CLOSED)
+                            .setAfterEpoch(tree.shards().stream()
+                                    .mapToLong(Shard::getAfterEpoch)
+                                    .reduce(epoch, Math::max));
+                }
+            }
+            case CLOSED -> next.setStage(Shard.Stage.OWNING);
+            case OWNING, UNRECOGNIZED -> {}
+        }
+        return next.getStage() == shard.getStage() ? Optional.empty() : Optional.of(next.build());
+    }
+}

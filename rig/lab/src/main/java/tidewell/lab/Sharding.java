@@ -1,0 +1,15 @@
+package tidewell.lab;
+
+/**
+ * How a pool of the lab is laid out.
+ *
+ * @param shards 0 for one log
+ * @param splitAtSeconds when one log is split into them, or negative if it has them from the start
+ */
+record Sharding(int shards, int machines, double splitAtSeconds) {
+    static final Sharding ONE_LOG = new Sharding(0, Group.REPLICAS, -1);
+
+    static Sharding of(int shards, int machines, double splitAtSeconds) {
+        return shards <= 1 ? ONE_LOG : new Sharding(shards, Math.max(Group.REPLICAS, machines), splitAtSeconds);
+    }
+}
