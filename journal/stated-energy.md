@@ -107,6 +107,28 @@ A record now follows its predecessor for as long as the widest fence. The runs a
 The last row is still a miss. Late commands are refused there until the fence widens, so holds run out, and the first record after a gap has nothing to date it by.
 That is the likely cause, and was not isolated. The audit's own run kept no archive, and was not stated again.
 
+### Paid too much
+
+The audit's pools were still paid up to 2.7% too much, in both directions at once. We had blamed late commands. Plotting the running error against true power showed
+otherwise: it grew at each large reversal, by the same amount both ways. The model had one shape, with a dead time of 56% of the lag, and the audit's units have none. A sharper
+edge than the true one cancels less energy around zero. Our own simulator had hidden this, since all its fleets have about that shape. Reading the code for the same kind gave two more causes.
+
+| cause | remedy | virtual run, sharp, a fresh seed | before | after |
+| --- | --- | --- | --- | --- |
+| One shape of response | Two more in the fit, which costs 40% more | no dead time | +0.74% | +0.06% |
+| | | nearly all dead time | -1.46% | -0.19% |
+| A fast clock pushed a unit's records ever later, by up to 3.5 s | Each record may be 0.1% shorter than it says | 90 minutes | -0.29% | -0.03% |
+| The first record after a gap was dated to its proposal | A backward pass dates it by its successors | all commands 1.8 s late, two seeds | -0.48, -1.30% | -0.10, -1.58% |
+
+The last remedy is right, but did not mend its case. With all commands late, no record is prompt, so nothing dates any of them.
+
+A last 0.5% in the audit's worst pool came from a trip. The units that lost their records had pulled up while the rest pulled down, so the record showed a downward
+delivery that never was. Such power is now taken off where it opposes the rest, and never added. That errs low by design. On two recorded audits, the eight pool directions went from
+between -1.9 and +2.7% to between -3.2 and +0.1%, with many trips in three minutes.
+
+Tried and dropped: a prior that a unit's gain is near 1, to tell a slow unit from a weak one with few records. It gained 0.2 points on the audit's slow units, and overpaid a flapping real fleet by 1.6%.
+With every link down half of the time, errors stay between -1.2 and +1.0%. Only an energy counter in the record that also covers the gaps would end the estimating.
+
 ### Cost, and what is left
 
 A fit costs about a millisecond of CPU for each unit, so it is made once for a statement, on the decoders' threads, and from fewer changes in a large log.

@@ -25,6 +25,8 @@ class StatedEnergyTest {
             strings = {
                 "duration_s: 900",
                 "duration_s: 300, shape: sharp",
+                "duration_s: 200, shape: sharp, columns: {sim_dead_ms: 0, sim_tau_ms: 400, sim_ramp_pct_s: 1000}",
+                "duration_s: 200, shape: sharp, columns: {sim_dead_ms: 900, sim_tau_ms: 50, sim_ramp_pct_s: 1000}",
                 "duration_s: 300, hardware: real, shape: sharp",
                 "duration_s: 300, columns: {sim_report_ms: 5000}, period_s: 4, deadline_s: 30, shape: sharp"
             })

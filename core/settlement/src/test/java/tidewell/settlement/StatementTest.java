@@ -211,6 +211,38 @@ class StatementTest {
         }
     }
 
+    /** Two units cancel for 4 s. One then trips, and loses its record of the last 2. */
+    @Test
+    void aLostRecordDoesNotMakeThePoolSeemToHavePulledTheOtherWay() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        enrol(replicas, "Ash");
+        var other = Enrolment.newBuilder()
+                .setSettings(Pools.defaults(Replicas.POOL, 100_000))
+                .addUnits(Unit.newBuilder().setSlot(1).setName("u1"));
+        replicas.commit(Entry.newBuilder().setEnrolment(other).build());
+        for (int epoch = 1; epoch <= 2; epoch++) {
+            var setpoints = Setpoints.newBuilder()
+                    .addAllSlots(List.of(0, 1))
+                    .addAllWatts(List.of(100_000, -100_000))
+                    .addAllHoldMs(List.of(4_000, 4_000));
+            var allocation = Allocation.newBuilder()
+                    .setEpoch(epoch)
+                    .setDueUs(replicas.time.wallMicros())
+                    .setProposedUs(replicas.time.wallMicros())
+                    .setSetpoints(setpoints);
+            replicas.commit(Entry.newBuilder().setAllocation(allocation).build());
+            replicas.pass(2_000);
+            report(replicas, epoch, 100_000);
+        }
+        report(replicas, 1, 1, -100_000, 2_000);
+        try (var desk = new Desk(replicas)) {
+            desk.run("query", "statement", "--pool=p01", "--day=2027-01-15", "--out", root.resolve("pool.csv"));
+        }
+        assertThat(sql("select round(sum(metered_up_kwh), 3), round(sum(delivered_up_kwh), 3) from '%s'"
+                        .formatted(root.resolve("pool.csv"))))
+                .containsExactly("0.056 0 ");
+    }
+
     @Test
     void aUnitThatDeliversNothingIsPaidForNoFall() throws IOException, SQLException {
         var replicas = new Replicas(root, CutRule.DEFAULT);
@@ -417,8 +449,12 @@ class StatementTest {
     }
 
     private static void report(Replicas replicas, long epoch, int watts, int millis) {
+        report(replicas, 0, epoch, watts, millis);
+    }
+
+    private static void report(Replicas replicas, int slot, long epoch, int watts, int millis) {
         var record = Deliveries.newBuilder()
-                .addSlots(0)
+                .addSlots(slot)
                 .addStamps(Stamp.of(epoch, 0))
                 .addDeliveredW(watts)
                 .addInForceMs(millis)

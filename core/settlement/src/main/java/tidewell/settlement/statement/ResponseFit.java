@@ -1,17 +1,28 @@
 package tidewell.settlement.statement;
 
+import java.util.List;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
 
-/** Finds the {@link StepResponse} that best explains one unit's records, by least squares over a grid of lags and ramps. */
+/** Finds the {@link StepResponse} that best explains one unit's records, by least squares over a grid of lags and shapes. */
 final class ResponseFit {
     private static final double SHORTEST_LAG_MILLIS = 90;
     private static final double LAG_RATIO = 1.4;
     private static final int LAGS = 14;
-    /** What a ramp limit may add to the lag of a change as large as the unit's first setpoints. */
-    private static final double[] RAMP_MILLIS = {0, 200, 500, 1_200, 2_500};
 
-    private static final int MODELS = LAGS * RAMP_MILLIS.length;
+    /** @param rampMillis what a ramp limit adds to the lag of a change as large as the unit's first setpoints */
+    private record Shape(double deadShare, double rampMillis) {}
+
+    private static final List<Shape> SHAPES = List.of(
+            new Shape(StepResponse.USUAL_DEAD_SHARE, 0),
+            new Shape(0, 0),
+            new Shape(0.9, 0),
+            new Shape(StepResponse.USUAL_DEAD_SHARE, 200),
+            new Shape(StepResponse.USUAL_DEAD_SHARE, 500),
+            new Shape(StepResponse.USUAL_DEAD_SHARE, 1_200),
+            new Shape(StepResponse.USUAL_DEAD_SHARE, 2_500));
+
+    private static final int MODELS = LAGS * SHAPES.size();
     private static final double MAX_GAIN = 1.5;
     private static final double SMALLEST_SIZE_WATTS = 1_000;
 
@@ -103,10 +114,12 @@ final class ResponseFit {
     }
 
     private StepResponse model(double gain, int rung, double shift) {
+        Shape shape = SHAPES.get(rung / LAGS);
         return new StepResponse(
                 gain,
                 SHORTEST_LAG_MILLIS * Math.pow(LAG_RATIO, rung % LAGS + shift),
-                RAMP_MILLIS[rung / LAGS] / sizeWatts);
+                shape.deadShare(),
+                shape.rampMillis() / sizeWatts);
     }
 
     private double gain(int rung) {
@@ -138,13 +151,13 @@ final class ResponseFit {
             meanWatts = new double[rows];
             changeAt = new double[2 * rows];
             changeWatts = new double[2 * rows];
-            long[] proposedMicros = slice.revisions().proposedMicros();
+            double[] arrivals = Arrivals.of(slice, unit, 0);
             int setpoint = 0;
             for (int row = block.starts()[unit]; row < block.starts()[unit + 1] && changes < changesWanted; row++) {
                 if (block.report()[row] == Block.NO_RECORD || block.inForceMillis()[row] == 0) {
                     continue;
                 }
-                start[records] = (double) (proposedMicros[block.revision()[row]] - proposedMicros[0]) / 1_000;
+                start[records] = arrivals[row - block.starts()[unit]];
                 span[records] = block.inForceMillis()[row];
                 meanWatts[records] = block.deliveredWatts()[row];
                 if (records == 0) {

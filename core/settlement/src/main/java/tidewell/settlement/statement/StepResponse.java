@@ -4,16 +4,19 @@ package tidewell.settlement.statement;
  * How a battery follows a change of setpoint: by its gain, in equal parts that come around its lag.
  *
  * @param lagMillis the mean delay, which is the dead time and the time constant together
- * @param rampMillisPerWatt what its ramp limit adds to that, for each watt of the change
+ * @param deadShare the dead time's share of the lag
+ * @param rampMillisPerWatt what its ramp limit adds to the lag, for each watt of the change
  */
-record StepResponse(double gain, double lagMillis, double rampMillisPerWatt) {
-    static final StepResponse USUAL = new StepResponse(1, 700, 0);
+record StepResponse(double gain, double lagMillis, double deadShare, double rampMillisPerWatt) {
+    static final double USUAL_DEAD_SHARE = 0.56;
+    static final StepResponse USUAL = new StepResponse(1, 700, USUAL_DEAD_SHARE, 0);
     static final int PARTS = 6;
 
-    /** When each part comes, in lags: a dead time of a little over half, and then a first-order settling. */
-    private static final double[] DELAYS = {0.6, 0.68, 0.79, 0.95, 1.18, 1.8};
+    /** When each sixth of a first-order settling comes on average, in time constants. */
+    private static final double[] SETTLING = {0.088, 0.29, 0.543, 0.882, 1.405, 2.792};
 
     double delayMillis(int part, double changeWatts) {
-        return DELAYS[part] * lagMillis + (2 * part + 1.0) / PARTS * rampMillisPerWatt * Math.abs(changeWatts);
+        return (deadShare + (1 - deadShare) * SETTLING[part]) * lagMillis
+                + (2 * part + 1.0) / PARTS * rampMillisPerWatt * Math.abs(changeWatts);
     }
 }

@@ -16,13 +16,10 @@ final class UnitPower {
     interface Sink {
         /** The changes come in no order, and sum to zero. */
         void change(long atMillis, long milliwatts);
+
+        /** What the unit may have delivered under a command whose record is lost. */
+        default void unmetered(long fromMillis, long toMillis, long milliwatts) {}
     }
-
-    /** A record that seems to end this long before the next one's proposal was still ended by it, and began late. */
-    private static final long HANDOVER_MILLIS = 1_500;
-
-    /** A command may reach its unit as late as the widest fence allows, and half a second is added for clock drift. */
-    private static final long LATEST_ARRIVAL_MILLIS = 3_500;
 
     private enum State {
         /** Before its first record, and after one is lost: its power is not known, and counts as nothing. */
@@ -37,6 +34,9 @@ final class UnitPower {
     private StepResponse response = StepResponse.USUAL;
     private State state = State.UNKNOWN;
     private long untilMillis;
+    /** The earliest that the last record can have ended. */
+    private double lastEndMillis;
+
     private int setpointWatts;
     /** Where the model is at {@code untilMillis}, and where it will be after the changes that are still to come. */
     private long milliwatts;
@@ -45,6 +45,12 @@ final class UnitPower {
     private long[] comingAt = new long[2 * StepResponse.PARTS];
     private long[] comingMilliwatts = new long[2 * StepResponse.PARTS];
     private int coming;
+    /** The first command since the last record. If no record follows, this is what the unit was most likely doing. */
+    private int nextSetpointWatts;
+
+    /** A later command would have closed its record. Zero while there is no such first command. */
+    private long nextUntilMillis;
+
     private LongConsumer fallPaidTo = _ -> {};
 
     UnitPower(Sink sink) {
@@ -55,23 +61,31 @@ final class UnitPower {
     void add(Slice slice, int unit, StepResponse known, IntFunction<LongConsumer> falls) {
         Block block = slice.block();
         response = known;
+        double[] starts = Arrivals.of(slice, unit, lastEndMillis);
         for (int row = block.starts()[unit]; row < block.starts()[unit + 1]; row++) {
             if (block.report()[row] != Block.NO_RECORD) {
-                add(block, row, slice.revisions().proposedMicros()[block.revision()[row]] / 1_000);
+                add(block, row, starts[row - block.starts()[unit]]);
                 if (block.ranOut(row)) {
                     aim(untilMillis, 0);
                     state = State.FALLING;
                     fallPaidTo = falls.apply(row);
                 }
+                nextUntilMillis = 0;
+            } else if (nextUntilMillis == 0) {
+                nextSetpointWatts = block.setpointWatts()[row];
+                nextUntilMillis = untilMillis + block.holdMillis()[row];
+            } else if (Arrivals.proposedMillis(slice, row) > untilMillis) {
+                nextUntilMillis = Math.min(nextUntilMillis, Arrivals.proposedMillis(slice, row));
             }
         }
     }
 
-    private void add(Block block, int row, long proposedMillis) {
+    private void add(Block block, int row, double arrivalMillis) {
         boolean follows = block.report()[row] == Block.RECORD
-                && untilMillis >= proposedMillis - HANDOVER_MILLIS
-                && untilMillis <= proposedMillis + LATEST_ARRIVAL_MILLIS;
-        long startMillis = follows ? Math.max(proposedMillis, untilMillis) : proposedMillis;
+                && arrivalMillis >= lastEndMillis
+                && arrivalMillis <= lastEndMillis + Arrivals.HANDOVER_MILLIS;
+        long startMillis = follows ? Math.max(untilMillis, (long) arrivalMillis) : (long) arrivalMillis;
+        lastEndMillis = Arrivals.endMillis(block, row, arrivalMillis);
         if (state == State.FALLING && startMillis >= untilMillis) {
             fall(startMillis);
         } else if (state == State.UNKNOWN || !follows) {
@@ -85,7 +99,7 @@ final class UnitPower {
         state = State.STEERED;
         aim(startMillis, block.setpointWatts()[row]);
         long fromMillis = untilMillis;
-        long endMillis = Math.max(fromMillis + 1, startMillis + block.inForceMillis()[row]);
+        long endMillis = Math.max(fromMillis + 1, (long) arrivalMillis + block.inForceMillis()[row]);
         long metered = block.deliveredWatts()[row] * 1_000L * block.inForceMillis()[row];
         long missMilliwatts = (metered - advance(endMillis)) / (endMillis - fromMillis);
         sink.change(fromMillis, missMilliwatts);
@@ -100,6 +114,8 @@ final class UnitPower {
     void finish() {
         if (state == State.FALLING) {
             fall(Arrays.stream(comingAt, 0, coming).max().orElse(untilMillis));
+        } else if (state == State.STEERED && nextUntilMillis > untilMillis) {
+            sink.unmetered(untilMillis, nextUntilMillis, nextSetpointWatts * 1_000L);
         }
         sink.change(untilMillis, -milliwatts);
         milliwatts = 0;
