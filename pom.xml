@@ -128,6 +128,8 @@
           <version>3.5.6</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow "-Dtidewell.home=${maven.multiModuleProjectDirectory}"</argLine>
+            <!-- One JVM for each ten cores: most tests wait on real timers, and a module waits for those that it uses. -->
+            <forkCount>0.1C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
