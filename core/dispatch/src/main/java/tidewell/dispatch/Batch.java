@@ -2,7 +2,6 @@ package tidewell.dispatch;
 
 import com.google.protobuf.ByteString;
 import tidewell.dispatch.wire.Relayed;
-import tidewell.protocol.unit.Reports;
 import tidewell.protocol.unit.Spread;
 
 /**
@@ -12,13 +11,13 @@ import tidewell.protocol.unit.Spread;
  * @param sole the client sent it to no other holder
  */
 record Batch(int bucket, ByteString bytes, long fingerprint, boolean empty, boolean sole, long readMillis) {
-    static Batch of(Reports reports, ByteString bytes, long readMillis) {
+    static Batch of(ScannedReports reports, ByteString bytes, long readMillis) {
         return new Batch(
-                reports.getShard(),
+                reports.bucket(),
                 bytes,
                 RecentBatches.fingerprint(bytes),
-                reports.getReportsCount() == 0,
-                reports.getSpread() == Spread.SPREAD_ONE_HOLDER,
+                reports.count() == 0,
+                reports.spread() == Spread.SPREAD_ONE_HOLDER_VALUE,
                 readMillis);
     }
 

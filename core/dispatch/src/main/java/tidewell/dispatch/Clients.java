@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -19,13 +20,10 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Commands;
-import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Receipt;
 import tidewell.protocol.unit.Receipts;
-import tidewell.protocol.unit.Report;
-import tidewell.protocol.unit.Reports;
 
 /** The clients that are linked to this replica, and the commands and receipts that go down their links. */
 final class Clients {
@@ -55,7 +53,9 @@ final class Clients {
     /** For each unit, the lowest stamp that is still worth sending: none that it has, or that a later one replaces. */
     private long[] wantedFrom = {};
 
-    private final ReadAhead readAhead = new ReadAhead(slot -> clocks.touch(slot) + wantedFrom[slot]);
+    /** Means nothing. It keeps the compiler from leaving out the reads that fetch rows ahead. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     private Layout layout = new Layout(0, List.of());
     private long announcedBase;
@@ -113,28 +113,35 @@ final class Clients {
         link.send(Downlink.newBuilder().setWelcome(welcome).build());
     }
 
-    /** Takes a link's reports, and gives those that are fit to be believed and relayed. */
-    Optional<Reports> take(UnitLink link, Reports claimed, boolean rosterComplete, long readMillis) {
+    /** See {@link Seating#withSureSlots}. */
+    Optional<ByteString> withSureSlots(UnitLink link, ScannedReports batch, boolean rosterComplete) {
+        return clients.computeIfAbsent(link, Client::new)
+                .seating
+                .withSureSlots(batch, state.roster(), rosterComplete, ledger);
+    }
+
+    /** Takes a link's reports of sure slots, and says whether they are fit to be believed and relayed. */
+    boolean take(UnitLink link, ScannedReports batch, long readMillis) {
         Client client = clients.computeIfAbsent(link, Client::new);
-        Reports batch = client.seating.withSureSlots(claimed, state.roster(), rosterComplete, ledger);
         if (!vouchesFor(client, batch)) {
-            return Optional.empty();
+            return false;
+        }
+        // Reports come in no order of slots. Touching their rows first lets the processor fetch them side by side.
+        for (int report = 0; report < batch.count(); report++) {
+            touched += clocks.touch(batch.slot(report)) + wantedFrom[batch.slot(report)];
         }
         var receipts = Receipts.newBuilder();
-        for (int i = 0; i < batch.getReportsCount(); i++) {
-            readAhead.before(batch, i);
-            Report report = batch.getReports(i);
-            int slot = report.getSlot();
+        for (int report = 0; report < batch.count(); report++) {
+            int slot = batch.slot(report);
             if (!client.equals(clientBySlot[slot])) {
                 clientBySlot[slot] = client;
                 client.slots.add(slot);
             }
-            clocks.add(slot, report.getBootId(), report.getClockMs(), readMillis);
-            long appliedStamp = Stamp.of(report.getEpoch(), report.getRevision());
-            if (appliedStamp == wantedFrom[slot]) {
+            clocks.add(slot, batch.bootId(report), batch.clockMillis(report), readMillis);
+            if (batch.stamp(report) == wantedFrom[slot]) {
                 wantedFrom[slot]++;
             }
-            if (needsReceipt(report)) {
+            if (needsReceipt(batch, report)) {
                 long stored = state.storedThrough(slot);
                 receipts.addReceipts(Receipt.newBuilder()
                         .setSlot(poolSlot(slot))
@@ -145,18 +152,18 @@ final class Clients {
         if (receipts.getReceiptsCount() > 0 && !link.congested()) {
             link.sendSoon(Downlink.newBuilder().setReceipts(receipts).build());
         }
-        return Optional.of(batch);
+        return true;
     }
 
-    private boolean vouchesFor(Client client, Reports batch) {
-        String cloud = batch.getCloud();
+    private boolean vouchesFor(Client client, ScannedReports batch) {
+        String cloud = batch.cloud();
         if (!cloud.isEmpty()
                 && !client.link.speaksFor(Unit.newBuilder().setMaker(cloud).build())) {
             client.link.reject("this client is not the cloud that it names");
             return false;
         }
-        for (Report report : batch.getReportsList()) {
-            int slot = report.getSlot();
+        for (int report = 0; report < batch.count(); report++) {
+            int slot = batch.slot(report);
             if (!client.equals(clientBySlot[slot])
                     && !client.link.speaksFor(state.roster().unit(slot))) {
                 client.link.reject("slot " + poolSlot(slot) + " is not this client's unit");
@@ -167,13 +174,11 @@ final class Clients {
     }
 
     /** A unit with a setpoint in force will either get another command, with a receipt on it, or fall idle. */
-    private boolean needsReceipt(Report report) {
-        if (report.getRecordsCount() == 0
-                || (report.getHoldLeftMs() > 0 && report.getRecordsCount() < BACKLOG_RECORDS)) {
-            return false;
-        }
-        DeliveryRecord oldest = report.getRecords(0);
-        return Stamp.of(oldest.getEpoch(), oldest.getRevision()) <= state.storedThrough(report.getSlot());
+    private boolean needsReceipt(ScannedReports batch, int report) {
+        int records = batch.records(report);
+        return records > 0
+                && (batch.holdLeftMillis(report) <= 0 || records >= BACKLOG_RECORDS)
+                && batch.oldestRecordStamp(report) <= state.storedThrough(batch.slot(report));
     }
 
     /** Forgets a link, and gives the units that it leaves without one. */

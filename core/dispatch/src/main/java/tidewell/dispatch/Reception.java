@@ -9,7 +9,6 @@ import tidewell.dispatch.wire.Relayed;
 import tidewell.dispatch.wire.Summary;
 import tidewell.dispatch.wire.Verdicts;
 import tidewell.protocol.Shards;
-import tidewell.protocol.unit.Reports;
 import tidewell.protocol.unit.Spread;
 
 /** The way of reports through a replica: from its own links and from its peers, to its planner and to those peers. */
@@ -21,6 +20,7 @@ final class Reception {
     private final ReportFeed feed;
     private final Summaries summaries;
     private final StandbyGrants standby = new StandbyGrants();
+    private final ScannedReports scanned = new ScannedReports();
     private final Backlog ownBacklog = new Backlog();
     private final Map<Integer, Relays> relaysByPeer = new HashMap<>();
 
@@ -41,21 +41,20 @@ final class Reception {
         ByteString payload = state.settings().hasShard()
                 ? LocalSlots.in(sent, state.settings().getShard()).orElse(sent)
                 : sent;
-        Optional<Reports> claimed = Messages.parse(Reports.parser(), payload);
-        if (claimed.isEmpty()) {
+        if (!scanned.scan(payload)) {
             link.reject("the payload is not a Reports message");
             return;
         }
-        clients.take(link, claimed.get(), rosterComplete, readMillis).ifPresent(sure -> {
-            // What was left out was not vouched for, and a peer that knows those slots would believe it.
-            boolean whole = sure.getReportsCount() == claimed.get().getReportsCount();
-            var batch = Batch.of(sure, whole ? payload : sure.toByteString(), readMillis);
+        // What is left out was not vouched for, and a peer that knows those slots would believe it.
+        ByteString sure = clients.withSureSlots(link, scanned, rosterComplete).orElse(payload);
+        if (clients.take(link, scanned, readMillis)) {
+            var batch = Batch.of(scanned, sure, readMillis);
             summaries.relay(batch);
-            if (sure.getSpread() != Spread.SPREAD_UNSTATED) {
+            if (scanned.spread() != Spread.SPREAD_UNSTATED_VALUE) {
                 standby.offered(link, world.nowMillis());
             }
-            feed.take(batch.fingerprint(), sure, readMillis);
-        });
+            feed.take(batch.fingerprint(), scanned, readMillis);
+        }
     }
 
     void closed(UnitLink link) {
@@ -79,7 +78,10 @@ final class Reception {
 
     private void readRelayed(Summary summary, long cameMillis) {
         for (Relayed relayed : summary.getRelayedList()) {
-            feed.takeRelayed(relayed.getReports(), cameMillis - relayed.getAgeMs());
+            long fingerprint = RecentBatches.fingerprint(relayed.getReports());
+            if (!feed.has(fingerprint) && scanned.scan(relayed.getReports())) {
+                feed.take(fingerprint, scanned, cameMillis - relayed.getAgeMs());
+            }
         }
         linksClosed(summary.getClosedSlotsList());
     }

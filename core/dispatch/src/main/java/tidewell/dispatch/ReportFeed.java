@@ -1,15 +1,11 @@
 package tidewell.dispatch;
 
-import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tidewell.planner.Planner;
 import tidewell.protocol.Ledger;
-import tidewell.protocol.Stamp;
-import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
-import tidewell.protocol.unit.Reports;
 
 /** Merges the copies of reports that come through a bucket's holders, and passes each on once, in order. */
 final class ReportFeed {
@@ -30,8 +26,9 @@ final class ReportFeed {
     /** How many holders have lost their link to the unit since it was last heard. */
     private byte[] linksClosed = {};
 
-    private final ReadAhead readAhead = new ReadAhead(
-            slot -> slot < linksClosed.length ? rows[slot * COLUMNS] + rows[slot * COLUMNS + NEWEST_RECORD] : 0);
+    /** Means nothing. It keeps the compiler from leaving out the reads that fetch rows ahead. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     private long replacedEpoch = -1;
 
@@ -52,40 +49,43 @@ final class ReportFeed {
         return recent.has(fingerprint);
     }
 
-    void takeRelayed(ByteString payload, long heardMillis) {
-        long fingerprint = RecentBatches.fingerprint(payload);
-        if (!recent.has(fingerprint)) {
-            Messages.parse(Reports.parser(), payload).ifPresent(batch -> take(fingerprint, batch, heardMillis));
+    void take(long fingerprint, ScannedReports batch, long heardMillis) {
+        // A cloud's heartbeats are all alike, and each of them is news.
+        if (batch.count() > 0) {
+            recent.add(fingerprint);
+        }
+        if (!batch.cloud().isEmpty() && state.roster().defined()) {
+            planner.cloudHeard(batch.cloud(), heardMillis);
+        }
+        for (int report = 0; report < batch.count(); report++) {
+            touched += state.roster().has(batch.slot(report)) ? rows[batch.slot(report) * COLUMNS + CLOCK_MILLIS] : 0;
+        }
+        for (int report = 0; report < batch.count(); report++) {
+            int slot = batch.slot(report);
+            if (state.roster().has(slot) && advance(slot, batch.bootId(report), batch.clockMillis(report))) {
+                takeFresh(batch, report, heardMillis);
+            }
         }
     }
 
-    void take(long fingerprint, Reports batch, long heardMillis) {
-        // A cloud's heartbeats are all alike, and each of them is news.
-        if (batch.getReportsCount() > 0) {
-            recent.add(fingerprint);
+    private void takeFresh(ScannedReports batch, int report, long heardMillis) {
+        int slot = batch.slot(report);
+        if (batch.records(report) > 0) {
+            rows[slot * COLUMNS + NEWEST_RECORD] = batch.newestRecordStamp(report);
         }
-        if (!batch.getCloud().isEmpty() && state.roster().defined()) {
-            planner.cloudHeard(batch.getCloud(), heardMillis);
+        if (batch.epoch(report) == state.last().getEpoch() + 1 && !state.heirs().maySteer(slot)) {
+            replacedEpoch = state.last().getEpoch();
         }
-        long epoch = state.last().getEpoch();
-        for (int i = 0; i < batch.getReportsCount(); i++) {
-            readAhead.before(batch, i);
-            Report report = batch.getReports(i);
-            if (state.roster().has(report.getSlot()) && advance(report)) {
-                if (!state.heirs().maySteer(report.getSlot())) {
-                    planner.heard(report, heardMillis);
-                    ledger.heard(report);
-                    if (report.getEpoch() == epoch + 1) {
-                        replacedEpoch = epoch;
-                    }
-                }
-                if (report.getRecordsCount() > 0) {
-                    DeliveryRecord newest = report.getRecords(report.getRecordsCount() - 1);
-                    rows[report.getSlot() * COLUMNS + NEWEST_RECORD] =
-                            Stamp.of(newest.getEpoch(), newest.getRevision());
-                    withRecords.accept(report);
-                }
-            }
+        pass(batch.parse(report).build(), heardMillis);
+    }
+
+    private void pass(Report report, long heardMillis) {
+        if (!state.heirs().maySteer(report.getSlot())) {
+            planner.heard(report, heardMillis);
+            ledger.heard(report);
+        }
+        if (report.getRecordsCount() > 0) {
+            withRecords.accept(report);
         }
     }
 
@@ -94,23 +94,23 @@ final class ReportFeed {
         return replacedEpoch == state.last().getEpoch();
     }
 
-    private boolean advance(Report report) {
-        int at = report.getSlot() * COLUMNS;
-        if (report.getBootId() == rows[at + BOOT_ID]) {
-            if (report.getClockMs() <= rows[at + CLOCK_MILLIS]) {
+    private boolean advance(int slot, long bootId, long clockMillis) {
+        int at = slot * COLUMNS;
+        if (bootId == rows[at + BOOT_ID]) {
+            if (clockMillis <= rows[at + CLOCK_MILLIS]) {
                 // No copy is this late. The clock may have wrapped, and the planner is to name the unit.
-                return report.getClockMs() < rows[at + CLOCK_MILLIS] - ClockPairs.WENT_BACK_MILLIS;
+                return clockMillis < rows[at + CLOCK_MILLIS] - ClockPairs.WENT_BACK_MILLIS;
             }
-        } else if (report.getBootId() == rows[at + FORMER_BOOT_ID]) {
+        } else if (bootId == rows[at + FORMER_BOOT_ID]) {
             // A straggler from before a reboot. It is excused once: if more follow, that boot is the living one.
             rows[at + FORMER_BOOT_ID] = 0;
             return false;
         } else {
             rows[at + FORMER_BOOT_ID] = rows[at + BOOT_ID];
-            rows[at + BOOT_ID] = report.getBootId();
+            rows[at + BOOT_ID] = bootId;
         }
-        rows[at + CLOCK_MILLIS] = report.getClockMs();
-        linksClosed[report.getSlot()] = 0;
+        rows[at + CLOCK_MILLIS] = clockMillis;
+        linksClosed[slot] = 0;
         return true;
     }
 

@@ -1,14 +1,13 @@
 package tidewell.dispatch;
 
+import com.google.protobuf.ByteString;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Hello;
-import tidewell.protocol.unit.Report;
-import tidewell.protocol.unit.Reports;
 
 /**
  * Which slots one link may be believed in. A restore gives slots out anew, so a report in a restored pool needs
@@ -43,26 +42,33 @@ final class Seating {
     }
 
     /**
-     * The batch without the reports whose slots cannot be trusted. One that is not enrolled here may only be newer than
+     * Takes the reports whose slots cannot be trusted out of the batch, and if there were any gives what is left of the
+     * message. One that is not enrolled here may only be newer than
      * this replica. The link is closed if its client would not otherwise learn what is wrong.
      */
-    Reports withSureSlots(Reports batch, Roster roster, boolean rosterComplete, Ledger ledger) {
-        boolean current = batch.getSlotsVersion() >= ledger.tokenBase();
+    Optional<ByteString> withSureSlots(ScannedReports batch, Roster roster, boolean rosterComplete, Ledger ledger) {
+        boolean current = batch.slotsVersion().orElse(0) >= ledger.tokenBase();
         long epochBase = ledger.epochBase();
-        int ownSlot = !current && batch.getCloud().isEmpty() ? soleSlot(roster) : NO_SLOT;
+        int ownSlot = !current && batch.cloud().isEmpty() ? soleSlot(roster) : NO_SLOT;
         // A command since the restore is evidence too: it named this slot and this boot.
-        Predicate<Report> isSure = report -> roster.has(report.getSlot())
-                && (current || report.getSlot() == ownSlot || report.getEpoch() > epochBase);
-        believed = believed || batch.getReportsList().stream().anyMatch(isSure);
-        if (batch.getReportsList().stream().allMatch(isSure)) {
-            return batch;
+        IntPredicate isSure = report -> roster.has(batch.slot(report))
+                && (current || batch.slot(report) == ownSlot || batch.epoch(report) > epochBase);
+        int sure = 0;
+        for (int report = 0; report < batch.count(); report++) {
+            sure += isSure.test(report) ? 1 : 0;
+        }
+        believed |= sure > 0;
+        if (sure == batch.count()) {
+            return Optional.empty();
         }
         if (rosterComplete && answeredVersion < ledger.tokenBase()) {
             link.reject("a slot is not enrolled in this pool, or is from before a restore: say Hello again");
-        } else if (!current && !believed && !batch.getCloud().isEmpty() && !batch.hasSlotsVersion()) {
+        } else if (!current
+                && !believed
+                && !batch.cloud().isEmpty()
+                && batch.slotsVersion().isEmpty()) {
             link.reject("this pool was restored, so a cloud must set slots_version in its Reports");
         }
-        List<Report> sure = batch.getReportsList().stream().filter(isSure).toList();
-        return batch.toBuilder().clearReports().addAllReports(sure).build();
+        return Optional.of(batch.retain(isSure));
     }
 }
