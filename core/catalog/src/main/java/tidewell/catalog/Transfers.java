@@ -5,11 +5,12 @@ import java.util.Map;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
+import tidewell.protocol.Commanding;
 
 /** Enrols a moved unit in its new slot once no command to the old one can be applied or in force. */
 final class Transfers {
     /** The longest hold that an agent accepts, and a second for clocks that run at different rates. */
-    private static final long HOLD_MILLIS = 10_000 + 1_000;
+    private static final long HOLD_MILLIS = Commanding.LONGEST_HOLD_MILLIS + 1_000;
 
     /** From the commit of a unit's retirement until none of that log's commands can move it. */
     static final long QUIET_AFTER_MILLIS = PoolSetting.MAX_FENCE_MILLIS + HOLD_MILLIS;

@@ -196,38 +196,50 @@ final class Clients {
 
     /** Sends a committed revision to the units linked here. {@code echoMillis} must be this process's own reading. */
     void command(long token, Allocation allocation, long echoMillis, int windowMillis, long sendByMillis) {
-        Setpoints setpoints = allocation.getSetpoints();
+        Setpoints commands = allocation.getSetpoints();
         long stamp = Stamp.of(allocation.getEpoch(), allocation.getRevision());
         List<Client> addressed = new ArrayList<>();
-        for (int i = 0; i < setpoints.getSlotsCount(); i++) {
-            int slot = setpoints.getSlots(i);
-            if (stamp < wantedFrom[slot]) {
-                continue;
-            }
-            wantedFrom[slot] = stamp;
-            Client client = clientBySlot[slot];
-            long applyByMillis = clocks.applyByMillis(slot, echoMillis, windowMillis);
-            if (client == null || applyByMillis == ClockPairs.EXPIRED) {
-                continue;
-            }
-            if (client.gathering == null) {
-                client.gathering = header(token, allocation);
-                addressed.add(client);
-            }
-            client.gathering.addCommands(Command.newBuilder()
-                    .setSlot(poolSlot(slot))
-                    .setBootId(clocks.bootId(slot))
-                    .setApplyByMs(applyByMillis)
-                    .setSetpointW(setpoints.getWatts(i))
-                    .setHoldMs(setpoints.getHoldMs(i))
-                    .setPaceMs(setpoints.getPaceMsCount() == 0 ? 0 : setpoints.getPaceMs(i))
-                    .setStoredEpoch(Stamp.epoch(state.storedThrough(slot)))
-                    .setStoredRevision(Stamp.revision(state.storedThrough(slot))));
-            if (client.gathering.getCommandsCount() == MAX_COMMANDS_PER_MESSAGE) {
-                flush(client, sendByMillis);
+        for (Setpoints setpoints : List.of(commands, commands.getKeepAlives())) {
+            for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+                int slot = setpoints.getSlots(i);
+                if (stamp < wantedFrom[slot]) {
+                    continue;
+                }
+                wantedFrom[slot] = stamp;
+                Client client = clientBySlot[slot];
+                long applyByMillis = clocks.applyByMillis(slot, echoMillis, windowMillis);
+                if (client == null || applyByMillis == ClockPairs.EXPIRED) {
+                    continue;
+                }
+                if (client.gathering == null) {
+                    client.gathering = header(token, allocation);
+                    addressed.add(client);
+                }
+                client.gathering.addCommands(command(setpoints, i).setApplyByMs(applyByMillis));
+                if (client.gathering.getCommandsCount() == MAX_COMMANDS_PER_MESSAGE) {
+                    flush(client, sendByMillis);
+                }
             }
         }
         addressed.forEach(client -> flush(client, sendByMillis));
+    }
+
+    private Command.Builder command(Setpoints setpoints, int index) {
+        int slot = setpoints.getSlots(index);
+        var command = Command.newBuilder()
+                .setSlot(poolSlot(slot))
+                .setBootId(clocks.bootId(slot))
+                .setPaceMs(setpoints.getPaceMsCount() == 0 ? 0 : setpoints.getPaceMs(index))
+                .setStoredEpoch(Stamp.epoch(state.storedThrough(slot)))
+                .setStoredRevision(Stamp.revision(state.storedThrough(slot)));
+        if (setpoints.getKeptStampsCount() > 0) {
+            return command.setKeepsEpoch(Stamp.epoch(setpoints.getKeptStamps(index)))
+                    .setKeepsRevision(Stamp.revision(setpoints.getKeptStamps(index)))
+                    .setLeaseMs(setpoints.getHoldMs(index));
+        }
+        return command.setSetpointW(setpoints.getWatts(index))
+                .setHoldMs(setpoints.getHoldMs(index))
+                .setLeaseMs(Leases.leaseMillis(setpoints, index));
     }
 
     /** To a unit the token is always its pool's coordinator's. */

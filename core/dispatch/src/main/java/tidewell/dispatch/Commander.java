@@ -59,6 +59,8 @@ final class Commander {
         long tokens = entry.getToken() + allocation.getPoolToken();
         if (lastTokens != 0 && tokens != lastTokens) {
             planner.leaderChanged(nowMillis);
+            // Nobody waits for their windows any more.
+            cutShort.clear();
         }
         lastTokens = tokens;
         if (echo.isEmpty()) {
@@ -72,7 +74,7 @@ final class Commander {
         if (allocation.getSetpoints().getSlotsCount() > 0) {
             opened(entry, echoMillis);
         }
-        planner.commanded(parts.state().lastStamp(), allocation.getSetpoints(), nowMillis);
+        planner.commanded(parts.state().lastStamp(), Leases.planned(allocation.getSetpoints()), nowMillis);
         return true;
     }
 
@@ -86,8 +88,6 @@ final class Commander {
     /** Every successor will wait out this entry's window, so earlier commands of its term may use it too. */
     private void opened(Entry entry, long echoMillis) {
         Allocation allocation = entry.getAllocation();
-        cutShort.removeIf(earlier -> earlier.entry().getToken() != entry.getToken()
-                || earlier.entry().getAllocation().getPoolToken() != allocation.getPoolToken());
         openUntilMillis = echoMillis + allocation.getFenceMs();
         extend();
         if (allocation.getWithheldFenceMs() > 0 && cutShort.size() < MAX_CUT_SHORT) {

@@ -15,4 +15,5 @@ record Parts(
         TargetInForce target,
         Notices notices,
         Acceptance acceptance,
-        Groups groups) {}
+        Groups groups,
+        Leases leases) {}

@@ -58,6 +58,7 @@ public final class PoolReplica implements StateMachine {
     private final Ledger ledger;
     private final PoolState state = new PoolState();
     private final Uncommitted uncommitted = new Uncommitted();
+    private final Leases leases = new Leases();
     private final Clients clients;
     private final ReportFeed feed;
     private final FenceWait fence;
@@ -89,7 +90,7 @@ public final class PoolReplica implements StateMachine {
         groups = new Groups(shard, groupWire);
         this.ledger = ledger;
         ticks = new Ticks(world, this::tick);
-        feed = new ReportFeed(state, unitPlanner, ledger, this::takeRecords);
+        feed = new ReportFeed(state, unitPlanner, ledger, leases, this::takeRecords);
         clients = new Clients(state, ledger);
         fence = new FenceWait(world.nowMillis());
         dating = new Dating(world);
@@ -104,7 +105,7 @@ public final class PoolReplica implements StateMachine {
     public void start(ReplicatedLog log) {
         var peers = new Peers(world, log);
         peers.layout(layout, groups.shard());
-        var parts = new Parts(world, log, state, planner, ledger, peers, target, notices, acceptance, groups);
+        var parts = new Parts(world, log, state, planner, ledger, peers, target, notices, acceptance, groups, leases);
         var leadership = new Leadership(
                 parts, fence, judge.watch(), () -> new ShardReporter(parts, unitPlanner, this::shardStatus));
         running = new Running(
@@ -399,6 +400,7 @@ public final class PoolReplica implements StateMachine {
     private void enrol(Enrolment enrolment) {
         state.apply(enrolment);
         clients.enrolled(enrolment.getUnitsList());
+        leases.grow(state.roster().size());
         feed.grow(state.roster().size());
         figures = null;
         planner.enrol(enrolment.getSettings(), enrolment.getUnitsList(), world.nowMillis());

@@ -19,6 +19,7 @@ final class ReportFeed {
     private final PoolState state;
     private final Planner planner;
     private final Ledger ledger;
+    private final Leases leases;
     private final Consumer<Report> withRecords;
     private final RecentBatches recent = new RecentBatches();
     private long[] rows = {};
@@ -32,8 +33,9 @@ final class ReportFeed {
 
     private long replacedEpoch = -1;
 
-    ReportFeed(PoolState state, Planner planner, Ledger ledger, Consumer<Report> withRecords) {
+    ReportFeed(PoolState state, Planner planner, Ledger ledger, Leases leases, Consumer<Report> withRecords) {
         this.ledger = ledger;
+        this.leases = leases;
         this.state = state;
         this.planner = planner;
         this.withRecords = withRecords;
@@ -83,6 +85,7 @@ final class ReportFeed {
         if (!state.heirs().maySteer(report.getSlot())) {
             planner.heard(report, heardMillis);
             ledger.heard(report);
+            leases.heard(report, heardMillis);
         }
         if (report.getRecordsCount() > 0) {
             withRecords.accept(report);

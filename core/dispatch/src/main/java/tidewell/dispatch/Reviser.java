@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import tidewell.planner.Plan;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Pools;
+import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.ClockEcho;
 import tidewell.protocol.log.Entry;
@@ -34,6 +35,9 @@ final class Reviser {
     private boolean fullPlanDue = true;
 
     private long wholeUntilMillis = Long.MIN_VALUE;
+
+    /** That of the last revision, which is 0 outside a shard. There is none before the first. */
+    private long poolToken = -1;
 
     Reviser(Parts parts, Proposer proposer, long fenceEndMillis) {
         this.parts = parts;
@@ -91,8 +95,14 @@ final class Reviser {
                 && world.nowMillis() >= wholeUntilMillis;
         long untilNextMillis = dueMillis + state.settings().getPeriodMs() - world.nowMillis();
         int fenceMillis = divisible ? Windows.firstPartMillis(wholeMillis, untilNextMillis) : wholeMillis;
+        if (poolToken != allocation.getPoolToken()) {
+            poolToken = allocation.getPoolToken();
+            parts.leases().tokenChanged();
+        }
+        Setpoints own = state.heirs().withoutTheirUnits(plan.setpoints());
+        long stamp = Stamp.of(allocation.getEpoch(), allocation.getRevision());
         allocation
-                .setSetpoints(state.heirs().withoutTheirUnits(plan.setpoints()))
+                .setSetpoints(parts.leases().logged(own, stamp, wholeMillis, world.nowMillis()))
                 .setAllocatedW(plan.allocatedWatts())
                 .setHeldW(plan.heldWatts())
                 .setShortW(shortWatts(allocation.getTargetW(), plan, givenUpWatts))

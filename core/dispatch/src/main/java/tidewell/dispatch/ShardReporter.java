@@ -64,7 +64,7 @@ final class ShardReporter {
 
     /** The operator's answer waits for a revision 0, so that is told at once. */
     void committed(Allocation allocation) {
-        runDown.commanded(allocation.getSetpoints(), world.nowMillis());
+        runDown.commanded(Leases.planned(allocation.getSetpoints()), world.nowMillis());
         if (allocation.getRevision() == 0) {
             starts.addLast(Start.newBuilder()
                     .setEpoch(allocation.getEpoch())

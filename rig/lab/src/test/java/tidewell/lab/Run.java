@@ -2,6 +2,7 @@ package tidewell.lab;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tidewell.checker.PoolScore;
 import tidewell.planner.Figures;
 import tidewell.protocol.log.PoolSettings;
@@ -40,12 +41,13 @@ record Run(PoolCase pool, Node coordinator, Recording recording, PoolScore score
         return coordinator.planner.figures(coordinator.nowMillis());
     }
 
-    /** The setpoints that the units of the first event were sent from a time on. */
+    /** The setpoints that the units of the first event were sent from a time on, or had kept alive. */
     List<Integer> setpointsOfHitUnits(double fromSeconds) {
         var hit = pool.events(Event.OnUnits.class).getFirst().units();
         return recording.revisions.stream()
                 .filter(revision -> revision.atMillis() >= fromSeconds * 1000)
                 .map(revision -> revision.allocation().getSetpoints())
+                .flatMap(sent -> Stream.of(sent, sent.getKeepAlives()))
                 .flatMap(sent -> IntStream.range(0, sent.getSlotsCount())
                         .filter(row ->
                                 hit.matches(pool.units().get(sent.getSlots(row)).nameplate()))

@@ -7,6 +7,7 @@ import tidewell.agent.DataSheet;
 import tidewell.agent.MemoryJournal;
 import tidewell.agent.Outcome;
 import tidewell.input.FleetRow;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Report;
@@ -178,7 +179,7 @@ final class Site implements Timeline.Subject {
             commandsOnTheWay--;
             Optional<Outcome> outcome = passes && condition.hears ? handle(arrival, command) : Optional.empty();
             if (outcome.orElse(null) != Outcome.DUPLICATE) {
-                log(arrival, outcome);
+                log(arrival, command, outcome);
             }
         });
     }
@@ -203,7 +204,7 @@ final class Site implements Timeline.Subject {
 
     /** An old command is handed to the unit itself, whatever the state of its link. */
     void replay(History.Arrival arrival, Command command) {
-        log(arrival, condition.tripped ? Optional.empty() : handle(arrival, command));
+        log(arrival, command, condition.tripped ? Optional.empty() : handle(arrival, command));
     }
 
     private Optional<Outcome> handle(History.Arrival arrival, Command command) {
@@ -215,9 +216,11 @@ final class Site implements Timeline.Subject {
     }
 
     /** The agent's clock was read at this same instant, so the history shows the fence as the unit judged it. */
-    private void log(History.Arrival arrival, Optional<Outcome> outcome) {
-        FleetRow row = unit.nameplate();
-        world.history().command(row.pool(), row.unit(), arrival, nowMicros(), outcome);
+    private void log(History.Arrival arrival, Command command, Optional<Outcome> outcome) {
+        if (!Commanding.isKeepAlive(command)) {
+            FleetRow row = unit.nameplate();
+            world.history().command(row.pool(), row.unit(), arrival, nowMicros(), outcome);
+        }
     }
 
     private boolean passesThrottle(History.Arrival arrival) {

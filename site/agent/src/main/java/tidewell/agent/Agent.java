@@ -2,6 +2,7 @@ package tidewell.agent;
 
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -17,7 +18,7 @@ public final class Agent {
 
     public static final int MAX_PERIOD_MILLIS = 10_000;
     public static final int LOOK_PERIOD_MILLIS = 100;
-    public static final int MAX_HOLD_MILLIS = 10_000;
+    public static final int MAX_HOLD_MILLIS = Commanding.LONGEST_HOLD_MILLIS;
     public static final int MAX_RECORDS_PER_REPORT = 64;
     /** The end of the hold while no setpoint is in force. */
     public static final long NEVER = Long.MAX_VALUE;
@@ -32,8 +33,19 @@ public final class Agent {
     /** Keeps the journal in order across a reboot, whatever the dispatcher sends. */
     private final long recordedBeforeBoot;
 
+    /** The last command or keep-alive that was applied. */
     private long appliedStamp = Stamp.NONE;
+
     private long appliedMillis;
+
+    /** The last command, whose record is open while it is in force. */
+    private long commandStamp = Stamp.NONE;
+
+    private long commandToken;
+    private long commandMillis;
+    /** No keep-alive carries it past this. */
+    private long commandEndsMillis;
+
     private double joulesWhenApplied;
     private int setpointWatts;
     private long holdEndsMillis = NEVER;
@@ -63,12 +75,17 @@ public final class Agent {
         this.inverter.steer(0, 0);
     }
 
-    /** Checks a command and applies it, in one step. Its token and its receipt count even if it is refused. */
+    /** Checks a command or keep-alive and applies it, in one step. Its token and its receipt count even if it is refused. */
     public Outcome handle(long token, long stamp, Command command, long nowMillis) {
         see(token);
         stored(Stamp.of(command.getStoredEpoch(), command.getStoredRevision()));
         Outcome outcome = judge(token, stamp, command, nowMillis);
-        return outcome == Outcome.APPLIED ? apply(stamp, command, nowMillis) : outcome;
+        if (outcome != Outcome.APPLIED) {
+            return outcome;
+        }
+        return Commanding.isKeepAlive(command)
+                ? keepAlive(stamp, command, nowMillis)
+                : apply(token, stamp, command, nowMillis);
     }
 
     /** Saving a token takes time, so a caller with a real disk does this before it reads the clock for a command. */
@@ -122,6 +139,7 @@ public final class Agent {
                 .setSlot(slot)
                 .setBootId(bootId)
                 .setClockMs(nowMillis)
+                .setTakesKeepAlives(true)
                 .setMeterErrorPermille(sheet.meterErrorPermille())
                 .setGapLeftMs((int) Math.max(0, gapEndsMillis - nowMillis));
         pace.state(report);
@@ -170,6 +188,11 @@ public final class Agent {
         if (nowMillis >= command.getApplyByMs()) {
             return Outcome.LATE;
         }
+        if (Commanding.isKeepAlive(command)) {
+            boolean named = Stamp.of(command.getKeepsEpoch(), command.getKeepsRevision()) == commandStamp;
+            boolean running = inForce() && nowMillis < holdEndsMillis;
+            return named && running && token == commandToken ? Outcome.APPLIED : Outcome.NOT_IN_FORCE;
+        }
         if (nowMillis < gapEndsMillis && startsGap(command, nowMillis)) {
             return Outcome.TOO_SOON;
         }
@@ -185,10 +208,11 @@ public final class Agent {
         return inForce() && nowMillis < holdEndsMillis ? setpointWatts : 0;
     }
 
-    private Outcome apply(long stamp, Command command, long nowMillis) {
+    private Outcome apply(long token, long stamp, Command command, long nowMillis) {
         long holdMillis = Math.min(Integer.toUnsignedLong(command.getHoldMs()), MAX_HOLD_MILLIS);
+        long leaseMillis = command.getLeaseMs() == 0 ? holdMillis : leaseMillis(command, holdMillis);
         // The inverter comes first: a slow write to the journal must not carry the setpoint past its deadline.
-        if (!inverter.steer(command.getSetpointW(), holdMillis)) {
+        if (!inverter.steer(command.getSetpointW(), leaseMillis)) {
             // Trying this setpoint again later could carry it past the fence.
             return Outcome.WRITE_FAILED;
         }
@@ -200,22 +224,41 @@ public final class Agent {
         if (inForce()) {
             closeRecord(nowMillis, meterJoules);
         }
-        appliedStamp = stamp;
-        appliedMillis = nowMillis;
+        appliedStamp = commandStamp = stamp;
+        appliedMillis = commandMillis = nowMillis;
+        commandToken = token;
+        commandEndsMillis = nowMillis + holdMillis;
         joulesWhenApplied = meterJoules;
         setpointWatts = command.getSetpointW();
-        holdEndsMillis = nowMillis + holdMillis;
+        holdEndsMillis = nowMillis + leaseMillis;
         return Outcome.APPLIED;
     }
 
+    private Outcome keepAlive(long stamp, Command keepAlive, long nowMillis) {
+        long leaseMillis = leaseMillis(keepAlive, commandEndsMillis - nowMillis);
+        // An inverter with a timer of its own must hear of the new end.
+        if (!inverter.steer(setpointWatts, leaseMillis)) {
+            return Outcome.WRITE_FAILED;
+        }
+        pace.follow(keepAlive.getPaceMs(), false);
+        appliedStamp = stamp;
+        appliedMillis = nowMillis;
+        holdEndsMillis = nowMillis + leaseMillis;
+        return Outcome.APPLIED;
+    }
+
+    private static long leaseMillis(Command command, long holdLeftMillis) {
+        return Math.min(Integer.toUnsignedLong(command.getLeaseMs()), holdLeftMillis);
+    }
+
     private void closeRecord(long nowMillis, double meterJoules) {
-        long inForceMillis = nowMillis - appliedMillis;
+        long inForceMillis = nowMillis - commandMillis;
         // Energy that was not metered is not claimed.
         double joules = Double.isNaN(meterJoules - joulesWhenApplied) ? 0 : meterJoules - joulesWhenApplied;
         holdEndsMillis = NEVER;
         journal.append(DeliveryRecord.newBuilder()
-                .setEpoch(Stamp.epoch(appliedStamp))
-                .setRevision(Stamp.revision(appliedStamp))
+                .setEpoch(Stamp.epoch(commandStamp))
+                .setRevision(Stamp.revision(commandStamp))
                 .setDeliveredW(inForceMillis == 0 ? 0 : (int) Math.round(joules * 1000 / inForceMillis))
                 .setInForceMs((int) inForceMillis)
                 .setFirstSinceBoot(!recordedSinceBoot)

@@ -13,6 +13,8 @@ public enum Outcome {
     LATE,
     /** The unit has applied a later command. */
     SUPERSEDED,
+    /** A keep-alive names a command that has run out, was never applied, or came with another token. */
+    NOT_IN_FORCE,
     /** The maker allows no new setpoint so soon after the last. */
     TOO_SOON,
     /** The inverter did not confirm the setpoint, and is given the one in force again. */

@@ -248,6 +248,42 @@ class AgentTest {
         assertThat(agent.report(0, 2_700).getRecordsCount()).isEqualTo(2);
     }
 
+    private static Command.Builder keepAlive(long epoch, int leaseMillis) {
+        return command(0).clearHoldMs().setKeepsEpoch(epoch).setLeaseMs(leaseMillis);
+    }
+
+    @Test
+    void keepAlivesCarryOneCommandAndOneRecordToTheEndOfItsHold() {
+        send(1, 1, 0, command(100).setHoldMs(6_000).setLeaseMs(3_000), 0);
+        assertThat(agent.holdEndsMillis()).isEqualTo(3_000);
+
+        assertThat(send(1, 1, 1, keepAlive(1, 3_000), 2_000)).isEqualTo(Outcome.APPLIED);
+        assertThat(agent.report(0, inverter.at(2_500)))
+                .extracting(Report::getRevision, Report::getAppliedAgeMs, Report::getSetpointW, Report::getHoldLeftMs)
+                .containsExactly(1, 500, 100, 2_500);
+        assertThat(send(1, 1, 1, keepAlive(1, 3_000), 2_600)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(send(1, 3, 0, keepAlive(1, 3_000), 4_000)).isEqualTo(Outcome.APPLIED);
+
+        assertThat(agent.holdEndsMillis()).isEqualTo(6_000);
+        assertThat(agent.report(0, inverter.at(6_000)).getRecordsList())
+                .extracting(DeliveryRecord::getEpoch, DeliveryRecord::getDeliveredW, DeliveryRecord::getInForceMs)
+                .containsExactly(tuple(1L, 100, 6_000));
+    }
+
+    @Test
+    void aKeepAliveIsFencedAndRevivesNothing() {
+        send(5, 2, 0, command(100).setLeaseMs(2_000), 0);
+
+        assertThat(send(4, 3, 0, keepAlive(2, 2_000), 100)).isEqualTo(Outcome.STALE_TOKEN);
+        assertThat(send(5, 3, 0, keepAlive(2, 2_000).setApplyByMs(100), 100)).isEqualTo(Outcome.LATE);
+        assertThat(send(5, 3, 0, keepAlive(1, 2_000), 100)).isEqualTo(Outcome.NOT_IN_FORCE);
+        assertThat(send(5, 3, 0, keepAlive(2, 2_000), 2_000)).isEqualTo(Outcome.NOT_IN_FORCE);
+
+        send(5, 4, 0, command(100).setLeaseMs(2_000), 2_100);
+        assertThat(send(6, 5, 0, keepAlive(4, 2_000), 2_200)).isEqualTo(Outcome.NOT_IN_FORCE);
+        assertThat(agent.holdEndsMillis()).isEqualTo(4_100);
+    }
+
     @Test
     void aRebootKeepsTheTokenAndClosedRecordsAndStopsTheInverter() {
         send(7, 1, 0, command(100), 0);

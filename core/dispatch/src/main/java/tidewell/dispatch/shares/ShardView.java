@@ -12,6 +12,7 @@ import tidewell.dispatch.wire.ShardStatus;
 import tidewell.dispatch.wire.Sums;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Proof;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.log.ClockEcho;
 
 /** One shard, as one of its pool's replicas knows it from the news of its leaders. */
@@ -19,7 +20,8 @@ final class ShardView {
     private static final int MAX_STARTS = 16;
 
     /** From a grant until no unit delivers under it: the grant, the longest hold, and the slowest inverter's ramp. */
-    private static final int AT_REST_AFTER_MILLIS = ShardTable.LONGEST_GRANT_MILLIS + 10_000 + 10_000;
+    private static final int AT_REST_AFTER_MILLIS =
+            ShardTable.LONGEST_GRANT_MILLIS + Commanding.LONGEST_HOLD_MILLIS + 10_000;
 
     /** As far back as a planner's proof goes. */
     private static final int PROVED_MILLIS = 16_000;

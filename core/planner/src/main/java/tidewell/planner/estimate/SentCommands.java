@@ -1,5 +1,7 @@
 package tidewell.planner.estimate;
 
+import static tidewell.protocol.Commanding.LONGEST_HOLD_MILLIS;
+
 import java.util.Arrays;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Report;
@@ -35,7 +37,6 @@ public final class SentCommands {
     private static final double VOID_AFTER_FENCES = 2;
 
     private static final int LONGEST_GAP_MILLIS = 900_000;
-    private static final int LONGEST_HOLD_MILLIS = 10_000;
 
     /** A report cannot make a setpoint out to be more than this many times the nameplate. */
     private static final int MOST_NAMEPLATES = 4;

@@ -1,5 +1,7 @@
 package tidewell.settlement.ledger;
 
+import static tidewell.protocol.Commanding.LONGEST_HOLD_MILLIS;
+
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -12,11 +14,10 @@ import tidewell.settlement.segment.RecordLimits;
 final class Offenders {
     private static final int MAX_NAMED = 10;
     private static final long REMEMBER_MILLIS = Duration.ofHours(1).toMillis();
-    /** A record's own hold is not at hand here, and none is longer than this. */
-    private static final int LONGEST_HOLD_MILLIS = 10_000;
 
     private final SequencedMap<String, Long> lastMillis = new LinkedHashMap<>();
 
+    /** A record's own hold is not at hand here, so it is judged by the longest. */
     void check(Deliveries records, Roster roster, long nowMillis) {
         int units = roster.size();
         for (int i = 0; i < records.getSlotsCount(); i++) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Owners;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Deliveries;
@@ -24,6 +25,9 @@ public final class Slice {
     public interface RowVisitor {
         void visit(Slice slice, int unit, int row, Outcome outcome) throws IOException;
     }
+
+    /** One command may be this much longer on its way than the next. */
+    private static final int JITTER_MILLIS = 500;
 
     private final Contents contents;
     private final Revisions revisions;
@@ -155,6 +159,31 @@ public final class Slice {
                 visitor.visit(this, unit, row, nextRecord == row ? Outcome.APPLIED : withoutRecord);
             }
         }
+    }
+
+    /** Whether the row's record ended with its hold or its lease, and not because another command came. */
+    public boolean ranOut(int unit, int row) {
+        int holdMillis = block.holdMillis()[row];
+        return block.report()[row] != Block.NO_RECORD
+                && (block.inForceMillis()[row] >= holdMillis
+                        || (holdMillis == Commanding.LONGEST_HOLD_MILLIS && endedUnreplaced(unit, row)));
+    }
+
+    /** A lease is in no row. That it ran out shows in a record that ended before any command could have replaced it. */
+    private boolean endedUnreplaced(int unit, int row) {
+        int end = block.starts()[unit + 1];
+        int next = row + 1;
+        while (next < end && block.report()[next] == Block.NO_RECORD) {
+            next++;
+        }
+        // A reboot loses a record, and one that is still to come may be of any of these commands.
+        if ((next < end ? block.report()[next] : nextReport[unit]) != Block.RECORD) {
+            next = row + 1;
+        }
+        long[] proposedMicros = revisions.proposedMicros();
+        long nextMicros = proposedMicros[next < end ? block.revision()[next] : proposedMicros.length - 1];
+        long gapMillis = (nextMicros - proposedMicros[block.revision()[row]]) / 1_000 - block.inForceMillis()[row];
+        return gapMillis > JITTER_MILLIS;
     }
 
     private void join(Deliveries records, int i) {

@@ -49,9 +49,4 @@ public record Block(
         deliveredWatts[row] = 0;
         inForceMillis[row] = 0;
     }
-
-    /** No command followed before the hold ended. */
-    public boolean ranOut(int row) {
-        return report[row] != NO_RECORD && inForceMillis[row] >= holdMillis[row];
-    }
 }

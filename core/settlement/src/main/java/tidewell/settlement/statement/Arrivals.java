@@ -31,7 +31,8 @@ final class Arrivals {
         double nextMillis = 0;
         for (int row = first + starts.length - 1; row >= first; row--) {
             if (block.report()[row] != Block.NO_RECORD) {
-                double handedOver = block.ranOut(row) ? 0 : nextMillis - block.inForceMillis()[row] * (1 + CLOCK_DRIFT);
+                double handedOver =
+                        slice.ranOut(unit, row) ? 0 : nextMillis - block.inForceMillis()[row] * (1 + CLOCK_DRIFT);
                 starts[row - first] = raised((double) proposedMillis(slice, row), handedOver, slice, row);
                 nextMillis = block.report()[row] == Block.RECORD ? starts[row - first] : 0;
             }

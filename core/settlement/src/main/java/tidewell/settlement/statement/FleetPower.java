@@ -79,7 +79,7 @@ final class FleetPower {
     /** For a reader who wants only the falls, and can spare the cost of all other rows. */
     boolean concernsAFall(Slice slice, int unit) {
         Block block = slice.block();
-        return IntStream.range(block.starts()[unit], block.starts()[unit + 1]).anyMatch(block::ranOut)
+        return IntStream.range(block.starts()[unit], block.starts()[unit + 1]).anyMatch(row -> slice.ranOut(unit, row))
                 || (slice.shard() == shard
                         && slice.slot(unit) < powers.size()
                         && powers.get(slice.slot(unit)).isFalling());

@@ -167,7 +167,7 @@ final class ResponseFit {
                 }
                 setpoint = block.setpointWatts()[row];
                 largestWatts = Math.max(largestWatts, Math.abs((double) setpoint));
-                if (block.ranOut(row)) {
+                if (slice.ranOut(unit, row)) {
                     change(start[records] + span[records], -(double) setpoint);
                     setpoint = 0;
                 }

@@ -65,7 +65,7 @@ final class UnitPower {
         for (int row = block.starts()[unit]; row < block.starts()[unit + 1]; row++) {
             if (block.report()[row] != Block.NO_RECORD) {
                 add(block, row, starts[row - block.starts()[unit]]);
-                if (block.ranOut(row)) {
+                if (slice.ranOut(unit, row)) {
                     aim(untilMillis, 0);
                     state = State.FALLING;
                     fallPaidTo = falls.apply(row);

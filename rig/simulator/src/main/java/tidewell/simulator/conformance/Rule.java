@@ -22,6 +22,8 @@ record Rule(String name, String statement, Test test) {
             new Rule("meter-age", "dates a reading by when it saw the meter change", AbilityRules::meterAge),
             new Rule("pace", "reports at the pace that a command asks for", AbilityRules::pace),
             new Rule("gap", "refuses only new setpoints within its maker's gap", AbilityRules::gap),
+            new Rule(
+                    "keep-alive", "lets only a good keep-alive extend a lease, within the hold", LeaseRules::keepAlive),
             new Rule("standby", "keeps a link quiet only while every holder allows it", AbilityRules::standby),
             new Rule("records", "makes one record for each command, and repeats it", RecordRules::records),
             new Rule("receipts", "forgets just the records that a receipt covers", RecordRules::receipts),

@@ -59,6 +59,8 @@ class ConformanceTest {
                 unit.saying = report -> report.setPeriodMs(askedMillis[0] / 500 * 500);
             }),
             saying("gap", "a new setpoint within its gap", report -> report.setGapLeftMs(1)),
+            hearing("keep-alive", "what is left of the lease", (_, command) -> command.clearLeaseMs()),
+            hearing("keep-alive", "after its deadline", (_, command) -> command.setApplyByMs(Long.MAX_VALUE)),
             saying("reports", "its period is 2000", report -> report.setPeriodMs(2_000)),
             new Flaw(
                     "standby",

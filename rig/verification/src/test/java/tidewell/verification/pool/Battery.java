@@ -12,13 +12,17 @@ final class Battery implements Inverter {
     private static final long DEAD_MILLIS = 200;
 
     private final Timeline timeline;
+    private final boolean flickers;
     private final LongConsumer powerChanged;
     private int watts;
     private long sinceMicros;
     private double joules;
     private int trips;
+    private int readings;
 
-    Battery(Timeline timeline, LongConsumer powerChanged) {
+    /** @param flickers its last digit does, as a real meter's. A unit whose meter stands still gets no keep-alives. */
+    Battery(Timeline timeline, boolean flickers, LongConsumer powerChanged) {
+        this.flickers = flickers;
         this.timeline = timeline;
         this.powerChanged = powerChanged;
     }
@@ -45,7 +49,7 @@ final class Battery implements Inverter {
 
     @Override
     public void read(Report.Builder report) {
-        report.setDeliveredW(watts)
+        report.setDeliveredW(watts + (flickers && watts != 0 ? readings++ % 2 : 0))
                 .setBaselineW(0)
                 .setChargePct(50)
                 .setDischargeLimitW(RATED_WATTS)

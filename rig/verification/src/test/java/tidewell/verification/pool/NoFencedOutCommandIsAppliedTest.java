@@ -13,6 +13,7 @@ class NoFencedOutCommandIsAppliedTest {
         RUNS.assertKept(Check.FENCED);
         RUNS.assertKept(Check.TOKEN_KEPT);
         RUNS.assertSaw("fenced-out commands at units that had not heard the successor");
+        RUNS.assertSaw("keep-alives applied");
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
@@ -42,7 +43,7 @@ final class RecordChecker {
         logs.put(shard.getNumber(), new Log(shard, record));
     }
 
-    /** A command must be in the record before it leaves. */
+    /** A command must be in the record before it leaves, and a keep-alive in the log. */
     void sent(Commands commands) {
         int shard = ShardChecker.shardOf(commands);
         Log log = Objects.requireNonNull(logs.get(shard));
@@ -52,11 +53,15 @@ final class RecordChecker {
                 .map(entry -> entry.getAllocation().getSetpoints())
                 .orElse(Setpoints.getDefaultInstance());
         for (Command command : commands.getCommandsList()) {
-            int at = recorded.getSlotsList().indexOf(Shards.localSlot(log.slots(), command.getSlot()));
+            boolean keepAlive = Commanding.isKeepAlive(command);
+            Setpoints listed = keepAlive ? recorded.getKeepAlives() : recorded;
+            int at = listed.getSlotsList().indexOf(Shards.localSlot(log.slots(), command.getSlot()));
             Integer other = senders.put(
                     new Sent(command.getSlot(), Stamp.of(commands.getEpoch(), commands.getRevision())), shard);
             timeline.require(
-                    at >= 0 && recorded.getWatts(at) == command.getSetpointW() && (other == null || other == shard),
+                    at >= 0
+                            && (keepAlive || listed.getWatts(at) == command.getSetpointW())
+                            && (other == null || other == shard),
                     Check.RECORDED,
                     "unit %d was sent epoch %d revision %d, which is not in the record once",
                     command.getSlot(),

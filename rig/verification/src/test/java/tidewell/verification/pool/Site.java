@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.agent.Agent;
 import tidewell.agent.Journal;
 import tidewell.agent.MemoryJournal;
+import tidewell.agent.Outcome;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Commands;
@@ -45,7 +46,7 @@ final class Site {
         this.timeline = timeline;
         this.audit = audit;
         this.uplink = uplink;
-        battery = new Battery(timeline, watts -> audit.truth.powerChanged(watts, timeline.nowMicros()));
+        battery = new Battery(timeline, slot % 3 != 0, watts -> audit.truth.powerChanged(watts, timeline.nowMicros()));
         crystal = Crystal.draw(timeline, 0);
     }
 
@@ -120,7 +121,10 @@ final class Site {
             if (agent != null) {
                 var outcome = agent.handle(commands.getToken(), stamp, command, nowMillis());
                 audit.handled(slot, commands, outcome, crystal.rate() > 0);
-                timeline.after(command.getHoldMs() * 1_002L / 1_000 + 1, this::expire);
+                if (outcome == Outcome.APPLIED) {
+                    audit.fence.applied(slot, commands, command, nowMillis(), agent.holdEndsMillis());
+                    timeline.after((agent.holdEndsMillis() - nowMillis()) * 1_002L / 1_000 + 1, this::expire);
+                }
             }
         }
     }

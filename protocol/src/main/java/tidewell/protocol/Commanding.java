@@ -1,0 +1,16 @@
+package tidewell.protocol;
+
+import tidewell.protocol.unit.Command;
+
+/** What units and nodes both know of commands. */
+public final class Commanding {
+    /** No setpoint lasts longer without a new command, whatever its hold says and whatever keeps it alive. */
+    public static final int LONGEST_HOLD_MILLIS = 10_000;
+
+    private Commanding() {}
+
+    /** Whether it only extends the lease of an earlier command. It then has no row and no delivery record. */
+    public static boolean isKeepAlive(Command command) {
+        return command.getKeepsEpoch() != 0;
+    }
+}
