@@ -8,6 +8,7 @@ from pathlib import Path
 
 from . import threads
 from .checks.verdict import judge
+from .client.fleet import Setup
 from .client.web import await_true
 from .history import History, read_spans
 from .launcher import Launcher
@@ -37,6 +38,7 @@ def parse() -> argparse.Namespace:
         mode.add_argument("--seed", type=int, required=True)
         mode.add_argument("--duration-s", type=int, default=150, help="how long targets are sent")
         mode.add_argument("--shards", type=int, default=0, help="how many shards each of the audit's pools has")
+        mode.add_argument("--units", type=int, default=120, help="in each of the audit's pools")
         mode.add_argument("--hardware", choices=["ideal", "real"], default="ideal", help="of the audit's own units")
     parser.set_defaults(founders=0)
     local.add_argument("--founders", type=int, choices=[5, 6], default=0, help="more nodes than a pool has replicas")
@@ -61,12 +63,12 @@ def record(options: argparse.Namespace) -> History:
     if any(options.out.iterdir()):
         raise RuntimeError(f"{options.out} is not empty: give a new folder")
     tidewell = Launcher(options.tidewell, options.out.resolve())
+    setup = Setup(options.seed, options.units, options.shards, options.hardware)
     if options.mode != "remote":
-        history = audit_here(tidewell, options)
+        history = audit_here(tidewell, setup, options)
     else:
         stations = options.iec104.split(",") if options.iec104 else []
-        run = Run(tidewell, options.pki, options.nodes.split(","), stations, options.seed, options.shards,
-                  options.hardware)
+        run = Run(tidewell, options.pki, options.nodes.split(","), stations, setup)
         run.prepare()
         run.dispatch(options.duration_s, lambda: options.until and await_true(options.until.exists, MAX_WAIT_S))
         history = run.collect()

@@ -84,6 +84,7 @@ class Notice(NamedTuple):
     received: float
     seq: int | None
     kw: float
+    repeat: int = 0
 
 
 class LoggedNotice(NamedTuple):

@@ -10,7 +10,7 @@ from typing import Any
 
 from .client import limits, master, mistakes, privacy, rights
 from .client.desk import Desk
-from .client.fleet import MAKERS, Fleet, units_table
+from .client.fleet import MAKERS, Fleet, Setup, units_table
 from .client.operators import Operators
 from .client.records import Records
 from .client.statements import Statements
@@ -31,11 +31,11 @@ def say(text: str) -> None:
 
 
 class Run:
-    def __init__(self, tidewell: Launcher, pki: Path, addresses: list[str], stations: list[str], seed: int,
-                 shards: int, hardware: str) -> None:
-        self.tidewell, self.pki, self.stations, self.shards = tidewell, pki, stations, shards
+    def __init__(self, tidewell: Launcher, pki: Path, addresses: list[str], stations: list[str], setup: Setup) -> None:
+        self.tidewell, self.pki, self.stations, self.shards = tidewell, pki, stations, setup.shards
+        seed = setup.seed
         self.history = History()
-        self.fleet = Fleet(seed, self.history, hardware)
+        self.fleet = Fleet(setup, self.history)
         self.station_pool = f"audit{seed}-iec104"
         self.operator_names = [f"audit{seed}-first", f"audit{seed}-second"]
         self._issue_identities()

@@ -29,6 +29,10 @@ def judge(history: History) -> bool:
     print(f"targets: {len({(each.pool, each.due) for each in history.attempts})} periods, {len(taken)} accepted, "
           f"{sum(notices.reached(history, each) for each in taken)} reached, "
           f"{len(notices.excused(history))} left to 3d")
+    said = {(each.pool, each.epoch, each.kind) for each in history.verdicts if not each.repeat}
+    print("first verdicts of those reached:", dict(Counter(
+        kind for each in taken if notices.reached(history, each) for kind in ("met", "unconfirmed", "short")
+        if (each.pool, each.epoch, kind) in said)))
     print(f"IEC 104: {sum(each.valid for each in history.setpoints)} valid setpoints, "
           f"{sum(each.positive for each in history.confirmations)} confirmed")
     print(own_stall(history, 0, float("inf")))

@@ -3,15 +3,15 @@ import asyncio
 import random
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from ..history import SAMPLE_S, History, Pool, Sample, now, owner_of
-from .gateway import DelayLine, Gateway
+from .gateway import LINK_S, DelayLine, Gateway
 from .hardware import COMMERCIAL, HOMES, IDEAL, LATE_COMMERCIAL
 from .unit import Enrolment, Unit
 from .web import identity
 
 POOLS = 2
-UNITS_IN_POOL = 120
 NEWCOMERS_IN_POOL = 12
 MOVERS = 3
 MAKERS = ["audit-a", "audit-b", "audit-c"]
@@ -20,6 +20,14 @@ COMMERCIAL_EVERY = 9
 SLOW_SHARE = 0.08
 SOLD_SHARE = 0.3
 LAG_S = 1.8
+
+
+class Setup(NamedTuple):
+    """The audit's own pools, as the command line describes them."""
+    seed: int
+    units: int
+    shards: int
+    hardware: str
 
 
 def units_table(units: list[Unit]) -> str:
@@ -32,16 +40,16 @@ def units_table(units: list[Unit]) -> str:
 class Fleet:
     """Every agent runs from the start, and asks for a slot until its unit is enrolled in its pool."""
 
-    def __init__(self, seed: int, history: History, hardware: str) -> None:
-        self.history, self.hardware = history, hardware
+    def __init__(self, setup: Setup, history: History) -> None:
+        self.history, self.hardware, seed = history, setup.hardware, setup.seed
         self.chance = random.Random(f"fleet {seed}")
         self.pools = [f"audit{seed}-{number}" for number in range(POOLS)]
         self.late_pool = f"audit{seed}-late"
         # With real hardware, not one meter of this pool is current. The seed decides whether the staged faults hit it.
         self.late_metered = self.pools[seed % POOLS]
-        self.units = [unit for pool in self.pools for unit in self._make(pool, range(UNITS_IN_POOL), MAKERS)]
+        self.units = [unit for pool in self.pools for unit in self._make(pool, range(setup.units), MAKERS)]
         # A restore swaps their slots: in the first pool always within one maker, where no certificate tells them apart.
-        later = range(UNITS_IN_POOL, UNITS_IN_POOL + NEWCOMERS_IN_POOL)
+        later = range(setup.units, setup.units + NEWCOMERS_IN_POOL)
         self.newcomers = [*self._make(self.pools[0], later, MAKERS[-1:]), *self._make(self.late_pool, later, MAKERS)]
         # Each unit that will move has a second agent, with a fresh journal, for its new pool.
         movers = self.chance.sample([unit for unit in self.units[1:] if unit.link == "direct"], MOVERS)
@@ -96,6 +104,13 @@ class Fleet:
     def downlinks(self, pool: str) -> list[DelayLine]:
         return [gateway.down[name] for gateway in self.gateways for name, unit in gateway.units.items()
                 if unit.pool == pool]
+
+    def calm(self) -> None:
+        """No mishap and no slow link. Each draws notices, which would hide one that is missing."""
+        self.troubled = False
+        for gateway in self.gateways:
+            for line in *gateway.up.values(), *gateway.down.values():
+                line.delay_s = LINK_S
 
     def lag(self, duration_s: float) -> None:
         """For a third of the run every command of one pool is late, so that failovers meet a widened fence window."""

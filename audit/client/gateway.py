@@ -13,6 +13,7 @@ from .protobuf import Message, nested, uint
 from .unit import Order, Unit
 
 TICKS_PER_S = 6
+LINK_S = 0.02
 LONELY_S = 5
 FIRST_ROUND_TRIP_S = 0.5
 # Only a restore makes the layout's version leap by this much.
@@ -39,8 +40,8 @@ class Gateway:
         self.units = {unit.name: unit for unit in units}
         self.tls, self.first_nodes, self.history = tls, first_nodes, history
         self.cloud = units[0].maker if units[0].link == "cloud" else ""
-        self.up = {name: DelayLine(0.02) for name in self.units}
-        self.down = {name: DelayLine(0.02) for name in self.units}
+        self.up = {name: DelayLine(LINK_S) for name in self.units}
+        self.down = {name: DelayLine(LINK_S) for name in self.units}
         self.layouts: dict[str, tuple[int, list[list[str]]]] = {}
         self.by_slot: dict[tuple[str, int], Unit] = {}
         self.links: dict[str, Connection] = {}

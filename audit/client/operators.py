@@ -148,7 +148,7 @@ class Operators:
                         last_id = event_id
                         raised = datetime.fromisoformat(said["raised"]).timestamp()
                         heard.append(Notice(listener, node, event_id, said["pool"], said["epoch"], said["kind"], raised,
-                                            now(), said.get("seq"), said["kw"]))
+                                            now(), said.get("seq"), said["kw"], said.get("repeat", 0)))
             except TimeoutError:
                 self._end_silence(node, beat)
             except WEB_ERRORS:

@@ -25,8 +25,7 @@ SHARES = [0.06, 0.25]
 
 
 def play(seed: int, harm: Harm) -> None:
-    # A chance mishap would draw a notice, and so hide one that is missing.
-    harm.run.fleet.troubled = False
+    harm.run.fleet.calm()
     time.sleep(LEAD_S)
     steps = Steps(harm, seed)
     steps.lose_coordinators()

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from ..client.fleet import Setup
 from ..history import History
 from ..launcher import Launcher
 from ..run import Run
@@ -27,7 +28,7 @@ STAGES_S = 400
 PLAYS = {"rejoin": rejoining.play, "steps": steps.play, "moves": moves.play}
 
 
-def audit_here(tidewell: Launcher, options: Namespace) -> History:
+def audit_here(tidewell: Launcher, setup: Setup, options: Namespace) -> History:
     mode, seed, replicas, duration_s = options.mode, options.seed, options.replicas, options.duration_s
     pki, scenario = tidewell.out / "pki", tidewell.out / "load"
     cluster = Cluster(tidewell, pki, max(options.founders, replicas), replicas)
@@ -43,7 +44,7 @@ def audit_here(tidewell: Launcher, options: Namespace) -> History:
         for node in cluster.founders:
             cluster.start(node)
         stations = [f"{HOST}:{port}" for port in cluster.station_ports.values()]
-        run = Run(tidewell, pki, cluster.addresses("http_port"), stations, seed, options.shards, options.hardware)
+        run = Run(tidewell, pki, cluster.addresses("http_port"), stations, setup)
         run.prepare()
         load = _start_load(tidewell, cluster, pki, scenario / "scenario.yaml")
         harm = Harm(cluster, run)
