@@ -2,7 +2,7 @@
 from bisect import bisect_left, bisect_right
 from itertools import pairwise
 
-from ..history import Attempt, History, Notice, Revision, Span
+from ..history import Attempt, History, Notice, Revision, Sample, Span
 from .cases import KILLS, Cases, accepted, grouped, own_stall, same_kw, stopped
 
 DEADLINE_S = 4
@@ -23,10 +23,14 @@ def targets(history: History) -> list[Attempt]:
     return [min(attempts, key=lambda each: each.answered) for attempts in by_epoch.values()]
 
 
-def powers_kw(history: History, pool: str, start: float, end: float) -> list[float]:
+def samples_of(history: History, pool: str, start: float, end: float) -> list[Sample]:
     first = bisect_left(history.samples, start, key=lambda each: each.at)
     last = bisect_right(history.samples, end, key=lambda each: each.at)
-    return [each.true_kw for each in history.samples[first:last] if each.pool == pool]
+    return [each for each in history.samples[first:last] if each.pool == pool]
+
+
+def powers_kw(history: History, pool: str, start: float, end: float) -> list[float]:
+    return [each.true_kw for each in samples_of(history, pool, start, end)]
 
 
 def reached(history: History, target: Attempt) -> bool:

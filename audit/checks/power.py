@@ -15,15 +15,21 @@ def _in_force(taken: list[Attempt], start: float, end: float) -> list[Attempt]:
     return [each for each, replaced in zip(taken, ends) if each.due <= end and replaced >= start]
 
 
+def outside_corridor(history: History, taken: list[Attempt], at: float, true_kw: float) -> bool:
+    """The targets are one pool's, in their order."""
+    bounds = [each.target_kw + sign * band_kw(history, each.pool, each.target_kw)
+              for each in _in_force(taken, at - DEADLINE_S, at) for sign in (-1, 1)]
+    return not bounds or not min(bounds) <= true_kw <= max(bounds)
+
+
+def targets_by_pool(history: History) -> dict[str, list[Attempt]]:
+    return grouped(sorted(targets(history), key=lambda each: each.epoch), lambda each: each.pool)
+
+
 def _lapses(history: History, taken: list[Attempt]) -> Iterator[tuple[float, float]]:
     """The times for which power stayed outside the corridor for longer than a deadline."""
-    def outside(at: float, true_kw: float) -> bool:
-        bounds = [each.target_kw + sign * band_kw(history, each.pool, each.target_kw)
-                  for each in _in_force(taken, at - DEADLINE_S, at) for sign in (-1, 1)]
-        return not min(bounds) <= true_kw <= max(bounds)
-
     samples = (each for each in history.samples if each.pool == taken[0].pool and each.at > taken[0].due)
-    for is_outside, stretch in groupby(samples, lambda each: outside(each.at, each.true_kw)):
+    for is_outside, stretch in groupby(samples, lambda each: outside_corridor(history, taken, each.at, each.true_kw)):
         times = [each.at for each in stretch]
         if is_outside and times[-1] - times[0] > DEADLINE_S:
             yield times[0], times[-1]
@@ -46,7 +52,7 @@ def _told_otherwise(history: History, pool: str, start: float) -> bool:
 
 
 def lapses_are_told(history: History) -> Cases:
-    for pool, taken in grouped(sorted(targets(history), key=lambda each: each.epoch), lambda each: each.pool).items():
+    for pool, taken in targets_by_pool(history).items():
         for start, end in _lapses(history, taken):
             near = {each.epoch for each in _in_force(taken, start - DEADLINE_S, start + DEADLINE_S)}
             told = [each for each in history.notices

@@ -67,6 +67,14 @@ def _an_hour_later(history: History) -> History:
     return replace(history, revisions=moved(history.revisions), shard_revisions=moved(history.shard_revisions))
 
 
+def _all_told_short(history: History) -> History:
+    """At its deadline."""
+    dues = {(each.pool, each.epoch): each.due for each in notices.targets(history)}
+    return replace(history, verdicts=[
+        each._replace(kind="short", received=dues.get((each.pool, each.epoch), 0) + notices.DEADLINE_S)
+        for each in history.verdicts])
+
+
 FAR_FUTURE = 1e12
 
 PROMISES = [
@@ -102,6 +110,8 @@ PROMISES = [
     Promise("3g", "No met or restored is false", verdicts.good_news_is_true, _changed("samples", true_kw=1e6)),
     Promise("3h", "Power that stays off its target for 4 s is told within 4 s, however old the target is",
             power.lapses_are_told, _changed("notices", received=FAR_FUTURE)),
+    Promise("3i", "No short is told of a target that power has held, while it keeps to the corridor",
+            verdicts.shortfalls_are_true, _all_told_short),
     Promise("4a", "Every command is in the record once", settlement.commands_are_recorded, _without("rows")),
     Promise("4b", "Every delivery is in the record once, with its values",
             settlement.deliveries_are_recorded, _changed("rows", in_force_ms=1)),

@@ -1,7 +1,11 @@
 """Promises about the stream of verdicts."""
-from ..history import Attempt, History
+from ..history import SAMPLE_S, Attempt, History
 from .cases import Cases, grouped, own_stall
-from .notices import DEADLINE_S, band_kw, can_be_warned, powers_kw, reached, targets
+from .notices import DEADLINE_S, band_kw, can_be_warned, powers_kw, reached, samples_of, targets
+from .power import outside_corridor, targets_by_pool
+
+# A target that was only touched may rightly be called short by meters that lag.
+HELD_S = 1
 
 
 def _has_the_stream(history: History, target: Attempt) -> bool:
@@ -35,3 +39,17 @@ def good_news_is_true(history: History) -> Cases:
                 powers = powers_kw(history, pool, min(verdict.raised, verdict.received) - DEADLINE_S, verdict.received)
                 yield (max(powers) >= low_kw - band_kw(history, pool, low_kw)
                        and min(powers) <= high_kw + band_kw(history, pool, high_kw)), (target, verdict, powers)
+
+
+def shortfalls_are_true(history: History) -> Cases:
+    """`short` says that a target will not be met, or is no longer. Doubt is `unconfirmed`."""
+    heard = grouped((each for each in history.verdicts if each.kind == "short"), lambda each: (each.pool, each.epoch))
+    for pool, taken in targets_by_pool(history).items():
+        for target in taken:
+            if first := min(heard.get((pool, target.epoch), []), key=lambda each: each.received, default=None):
+                samples = samples_of(history, pool, first.received - DEADLINE_S, first.received)
+                band = band_kw(history, pool, target.target_kw)
+                held_s = SAMPLE_S * sum(each.at >= target.due and abs(each.true_kw - target.target_kw) <= band
+                                        for each in samples)
+                yield (held_s < HELD_S or any(outside_corridor(history, taken, *each[1:]) for each in samples),
+                       (target, first, f"in its band for {held_s:.1f} s"))
