@@ -31,6 +31,7 @@ public record Result(
         Double dispatchP99MsOutsideFaults,
 
         @JsonProperty("dispatch_p99_ms_in_faults") @Nullable Double dispatchP99MsInFaults,
+        @JsonProperty("dispatch_p99_ms_by_pool") Map<String, Double> dispatchP99MsByPool,
         long silentMisses,
         long shortNotices,
         @Nullable Double needlessNoticeShare,
@@ -73,7 +74,8 @@ public record Result(
             boolean accepted,
             boolean reached,
             boolean delivered,
-            boolean impossible) {}
+            boolean impossible,
+            double dispatchMs) {}
 
     /** Every promise was kept, and nothing casts doubt on the history. */
     public boolean ok() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -25,14 +26,7 @@ final class Scores {
     }
 
     Result result(Drill drill, Journals journals, Summary summary) {
-        Map<String, Double> byPool = new TreeMap<>();
-        for (Judged pool : pools) {
-            Double rate =
-                    deliveryRate(target -> target.verdict().target().pool().equals(pool.pool()));
-            if (rate != null) {
-                byPool.put(pool.pool(), rate);
-            }
-        }
+        Map<String, Double> byPool = byPool(this::deliveryRate);
         return new Result(
                 Result.VERSION,
                 drill.scenario.name(),
@@ -59,6 +53,7 @@ final class Scores {
                 latencyMillis(99, _ -> true),
                 latencyMillis(99, target -> !target.inFault()),
                 latencyMillis(99, Outcome::inFault),
+                byPool(among -> latencyMillis(99, among)),
                 count(Outcome::silentMiss),
                 count(target -> target.offered().notices().stream()
                         .anyMatch(notice -> notice.kind().equals("short"))),
@@ -85,7 +80,21 @@ final class Scores {
                 outcome.offered().accepted(),
                 verdict.reached(),
                 outcome.delivered(),
-                verdict.impossible());
+                verdict.impossible(),
+                outcome.latencyMillis());
+    }
+
+    /** Leaves out a pool with nothing to measure. */
+    private Map<String, Double> byPool(Function<Predicate<Outcome>, @Nullable Double> score) {
+        Map<String, Double> scores = new TreeMap<>();
+        for (Judged pool : pools) {
+            Double value =
+                    score.apply(target -> target.verdict().target().pool().equals(pool.pool()));
+            if (value != null) {
+                scores.put(pool.pool(), value);
+            }
+        }
+        return scores;
     }
 
     /** Unknown if any pool's is, since that one may be the worst. */

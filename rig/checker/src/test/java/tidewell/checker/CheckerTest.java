@@ -388,6 +388,8 @@ class CheckerTest {
         assertThat(result.commandsPerUnitSecond()).isEqualTo(15.0 / 28);
         assertThat(result.deliveryRateInFaults()).isEqualTo(0.75);
         assertThat(result.dispatchP99Ms()).isInfinite();
+        assertThat(result.dispatchP99MsByPool()).containsValue(Double.POSITIVE_INFINITY);
+        assertThat(result.targets()).allMatch(target -> target.accepted() == Double.isFinite(target.dispatchMs()));
     }
 
     @Test
