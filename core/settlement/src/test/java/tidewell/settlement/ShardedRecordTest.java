@@ -88,11 +88,22 @@ class ShardedRecordTest {
     }
 
     @Test
+    void aShardsOwnNodeGivesItsRowsAlone() throws Exception {
+        assertThat(get(desk, "settlement.csv?shard=none").body().lines().skip(1))
+                .isEmpty();
+        assertThat(get(desk, "settlement.csv?shard=0").body().lines().skip(1))
+                .containsExactlyInAnyOrderElementsOf(logs.get(1).expected());
+        assertThat(get(far, "settlement.csv?shard=1").body().lines().skip(1))
+                .containsExactlyInAnyOrderElementsOf(logs.get(2).expected());
+        assertThat(get(desk, "statement.csv?day=2027-01-15&shard=0").statusCode())
+                .isEqualTo(400);
+        assertThat(get(desk, "settlement.csv?as_of=1&shard=0").statusCode()).isEqualTo(400);
+    }
+
+    @Test
     void aShardThatCannotBeReadFailsTheQuery() throws Exception {
         far.close();
-        var request = HttpRequest.newBuilder(desk.address().resolve("/v1/pools/p01/settlement.csv"))
-                .build();
-        var answer = desk.await(desk.client().sendAsync(request, HttpResponse.BodyHandlers.ofString()));
+        var answer = get(desk, "settlement.csv");
         assertThat(answer.statusCode()).isEqualTo(503);
         assertThat(answer.body()).contains("p01~1");
     }
@@ -141,6 +152,12 @@ class ShardedRecordTest {
 
         assertThat(Desk.verifyProof(root.resolve("proof.json"), kept).text())
                 .contains("ok: " + expected(row -> row.contains(",u5,")).size() + " commands");
+    }
+
+    private HttpResponse<String> get(Desk node, String path) throws Exception {
+        var request = HttpRequest.newBuilder(node.address().resolve("/v1/pools/p01/" + path))
+                .build();
+        return node.await(node.client().sendAsync(request, HttpResponse.BodyHandlers.ofString()));
     }
 
     private Replicas group(String log) {

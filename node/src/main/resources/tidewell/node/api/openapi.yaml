@@ -454,6 +454,10 @@ paths:
         - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
+        - name: shard
+          in: query
+          description: Only the rows of this shard, or with `none` those of the pool's own log. Not with as_of or seal.
+          schema: {type: string}
       responses:
         "200":
           description: Streamed. It is complete as of the request, or the connection breaks.

@@ -105,6 +105,12 @@ final class LiveRecord {
         });
     }
 
+    /** With all that this one log has committed, and nothing of any other. */
+    PoolRecord alone() {
+        var log = new LogRecord(view, Optional.of(view.tail()));
+        return new PoolRecord(log, List.of(), _ -> log);
+    }
+
     /** As of the segment that the question names, or of the newest. */
     PoolRecord sealed(Question question) throws IOException {
         Chain own = question.cut(view);

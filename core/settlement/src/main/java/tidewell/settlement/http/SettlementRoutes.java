@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import tidewell.input.InputException;
 import tidewell.protocol.Shards;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
@@ -27,12 +29,18 @@ import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
+import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
 
 /** The record over HTTP. An answer holds all that was committed before its request, or it is a 503. */
 public final class SettlementRoutes {
     static final String POOL = "/v1/pools/{pool}/";
+
+    private static final String SEGMENTS = "segments.zip";
+
+    /** In place of a shard's number: what the pool commanded itself, before it was split. */
+    private static final String OWN_LOG = "none";
 
     /** A misspelt {@code zone} or {@code from} would give the figures of another period. */
     private static final List<String> KEYS =
@@ -74,7 +82,7 @@ public final class SettlementRoutes {
                 (asked, out) -> out.write(
                         asked.record().checkpoint(asked.question()).text().getBytes(US_ASCII)));
         routes.get("proof.json", Response.JSON, SettlementRoutes::proof);
-        routes.get("segments.zip", "application/zip", SettlementRoutes::segments);
+        routes.get(SEGMENTS, "application/zip", SettlementRoutes::segments);
         routes.get("roster.csv", Response.CSV, (asked, out) -> {
             asked.needOwners("the roster");
             CsvExport.units(asked.record().pool(), asked.record().units(), out);
@@ -86,19 +94,16 @@ public final class SettlementRoutes {
     private void get(String path, String contentType, Answer answer) {
         router.get(POOL + path, Access.READ, request -> {
             request.allowQueryKeys(KEYS);
-            String pool = request.path("pool");
-            // A shard is no pool to its readers.
-            PoolLedger ledger =
-                    logs.here(Shards.poolOf(pool).equals(pool) ? pool : "").orElseThrow(() -> logs.elsewhere(request));
             var parameters = new TreeMap<String, String>();
             Question.NAMES.forEach(name -> request.query(name).ifPresent(value -> parameters.put(name, value)));
             if (path.equals(Document.EPOCH.path())) {
                 parameters.put("epoch", request.path("epoch"));
             }
+            var question = new Question(parameters);
+            PoolLedger ledger = ledgerFor(request, path, question);
             if (request.flag("seal") || (path.equals(Checkpoint.FILE) && !parameters.containsKey("as_of"))) {
                 LiveRecord.bringUpToDate(logs, ledger, request.flag("seal"));
             }
-            var question = new Question(parameters);
             boolean withOwners = request.identity().readsAllPools();
             // The view is taken when the query's turn comes, so those that wait hold no memory.
             return Response.stream(
@@ -117,17 +122,61 @@ public final class SettlementRoutes {
         });
     }
 
+    /** One shard's rows come from that shard's own nodes, so that many nodes can share the export of a large pool. */
+    private PoolLedger ledgerFor(Request request, String path, Question question) {
+        String pool = request.path("pool");
+        if (!Shards.poolOf(pool).equals(pool)) {
+            // A shard is no pool to its readers.
+            throw logs.elsewhere(request);
+        }
+        Optional<String> shard = question.text("shard").filter(_ -> !path.equals(SEGMENTS));
+        if (shard.isPresent()
+                && (!path.equals(Document.COMMANDS.path())
+                        || request.flag("seal")
+                        || question.text("as_of").isPresent())) {
+            throw new InputException(
+                    "shard goes only with segments.zip, or with settlement.csv without as_of and seal");
+        }
+        if (shard.isEmpty() || shard.get().equals(OWN_LOG)) {
+            return logs.here(pool).orElseThrow(() -> logs.elsewhere(request));
+        }
+        String log = Shards.group(
+                pool,
+                question.number("shard", 0, Integer.MAX_VALUE).orElseThrow().intValue());
+        return logs.here(log).orElseThrow(() -> shardElsewhere(request, log));
+    }
+
+    private HttpException shardElsewhere(Request request, String log) {
+        if (logs.belongsHere(log)) {
+            return HttpException.unavailable(
+                    "this node's replica of the shard is starting: try again, or another node");
+        }
+        List<URI> replicas = logs.others(log);
+        if (!replicas.isEmpty()) {
+            return HttpException.redirect(request.at(replicas.getFirst()));
+        }
+        return logs.belongsHere(Shards.poolOf(log))
+                ? HttpException.notFound("the pool has no such shard: they are numbered from 0, with no gaps")
+                : logs.elsewhere(request);
+    }
+
     private static void write(Document document, Asked asked, OutputStream out) throws IOException {
         if (document == Document.OWNERS) {
             asked.needOwners("the owners' statement");
         }
         Question question = asked.question();
-        PoolRecord record = question.text("as_of").isPresent()
-                ? asked.record().sealed(question)
-                : asked.record()
-                        .current(document == Document.EPOCH ? OptionalLong.of(question.epoch()) : OptionalLong.empty());
+        PoolRecord record = recordFor(document, asked.record(), question);
         document.write(
                 selection -> record.scan(asked.withOwners() ? selection : selection.withoutOwners()), question, out);
+    }
+
+    private static PoolRecord recordFor(Document document, LiveRecord live, Question question) throws IOException {
+        if (question.text("shard").isPresent()) {
+            return live.alone();
+        }
+        return question.text("as_of").isPresent()
+                ? live.sealed(question)
+                : live.current(document == Document.EPOCH ? OptionalLong.of(question.epoch()) : OptionalLong.empty());
     }
 
     private static void proof(Asked asked, OutputStream out) throws IOException {

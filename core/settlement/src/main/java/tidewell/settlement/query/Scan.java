@@ -40,7 +40,7 @@ public final class Scan {
     }
 
     public String pool() {
-        return record.own().name();
+        return Shards.poolOf(record.own().name());
     }
 
     public Selection selection() {
@@ -77,7 +77,7 @@ public final class Scan {
 
     /** The pool's own, which hold its targets. */
     public void poolRevisions(Visitor<Revision> visitor) throws IOException {
-        scanOf(pool()).revisions(visitor);
+        scanOf(record.own().name()).revisions(visitor);
     }
 
     /** The records whose commands were lost with all that came after a backup. */
@@ -97,7 +97,7 @@ public final class Scan {
 
     /** Shards raise none. */
     public void notices(Visitor<Notice> visitor) throws IOException {
-        scanOf(pool()).notices(visitor);
+        scanOf(record.own().name()).notices(visitor);
     }
 
     private ChainScan scanOf(String log) throws IOException {

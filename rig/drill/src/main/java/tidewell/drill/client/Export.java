@@ -11,8 +11,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import tidewell.drill.support.Tasks;
@@ -22,15 +25,19 @@ import tidewell.web.NodeClient;
 
 /** Fetches {@code epochs.csv} and {@code settlement/} from a cluster. */
 public final class Export {
-    private static final int MAX_POOLS_AT_ONCE = 12;
+    private static final int MAX_TABLES_AT_ONCE = 12;
     /** A node with a fresh disk refuses until it has the whole record. */
     private static final Duration RETRY_FOR = Duration.ofSeconds(30);
 
     /** A node serves few exports at once, and every simulator of a large pool wants the whole of it. */
     private static final Duration QUEUE_FOR = Duration.ofMinutes(10);
 
+    private static final Duration STATUS_PATIENCE = Duration.ofSeconds(2);
     private static final Duration RETRY_GAP = Duration.ofMillis(200);
     private static final int MAX_ERROR_BYTES = 500;
+
+    /** {@code group} is the pool or shard whose replicas have it. */
+    private record Table(String pool, String group, String query) {}
 
     /** A node that is merely busy says when to come back. */
     private record Failure(String reason, boolean busy) {}
@@ -38,7 +45,7 @@ public final class Export {
     private final RemoteCluster cluster;
     private final int firstChoice;
     private final Consumer<String> warnings;
-    private final Semaphore downloads = new Semaphore(MAX_POOLS_AT_ONCE);
+    private final Semaphore downloads = new Semaphore(MAX_TABLES_AT_ONCE);
 
     /**
      * A pool that no node will export gets a warning and no rows, which the checker then counts against it.
@@ -58,27 +65,56 @@ public final class Export {
         epochs(folder);
     }
 
+    /** A pool with shards gets a file for each log, so that many nodes write it, and many threads can read it. */
     public void settlement(List<String> pools, Path folder) throws IOException, InterruptedException {
-        fetchEach(pools, "settlement.csv", Files.createDirectories(folder.resolve("settlement")));
+        Path tables = Files.createDirectories(folder.resolve("settlement"));
+        cluster.watch().refresh(Set.copyOf(cluster.watch().allNodes()), STATUS_PATIENCE);
+        List<Table> wanted = new ArrayList<>();
+        for (String pool : pools) {
+            int shards = shardCount(pool);
+            wanted.add(new Table(pool, pool, "settlement.csv" + (shards == 0 ? "" : "?shard=none")));
+            for (int shard = 0; shard < shards; shard++) {
+                wanted.add(new Table(pool, pool + ClusterWatch.SHARD_MARK + shard, "settlement.csv?shard=" + shard));
+            }
+        }
+        Collections.rotate(wanted, firstChoice * MAX_TABLES_AT_ONCE);
+        fetchEach(wanted, tables);
+    }
+
+    /** Shards are numbered without gaps. */
+    private int shardCount(String pool) {
+        String prefix = pool + ClusterWatch.SHARD_MARK;
+        return cluster.watch().shards().stream()
+                .filter(group -> group.startsWith(prefix))
+                .mapToInt(group -> Integer.parseInt(group.substring(prefix.length())) + 1)
+                .max()
+                .orElse(0);
     }
 
     public void epochs(Path folder) throws IOException, InterruptedException {
         Path revisions = Files.createTempDirectory(Files.createDirectories(folder), "revisions");
         try {
-            fetchEach(cluster.pools(), "revisions.csv", revisions);
+            fetchEach(
+                    cluster.pools().stream()
+                            .map(pool -> new Table(pool, pool, "revisions.csv"))
+                            .toList(),
+                    revisions);
             join(revisions, folder.resolve("epochs.csv"));
         } finally {
             Folders.delete(revisions);
         }
     }
 
-    private void fetchEach(List<String> pools, String table, Path folder) throws IOException, InterruptedException {
+    private void fetchEach(List<Table> tables, Path folder) throws IOException, InterruptedException {
         try (var tasks = Tasks.dedicated("export")) {
-            for (String pool : pools) {
+            for (Table table : tables) {
                 downloads.acquire();
                 tasks.start(() -> {
                     try {
-                        fetch(pool, table, folder.resolve(pool + ".csv"));
+                        fetch(
+                                table.group,
+                                "/v1/pools/" + table.pool + "/" + table.query,
+                                folder.resolve(table.group + ".csv"));
                     } finally {
                         downloads.release();
                     }
@@ -88,12 +124,11 @@ public final class Export {
         }
     }
 
-    private void fetch(String pool, String table, Path file) throws IOException, InterruptedException {
-        String path = "/v1/pools/" + pool + "/" + table;
+    private void fetch(String group, String path, Path file) throws IOException, InterruptedException {
         long giveUpMicros = WallClock.after(RETRY_FOR);
         long queueUntilMicros = WallClock.after(QUEUE_FOR);
         for (int tries = 0; ; tries++) {
-            List<Integer> preferred = cluster.watch().preferredNodes(pool);
+            List<Integer> preferred = cluster.watch().preferredNodes(group);
             int node = preferred.get((firstChoice + tries) % preferred.size());
             Optional<Failure> problem = download(cluster.nodes().get(node), path, file);
             if (problem.isEmpty()) {
@@ -103,7 +138,7 @@ public final class Export {
             // A pool with no coordinator is told to come back too, and no queue will end that.
             boolean queued = problem.get().busy
                     && cluster.watch()
-                            .bestView(pool)
+                            .bestView(group)
                             .filter(view -> view.coordinator() >= 0)
                             .isPresent();
             if (queued && WallClock.nowMicros() < queueUntilMicros) {
