@@ -50,11 +50,7 @@ public final class AcceptLimiter extends ChannelInboundHandlerAdapter {
     }
 
     private void resume(ChannelHandlerContext context) {
-        if (sockets.behindWithHandshakes()) {
-            resumeLater(context);
-        } else {
-            admitted = 0;
-            context.channel().config().setAutoRead(true);
-        }
+        admitted = 0;
+        context.channel().config().setAutoRead(true);
     }
 }

@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,13 +36,12 @@ public final class Sockets implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
 
-    private static final int MAX_WAITING_HANDSHAKE_STEPS = 32;
-
     private final EventLoopGroup threads;
     /** Netty accepts one connection for each look at the sockets, so the listener cannot share a thread that rests. */
     private final EventLoopGroup listening;
 
     private final @Nullable Credentials credentials;
+    private final Handshakes handshakes;
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
     public Sockets(String name, int threadCount, @Nullable Credentials credentials) {
@@ -53,6 +51,7 @@ public final class Sockets implements AutoCloseable {
     /** What arrives may wait {@code readGap} to be read. What is sent never waits. */
     public Sockets(String name, int threadCount, @Nullable Credentials credentials, Duration readGap) {
         this.credentials = credentials;
+        handshakes = new Handshakes(name, threadCount);
         threads = startThreads(name, threadCount, readGap);
         listening = readGap.isZero() ? threads : startThreads(name + "-door", 1, Duration.ZERO);
     }
@@ -72,11 +71,6 @@ public final class Sockets implements AutoCloseable {
 
     public int connections() {
         return connections.size();
-    }
-
-    /** More newcomers would only make those before them run out of time. A client that is slow does not count. */
-    boolean behindWithHandshakes() {
-        return secure() && ForkJoinPool.commonPool().getQueuedSubmissionCount() > MAX_WAITING_HANDSHAKE_STEPS;
     }
 
     /** Takes the port. Nothing is accepted until the returned channel is set to read. */
@@ -117,8 +111,7 @@ public final class Sockets implements AutoCloseable {
             protected void initChannel(Channel channel) {
                 connections.add(channel);
                 if (credentials != null) {
-                    // The handshake's arithmetic runs elsewhere, so that newcomers do not hold up those connected.
-                    var tls = new SslHandler(engine.apply(credentials), ForkJoinPool.commonPool());
+                    var tls = new SslHandler(engine.apply(credentials), handshakes.of(channel));
                     tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
                     channel.pipeline().addLast(tls);
                 }
@@ -161,5 +154,6 @@ public final class Sockets implements AutoCloseable {
     public void close() {
         listening.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        handshakes.close();
     }
 }

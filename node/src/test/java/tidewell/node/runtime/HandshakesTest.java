@@ -1,0 +1,35 @@
+package tidewell.node.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class HandshakesTest {
+    @Test
+    void inAStormThoseBegunGoFirstThenTheNewestAndThoseGoneCostNothing() throws Exception {
+        List<String> done = new CopyOnWriteArrayList<>();
+        var stormHasCome = new CompletableFuture<Boolean>();
+        var oldestDone = new CompletableFuture<Boolean>();
+        try (var handshakes = new Handshakes("test", 1)) {
+            Executor begun = handshakes.of(new EmbeddedChannel());
+            begun.execute(stormHasCome::join);
+            handshakes.of(new EmbeddedChannel()).execute(() -> oldestDone.complete(done.add("oldest")));
+            begun.execute(() -> done.add("begun"));
+            var gone = new EmbeddedChannel();
+            handshakes.of(gone).execute(() -> done.add("gone"));
+            handshakes.of(new EmbeddedChannel()).execute(() -> done.add("newest"));
+            gone.close().sync();
+
+            stormHasCome.complete(true);
+            oldestDone.get(10, TimeUnit.SECONDS);
+        }
+
+        assertThat(done).containsExactly("begun", "newest", "oldest");
+    }
+}
