@@ -9,6 +9,7 @@ import tidewell.dispatch.wire.Grant;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.planner.Plan;
 import tidewell.protocol.Award;
+import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
@@ -20,8 +21,8 @@ import tidewell.protocol.log.Setpoints;
  * and no command leaves until that entry is committed.
  */
 final class Coordinator implements Leader {
-    /** The planner goes on correcting for this long after a ramp has reached zero. */
-    private static final int SETTLING_MILLIS = 3_000;
+    /** Two rounds, for the last zeros to leave. */
+    private static final int RELEASING_MILLIS = 1_200;
 
     /** Past this, recording a target that moves nothing would hold up the one that does, and the queue would grow. */
     private static final int FAR_ROUND_TRIP_MILLIS = 200;
@@ -170,7 +171,7 @@ final class Coordinator implements Leader {
             watch.close(last.getEpoch(), nowMillis);
         }
         boolean newAim = parts.target().aim(revision.getEpoch(), aimWatts, dueMillis);
-        boolean atRest = ageMillis > (long) pool.getKeepTargetMs() + pool.getRampDownMs() + SETTLING_MILLIS;
+        boolean atRest = ageMillis > Pools.releasedAfterMillis(pool) + RELEASING_MILLIS;
         // A target of zero needs no ramp, but the log and the planner must still learn that it has run out.
         boolean ranOut = ageMillis > pool.getKeepTargetMs()
                 && (long) last.getAgeMs() + last.getKeptMs() <= pool.getKeepTargetMs();

@@ -23,7 +23,7 @@ final class Trial implements History {
     private static final int LEAD_IN_MILLIS = 4_000;
 
     /** The slowest units take this long to come to rest. */
-    private static final int SETTLING_MILLIS = 8_000;
+    private static final int SETTLING_MILLIS = 12_000;
 
     private final PoolCase pool;
     private final PoolSettings settings;

@@ -69,20 +69,23 @@ final class Allocator {
         return account(allocatedWatts);
     }
 
-    Plan windDown() {
+    /** @param leftSeconds until the leader rests, after which holds would run out in any order */
+    Plan windDown(double leftSeconds) {
+        double keptShare = WindDown.keptShare(leftSeconds);
         Targets.Target aim = targets.newest();
         List<Tier> tiers =
                 Arrays.stream(survey.tiers).filter(tier -> tier.count > 0).toList();
         double[] shares = WindDown.shedShares(tiers, survey.watts(), aim, targets.lastSign());
+        double[] catchingWatts = WindDown.catchingWatts(tiers, shares, survey.watts(), aim, targets.lastSign());
         double allocatedWatts = survey.allocatedWatts();
         var readying = new Readying(survey, aim, 0);
         for (int i = 0; i < shares.length; i++) {
             Tier tier = tiers.get(i);
-            allocatedWatts += shares[i] == 1
-                    ? split.release(tier, survey.nowSeconds())
+            allocatedWatts += keptShare < 1 || (shares[i] == 1 && catchingWatts[i] == 0)
+                    ? split.taper(tier, keptShare < 1 ? keptShare : 0, survey.nowSeconds())
                     : split.share(
                                     tier,
-                                    -shares[i] * tier.levelWatts,
+                                    catchingWatts[i] - shares[i] * tier.levelWatts,
                                     Split.Upkeep.RENEWALS,
                                     readying,
                                     aim.bandWatts,

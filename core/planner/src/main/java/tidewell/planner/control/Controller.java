@@ -11,6 +11,7 @@ import tidewell.planner.Plan;
 import tidewell.planner.estimate.CommandDelays;
 import tidewell.planner.estimate.Makers;
 import tidewell.planner.estimate.SuddenLoss;
+import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 
 /** Decides when the pool is surveyed and when a revision is worth making. The {@link Allocator} makes it. */
@@ -59,7 +60,7 @@ public final class Controller {
         // Renewals would only delay a new target's commands, unless they are late already.
         boolean round = survey.nowSeconds() > roundSeconds + 1.5 * Holds.ROUND_SECONDS + survey.commitTime.seconds();
         if (isWindingDown()) {
-            return proposed(allocator.windDown(), true);
+            return proposed(allocator.windDown(windDownLeftSeconds()), true);
         }
         var course = course();
         offCourse = course.scale() > LARGE_MOVE_BANDS;
@@ -93,7 +94,7 @@ public final class Controller {
         Optional<Plan> plan;
         if (isWindingDown()) {
             offCourse = false;
-            plan = renewing ? Optional.of(allocator.windDown()) : Optional.empty();
+            plan = renewing ? Optional.of(allocator.windDown(windDownLeftSeconds())) : Optional.empty();
         } else {
             var course = course();
             offCourse = course.needsSteering();
@@ -101,6 +102,10 @@ public final class Controller {
         }
         roundSeconds = round ? survey.nowSeconds() : roundSeconds;
         return plan.filter(split -> split.setpoints().getSlotsCount() > 0).map(split -> proposed(split, round));
+    }
+
+    private double windDownLeftSeconds() {
+        return targets.newest().dueSeconds + Pools.releasedAfterMillis(settings) / 1e3 - survey.nowSeconds();
     }
 
     /** The operator has been silent for longer than a target is kept, and the aim has been lowered. */

@@ -74,12 +74,14 @@ final class Split {
         return new Outcome(draft.send(nowSeconds), leftWatts);
     }
 
-    /** Sets every unit of a tier to zero, and returns the change in the sum of its setpoints. */
-    double release(Tier next, double nowSeconds) {
+    /** Leaves every unit of a tier this share of its load, and returns the change in the sum of its setpoints. */
+    double taper(Tier next, double keptShare, double nowSeconds) {
         draft.begin(next);
         for (int row = 0; row < next.count; row++) {
-            if (table.value(next.slots[row], UnitTable.SETPOINT_WATTS) != 0 && next.is(row, Tier.IN_BUDGET)) {
-                draft.change(row, 0);
+            int slot = next.slots[row];
+            if (table.value(slot, UnitTable.SETPOINT_WATTS) != 0 && next.is(row, Tier.IN_BUDGET)) {
+                boolean stops = keptShare == 0 || next.is(row, Tier.LOCKED);
+                draft.change(row, stops ? 0 : leeway.nearestWatts(slot, keptShare * draft.goalWatts(row), true));
             }
         }
         return draft.send(nowSeconds);

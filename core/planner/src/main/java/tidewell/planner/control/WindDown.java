@@ -1,10 +1,13 @@
 package tidewell.planner.control;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Lowers a pool whose operator has fallen silent. No deadline is left to meet, so every tier only ever moves toward
- * zero, in an order that keeps power between the last target and zero.
+ * Lowers a pool whose operator has fallen silent. No deadline is left to meet, so tiers move toward zero, in an order
+ * that keeps power between the last target and zero. Load is added only to catch power that would fall past zero.
  */
 final class WindDown {
     /** By about this step of the forecast, quick units have answered. */
@@ -13,7 +16,58 @@ final class WindDown {
     /** A tier is quick if it lags no more than this many times the quickest. */
     private static final double QUICK_LAGS = 2;
 
+    /** Power is caught if it would pass zero by this share of the band, between these steps of the forecast. */
+    private static final double PAST_ZERO_BANDS = 0.3;
+
+    private static final int FIRST_CAUGHT_STEP = 7;
+    private static final int LAST_CAUGHT_STEP = 15;
+
+    /** A tier that has hardly begun to move by then is not overdriven to make up for it. */
+    private static final double LEAST_ANSWER = 0.5;
+
+    /** Loads that still cancel each other are tapered together over this time, since no two units stop alike. */
+    private static final double TAPER_SECONDS = 3;
+
     private WindDown() {}
+
+    /** The share of its load that every unit keeps in one round, with this long left until all must be at zero. */
+    static double keptShare(double leftSeconds) {
+        return leftSeconds > TAPER_SECONDS
+                ? 1
+                : Math.max(0, leftSeconds) / (Math.max(0, leftSeconds) + Holds.ROUND_SECONDS);
+    }
+
+    /** The load that each tier takes on after it has shed its share. Only the one with most pull takes any. */
+    static double[] catchingWatts(
+            List<Tier> tiers, double[] shedShares, double[] forecastWatts, Targets.Target aim, int sign) {
+        double[] watts = new double[tiers.size()];
+        int[] movable = IntStream.range(0, watts.length)
+                .filter(i -> tiers.get(i).swingWatts() > 0)
+                .toArray();
+        Arrays.stream(movable)
+                .boxed()
+                .max(Comparator.comparingDouble(i -> tiers.get(i).pull()))
+                .ifPresent(catcher -> {
+                    double neededWatts = 0;
+                    for (int step = FIRST_CAUGHT_STEP; step <= LAST_CAUGHT_STEP; step++) {
+                        double seconds = step * Forecast.STEP_SECONDS;
+                        double powerWatts = forecastWatts[step];
+                        for (int i : movable) {
+                            powerWatts -= shedShares[i]
+                                    * tiers.get(i).levelWatts
+                                    * tiers.get(i).shareAfter(seconds);
+                        }
+                        double pastWatts = -sign * powerWatts - PAST_ZERO_BANDS * aim.bandWatts;
+                        neededWatts = Math.max(
+                                neededWatts,
+                                pastWatts
+                                        / Math.max(
+                                                LEAST_ANSWER, tiers.get(catcher).shareAfter(seconds)));
+                    }
+                    watts[catcher] = sign * neededWatts;
+                });
+        return watts;
+    }
 
     /** The share of its load that each tier sheds now. The sign is that of the last target. */
     static double[] shedShares(List<Tier> tiers, double[] forecastWatts, Targets.Target aim, int sign) {
