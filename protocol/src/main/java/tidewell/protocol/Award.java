@@ -11,13 +11,16 @@ public record Award(long upWatts, long downWatts) {
     /** Until its first award begins, a pool has sold {@code sold_w} each way. From then on only awards count. */
     public static Award at(PoolSettings pool, long second) {
         Schedule schedule = pool.getSchedule();
-        boolean begun = Stream.of(schedule.getUp(), schedule.getDown())
-                .anyMatch(steps -> steps.getFromSCount() > 0 && steps.getFromS(0) <= second);
-        return begun
+        return haveBegun(pool, second)
                 ? new Award(
                         StepFunction.wattsAt(schedule.getUp(), second),
                         StepFunction.wattsAt(schedule.getDown(), second))
                 : new Award(pool.getSoldW(), pool.getSoldW());
+    }
+
+    public static boolean haveBegun(PoolSettings pool, long second) {
+        return Stream.of(pool.getSchedule().getUp(), pool.getSchedule().getDown())
+                .anyMatch(steps -> steps.getFromSCount() > 0 && steps.getFromS(0) <= second);
     }
 
     /** The most each way from one moment to a later one. Ahead of now, awards change only on the quarter-hour. */

@@ -16,9 +16,14 @@ public final class StepFunction {
     }
 
     public static long wattsAt(Steps steps, long second) {
-        int found = Collections.binarySearch(steps.getFromSList(), second);
-        int step = found >= 0 ? found : -found - 2;
+        int step = stepAt(steps, second);
         return step < 0 ? 0 : steps.getWatts(step);
+    }
+
+    /** The number of the step that is in force, or -1 before the first. */
+    static int stepAt(Steps steps, long second) {
+        int found = Collections.binarySearch(steps.getFromSList(), second);
+        return found >= 0 ? found : -found - 2;
     }
 
     public void set(long fromSecond, long untilSecond, long watts) {

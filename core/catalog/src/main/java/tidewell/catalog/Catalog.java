@@ -205,6 +205,7 @@ public final class Catalog implements AutoCloseable {
         var poll = Poll.newBuilder()
                 .setProcessId(processId)
                 .setKnowsShards(true)
+                .setKnowsEnergySchedules(true)
                 .setSeated(replica != null && replica.log().caughtUp());
         if (!config.founders().contains(config.address())) {
             poll.setJoiner(config.address().row());

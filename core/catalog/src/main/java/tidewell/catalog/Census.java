@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import tidewell.catalog.wire.NodeReport;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
@@ -41,9 +42,15 @@ record Census(
     }
 
     boolean allKnowShards(Directory directory) {
+        return notKnownTo(Poll::getKnowsShards, directory).isEmpty();
+    }
+
+    /** The nodes that lack an ability, or that have not been heard to have it. */
+    List<Integer> notKnownTo(Predicate<Poll> able, Directory directory) {
         return directory.nodeRows().stream()
-                .allMatch(node -> polls.getOrDefault(node.getId(), Poll.getDefaultInstance())
-                        .getKnowsShards());
+                .map(NodeRow::getId)
+                .filter(node -> !able.test(polls.getOrDefault(node, Poll.getDefaultInstance())))
+                .toList();
     }
 
     /** Empty unless the node has seen the pool's row as it is now, so that nothing rests on an outdated report. */

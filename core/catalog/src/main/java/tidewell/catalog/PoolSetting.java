@@ -8,6 +8,7 @@ import tidewell.catalog.wire.PoolEdit;
 import tidewell.input.Numbers;
 import tidewell.input.Table;
 import tidewell.input.Words;
+import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.log.PoolSettings;
 
 /** The settings of a pool as people write them: a column each, with the values that make sense. */
@@ -22,6 +23,8 @@ public enum PoolSetting {
     LIMIT_TO_AWARD(PoolSettings.LIMIT_TO_AWARD_FIELD_NUMBER, 0, 1),
     KEEP_TARGET_MS(PoolSettings.KEEP_TARGET_MS_FIELD_NUMBER, 1_000, 86_400_000),
     RAMP_DOWN_MS(PoolSettings.RAMP_DOWN_MS_FIELD_NUMBER, 0, 3_600_000),
+    /** Ramps of neighbouring quarter-hours do not overlap. */
+    SCHEDULE_RAMP_MS(PoolSettings.SCHEDULE_RAMP_MS_FIELD_NUMBER, 0, 900_000),
     FENCE_MS(PoolSettings.FENCE_MS_FIELD_NUMBER, 500, PoolSetting.MAX_FENCE_MILLIS);
 
     /** A failover waits out the fence, and setpoints would run out during a longer one. */
@@ -71,7 +74,11 @@ public enum PoolSetting {
 
     /** A number or a boolean, in the unit of the column. */
     public Object in(PoolSettings settings) {
-        return this == SOLD_KW ? (Object) (settings.getSoldW() / WATTS_PER_KW) : settings.getField(field());
+        return switch (this) {
+            case SOLD_KW -> settings.getSoldW() / WATTS_PER_KW;
+            case SCHEDULE_RAMP_MS -> EnergySchedule.rampMillis(settings);
+            default -> settings.getField(field());
+        };
     }
 
     public String textIn(PoolSettings settings) {

@@ -17,6 +17,10 @@ final class Requests {
         switch (request.getKindCase()) {
             case POOLS -> new PoolEditor(draft, tally, defaultReplicas, census).apply(request.getPools());
             case SCHEDULE -> new ScheduleEditor(draft, tally, request.getSchedule()).apply();
+            case ENERGY_SCHEDULE -> {
+                ScheduleEditor.requireAllCanFollow(contents.directory(), census);
+                new ScheduleEditor(draft, tally, request.getEnergySchedule()).apply();
+            }
             case UNITS -> new UnitEditor(draft, tally, request.getUnits()).apply();
             case NODES -> new NodeEditor(draft, tally).apply(request.getNodes());
             case FIND_UNIT ->

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.catalog.wire.ScheduleEdits;
 import tidewell.input.Numbers;
+import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.StepFunction;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
@@ -33,6 +35,9 @@ final class ScheduleEditor {
     private static final Column UP = new Column("up_kw", ScheduleEdit::hasUpW, ScheduleEdit::getUpW);
     private static final Column DOWN = new Column("down_kw", ScheduleEdit::hasDownW, ScheduleEdit::getDownW);
 
+    private static final Column ENERGY =
+            new Column("scheduled_kw", ScheduleEdit::hasScheduledW, ScheduleEdit::getScheduledW);
+
     private final Draft draft;
     private final Tally tally;
     private final ScheduleEdits request;
@@ -41,6 +46,20 @@ final class ScheduleEditor {
         this.draft = draft;
         this.tally = tally;
         this.request = request;
+    }
+
+    /** Once a cluster has had an energy schedule, a node that is down no longer holds up the next. */
+    static void requireAllCanFollow(Directory directory, Census census) {
+        boolean first = directory.poolRows().stream().noneMatch(pool -> EnergySchedule.exists(pool.getSettings()));
+        List<Integer> unable = census.notKnownTo(Poll::getKnowsEnergySchedules, directory).stream()
+                .filter(node -> first || census.heard(node))
+                .toList();
+        if (!unable.isEmpty()) {
+            throw Tally.refusal(
+                    0,
+                    "scheduled_kw needs every node to run a release that follows it, and nodes %s are older or down. Upgrade, start or remove them first."
+                            .formatted(unable));
+        }
     }
 
     void apply() {
@@ -64,12 +83,17 @@ final class ScheduleEditor {
                 .map(PoolRow::getSettings)
                 .orElseThrow(() -> Tally.refusal(
                         edits.getFirst().getLine(), "there is no pool " + pool + ". See `tidewell pools list`."));
-        Schedule schedule = old.getSchedule().toBuilder()
-                .setUp(changed(old, old.getSchedule().getUp(), UP, edits))
-                .setDown(changed(old, old.getSchedule().getDown(), DOWN, edits))
-                .build();
-        if (schedule.getUp().equals(old.getSchedule().getUp())
-                && schedule.getDown().equals(old.getSchedule().getDown())) {
+        Schedule was = old.getSchedule();
+        Steps energy = changed(old, was.getEnergy(), ENERGY, edits);
+        Schedule.Builder schedule = was.toBuilder()
+                .setUp(changed(old, was.getUp(), UP, edits))
+                .setDown(changed(old, was.getDown(), DOWN, edits));
+        if (energy.getFromSCount() > 0) {
+            schedule.setEnergy(energy);
+        }
+        if (schedule.getUp().equals(was.getUp())
+                && schedule.getDown().equals(was.getDown())
+                && energy.equals(was.getEnergy())) {
             tally.unchanged();
             return;
         }
@@ -87,6 +111,8 @@ final class ScheduleEditor {
     }
 
     private Steps changed(PoolSettings pool, Steps old, Column column, List<ScheduleEdit> byStart) {
+        // A ramp begins half its length before its step, and that must not lie in the past either.
+        long earliestSecond = request.getNowS() + (column.equals(ENERGY) ? EnergySchedule.rampMillis(pool) / 2_000 : 0);
         var function = new StepFunction(old);
         List<ScheduleEdit> edits = byStart.stream().filter(column.given()).toList();
         for (int i = 0; i < edits.size(); i++) {
@@ -98,15 +124,14 @@ final class ScheduleEditor {
                         "%s overlaps line %d. Add the two up in one row, or remove one."
                                 .formatted(column.name(), edits.get(i - 1).getLine()));
             }
-            long nowSecond = request.getNowS();
-            if (edit.getUntilS() > nowSecond) {
+            if (edit.getUntilS() > earliestSecond) {
                 function.set(
-                        Math.max(nowSecond, edit.getFromS()),
+                        Math.max(earliestSecond, edit.getFromS()),
                         edit.getUntilS(),
                         column.watts().applyAsLong(edit));
-            } else {
+            } else if (!column.equals(ENERGY)) {
                 // An award that is over still shows that the pool now works by awards.
-                function.set(nowSecond, nowSecond, StepFunction.wattsAt(old, nowSecond));
+                function.set(earliestSecond, earliestSecond, StepFunction.wattsAt(old, earliestSecond));
             }
         }
         function.forgetBefore(request.getNowS() - PAST_KEPT.toSeconds());

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import tidewell.dispatch.shares.ShardTable;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
@@ -112,7 +113,7 @@ final class Acceptance {
             doubtfulWatts += started.isEmpty() ? share.getWatts() : 0;
             late += started.isEmpty() ? 1 : 0;
         }
-        long restWatts = first.getTargetW() - allocatedWatts;
+        long restWatts = Aim.of(first).watts() - allocatedWatts;
         if (late == 0) {
             if (Math.abs(restWatts) >= Pools.bandWatts(state.settings(), first.getTargetW())) {
                 warn(first, restWatts, "the setpoints of answering units do not sum to the target");

@@ -34,13 +34,14 @@ final class Beat {
      *
      * @param afterOutage it is the first target of a term, or it came together with a newer one
      */
-    static int behindMillis(
-            PoolSettings pool, Allocation last, OptionalLong lastDueMillis, Attempt attempt, boolean afterOutage) {
+    static int behindMillis(PoolState state, OptionalLong lastDueMillis, Attempt attempt, boolean afterOutage) {
+        PoolSettings pool = state.settings();
+        Allocation last = state.last();
         int periodMillis = pool.getPeriodMs();
         int halfDeadlineMillis = pool.getDeadlineMs() / 2;
         if (lastDueMillis.isEmpty()) {
             // A process that has just restarted has no beat to go by, and is at its slowest.
-            return last.getEpoch() == 0 ? 0 : halfDeadlineMillis;
+            return state.hasHadTarget() ? halfDeadlineMillis : 0;
         }
         long gapMillis = attempt.dueMillis() - lastDueMillis.getAsLong();
         int phaseMillis = Math.floorMod(gapMillis, periodMillis);

@@ -37,7 +37,7 @@ public enum Condition {
         if (pool.isSpendingReserve()) {
             holding.add(SPENDING_RESERVE);
         }
-        if (pool.epoch() == 0) {
+        if (!pool.hadTarget()) {
             holding.add(IDLE);
         }
         return holding.isEmpty() ? EnumSet.of(NORMAL) : holding;

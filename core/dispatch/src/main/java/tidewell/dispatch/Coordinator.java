@@ -8,7 +8,9 @@ import tidewell.dispatch.shares.ShardTable;
 import tidewell.dispatch.wire.Grant;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.planner.Plan;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Award;
+import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
@@ -30,6 +32,12 @@ final class Coordinator implements Leader {
     /** A shard numbers its own revisions, and may make them several times as fast as its pool. It must not run out. */
     private static final int MAX_REVISION_WITH_SHARDS = Stamp.MAX_REVISION / 8;
 
+    /** A ramp of the energy schedule is followed in steps of this length, unless targets come and take it up. */
+    private static final int SCHEDULE_STEP_MILLIS = 2_000;
+
+    /** The schedule waits this much longer after a target, so that it does not cut in just ahead of the next. */
+    private static final int NEXT_TARGET_MILLIS = 500;
+
     private final Parts parts;
     private final Surroundings world;
     private final PoolState state;
@@ -39,6 +47,7 @@ final class Coordinator implements Leader {
     private @Nullable Attempt proposed;
     private long proposedMillis;
     private boolean acceptedAny;
+    private boolean operatorSilent;
 
     Coordinator(Parts parts, Reviser reviser, Watch watch) {
         this.parts = parts;
@@ -47,6 +56,7 @@ final class Coordinator implements Leader {
         this.reviser = reviser;
         this.watch = watch;
         this.intake = new Intake(parts);
+        operatorSilent = !state.hasHadTarget() || hasRunOut(state.last());
     }
 
     void offer(Attempt attempt) {
@@ -82,14 +92,21 @@ final class Coordinator implements Leader {
             proposed = null;
         }
         // Only a commit shows that the operator is silent. A coordinator that was paused has merely not heard it.
-        long ageMillis = (long) allocation.getAgeMs() + allocation.getKeptMs();
-        if (!allocation.getOutdated() && ageMillis > state.settings().getKeepTargetMs()) {
-            String cause = "no new target has come, so the pool ramps to zero";
+        boolean told = operatorSilent && allocation.getKeptMs() > 0;
+        operatorSilent = hasRunOut(allocation);
+        if (operatorSilent && !told && !allocation.getOutdated()) {
+            String cause = "no new target has come, so the pool ramps to "
+                    + (allocation.getScheduledW() == 0 ? "zero" : "its schedule");
             Notices notices = parts.notices();
             notices.raise(
-                    notices.draft(allocation.getEpoch(), Notice.Kind.OPERATOR_SILENT, allocation.getTargetW(), cause));
+                    notices.draft(allocation.getEpoch(), Notice.Kind.OPERATOR_SILENT, state.lastTargetWatts(), cause));
         }
         world.loop().execute(this::acceptNext);
+    }
+
+    private boolean hasRunOut(Allocation revision) {
+        return (long) revision.getAgeMs() + revision.getKeptMs()
+                > state.settings().getKeepTargetMs();
     }
 
     @Override
@@ -120,7 +137,7 @@ final class Coordinator implements Leader {
             return;
         }
         int offBeatMillis =
-                Beat.behindMillis(pool, state.last(), parts.target().dueMillis(), attempt, outdated || !acceptedAny);
+                Beat.behindMillis(state, parts.target().targetDueMillis(), attempt, outdated || !acceptedAny);
         OptionalLong tooOld = Beat.excessiveAgeMillis(pool, attempt, offBeatMillis, outdated, world.nowMillis());
         if (tooOld.isPresent()) {
             attempt.refuse(
@@ -130,17 +147,18 @@ final class Coordinator implements Leader {
             return;
         }
         var allocation = Allocation.newBuilder()
-                .setEpoch(Math.max(state.last().getEpoch(), parts.ledger().epochBase()) + 1)
+                .setEpoch(nextEpoch())
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
                 .setDueUs(world.clock().wallMicros() - ageMillis * 1_000)
                 .setOffBeatMs(offBeatMillis)
                 .setDeadlineMs(pool.getDeadlineMs())
+                .setScheduledW(scheduledWatts())
                 .setOutdated(outdated);
-        long aimWatts = withinAward(allocation);
-        Plan plan = new Plan(Setpoints.getDefaultInstance(), 0, 0, attempt.targetWatts());
+        var aim = new Aim(withinAward(allocation), allocation.getScheduledW());
+        Plan plan = new Plan(Setpoints.getDefaultInstance(), 0, 0, attempt.targetWatts() + aim.scheduledWatts());
         if (!outdated) {
-            parts.target().aim(allocation.getEpoch(), aimWatts, attempt.latestDueMillis());
+            parts.target().aim(allocation.getEpoch(), aim, attempt.latestDueMillis());
             plan = parts.planner().plan(world.nowMillis());
         }
         if (propose(allocation, plan, attempt.dueMillis(), allocation.getBeyondAwardW())) {
@@ -156,27 +174,39 @@ final class Coordinator implements Leader {
         Allocation last = state.last();
         OptionalLong due = parts.target().dueMillis();
         if (due.isEmpty() || last.getOutdated()) {
+            followScheduleAlone(nowMillis);
             return;
         }
         PoolSettings pool = state.settings();
         long dueMillis = due.getAsLong();
         long ageMillis = nowMillis - dueMillis + last.getKeptMs();
         var revision = last.toBuilder().setRevision(last.getRevision() + 1);
-        if (last.getRevision() >= (pool.getShardsCount() == 0 ? Stamp.MAX_REVISION : MAX_REVISION_WITH_SHARDS)) {
+        long aimWatts = Math.round(withinAward(revision) * TargetInForce.shareToFollow(pool, ageMillis));
+        // A target of zero needs no ramp, but the log and the planner must still learn that it has run out.
+        boolean ranOut = ageMillis > pool.getKeepTargetMs() && !hasRunOut(last);
+        // Within an epoch the planner can only wind down to zero, so under a schedule each new aim is a new epoch.
+        boolean scheduled = last.getScheduledW() != 0;
+        if (last.getRevision() >= (pool.getShardsCount() == 0 ? Stamp.MAX_REVISION : MAX_REVISION_WITH_SHARDS)
+                || isScheduleDue(nowMillis - dueMillis)
+                || (scheduled
+                        && (ranOut
+                                || aimWatts
+                                        != TargetInForce.followed(pool, last).targetWatts()
+                                || revision.getBeyondAwardW() != last.getBeyondAwardW()))) {
             carryOn(revision, ageMillis);
             dueMillis = nowMillis;
+            ranOut = false;
         }
-        long aimWatts = Math.round(withinAward(revision) * TargetInForce.shareToFollow(pool, ageMillis));
         if (aimWatts != last.getTargetW()) {
             watch.close(last.getEpoch(), nowMillis);
         }
-        boolean newAim = parts.target().aim(revision.getEpoch(), aimWatts, dueMillis);
-        boolean atRest = ageMillis > Pools.releasedAfterMillis(pool) + RELEASING_MILLIS;
-        // A target of zero needs no ramp, but the log and the planner must still learn that it has run out.
-        boolean ranOut = ageMillis > pool.getKeepTargetMs()
-                && (long) last.getAgeMs() + last.getKeptMs() <= pool.getKeepTargetMs();
+        var aim = new Aim(aimWatts, revision.getScheduledW());
+        boolean newAim = parts.target().aim(revision.getEpoch(), aim, dueMillis);
+        boolean atRest = !scheduled
+                && ageMillis > Pools.releasedAfterMillis(pool) + RELEASING_MILLIS
+                && (last.getKeptMs() == 0 || nowMillis - dueMillis > pool.getDeadlineMs() + RELEASING_MILLIS);
         if (ranOut && !newAim) {
-            parts.planner().aim(revision.getEpoch(), aimWatts, dueMillis);
+            parts.planner().aim(revision.getEpoch(), aim, dueMillis);
         }
         Optional<Plan> plan = Optional.empty();
         if (newAim || reviser.fullPlanDue() || ranOut) {
@@ -185,8 +215,58 @@ final class Coordinator implements Leader {
             plan = parts.planner().revise(nowMillis);
         }
         if (plan.isPresent()) {
-            propose(revision, plan.get(), dueMillis, last.getTargetW() - aimWatts);
+            propose(revision, plan.get(), dueMillis, revision.getTargetW() - aimWatts);
         }
+    }
+
+    /** No target can be followed: none has come yet, its age was lost in a restart, or a newer one overtook it. */
+    private void followScheduleAlone(long nowMillis) {
+        Allocation last = state.last();
+        long leastAgeMillis = parts.target().leastAgeMillis(nowMillis);
+        boolean none = scheduledWatts() == 0 && last.getScheduledW() == 0;
+        if (none || (last.getOutdated() && leastAgeMillis < SCHEDULE_STEP_MILLIS + NEXT_TARGET_MILLIS)) {
+            return;
+        }
+        if (!operatorSilent && !last.getOutdated()) {
+            Notices notices = parts.notices();
+            notices.raise(
+                    notices.draft(last.getEpoch(), Notice.Kind.SHORT, last.getTargetW(), TargetInForce.AGE_UNKNOWN)
+                            .setRepeat(notices.nextRepeat(last.getEpoch())));
+        }
+        var first = Allocation.newBuilder()
+                .setSeq(last.getSeq())
+                .setDeadlineMs(state.settings().getDeadlineMs());
+        carryOn(first, Math.max(leastAgeMillis, windDownMillis() + 1));
+        parts.target().aim(first.getEpoch(), new Aim(0, first.getScheduledW()), nowMillis);
+        propose(first, parts.planner().plan(nowMillis), nowMillis, 0);
+    }
+
+    /** The schedule has moved, and no target has come to take that up. */
+    private boolean isScheduleDue(long epochAgeMillis) {
+        Allocation last = state.last();
+        return epochAgeMillis >= SCHEDULE_STEP_MILLIS + (last.getKeptMs() == 0 ? NEXT_TARGET_MILLIS : 0)
+                && scheduledWatts() != last.getScheduledW();
+    }
+
+    /** Nothing while the record takes no more, as no target is accepted then. */
+    private long scheduledWatts() {
+        long watts = EnergySchedule.wattsAt(state.settings(), world.clock().wallMicros() / 1_000);
+        Optional<String> refusal =
+                watts == 0 ? Optional.empty() : parts.ledger().refusal();
+        if (refusal.isPresent() && state.last().getEpoch() > 0) {
+            String cause = "the schedule is not followed: " + refusal.get();
+            parts.notices().raise(parts.notices().draft(state.last().getEpoch(), Notice.Kind.SHORT, watts, cause));
+        }
+        return refusal.isPresent() ? 0 : watts;
+    }
+
+    /** The age at which nothing is left of a target. */
+    private long windDownMillis() {
+        return (long) state.settings().getKeepTargetMs() + state.settings().getRampDownMs();
+    }
+
+    private long nextEpoch() {
+        return Math.max(state.last().getEpoch(), parts.ledger().epochBase()) + 1;
     }
 
     /** The part of its target that the pool follows now. The revision notes the rest. */
@@ -199,9 +279,13 @@ final class Coordinator implements Leader {
         return watts;
     }
 
-    /** An epoch has only so many revisions. A target that outlasts them goes on as the next epoch. */
+    /** An epoch has only so many revisions, and one scheduled power. A target that outlasts either goes on as the next. */
     private void carryOn(Allocation.Builder revision, long ageMillis) {
-        revision.setEpoch(revision.getEpoch() + 1)
+        if (ageMillis > windDownMillis()) {
+            revision.clearTargetW().clearBeyondAwardW();
+        }
+        revision.setEpoch(nextEpoch())
+                .setScheduledW(scheduledWatts())
                 .setRevision(0)
                 .setKeptMs(Math.clamp(ageMillis, 1, Integer.MAX_VALUE))
                 .setDueUs(world.clock().wallMicros())

@@ -4,6 +4,7 @@ import java.util.Optional;
 import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.planner.Outlook;
 import tidewell.planner.Standing;
+import tidewell.protocol.Aim;
 import tidewell.protocol.log.Allocation;
 
 /**
@@ -62,7 +63,8 @@ final class LapseWatch {
     void tick(long nowMillis, long leadMillis, Role role) {
         long sleptMillis = nowMillis - tickedMillis;
         tickedMillis = nowMillis;
-        if (state.last().getEpoch() == 0 || target.hasRunOut(nowMillis)) {
+        if (state.last().getEpoch() == 0
+                || (target.hasRunOut(nowMillis) && state.last().getScheduledW() == 0)) {
             watchingSinceMillis = nowMillis;
             notices.targetRanOut();
             return;
@@ -95,11 +97,11 @@ final class LapseWatch {
     private Outlook ask(long nowMillis, Role role) {
         Allocation last = state.last();
         if (target.dueMillis().isEmpty()) {
-            String cause = "after a restart the target's age is unknown, so it is not followed: send a new one";
+
             return role == Role.COORDINATOR
-                    ? new Outlook.Shortfall(last.getTargetW(), cause)
+                    ? new Outlook.Shortfall(Aim.of(last).watts(), TargetInForce.AGE_UNKNOWN)
                     : new Outlook.Unconfirmed(
-                            last.getTargetW(), "this node has restarted, and cannot judge the target");
+                            Aim.of(last).watts(), "this node has restarted, and cannot judge the target");
         }
         Optional<Outlook> cut = TargetInForce.beyondAward(last);
         if (cut.isPresent()) {

@@ -13,6 +13,7 @@ import tidewell.dispatch.wire.PeerMessage;
 import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.dispatch.wire.Summary;
+import tidewell.planner.BesideSchedule;
 import tidewell.planner.Figures;
 import tidewell.planner.Planner;
 import tidewell.planner.Troubles;
@@ -207,13 +208,19 @@ public final class PoolReplica implements StateMachine {
                         && running.peers().majorityInReach(),
                 last.getEpoch(),
                 last.getRevision(),
+                state.hasHadTarget(),
                 last.getSeq(),
-                last.getTargetW(),
-                nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis),
+                state.lastTargetWatts(),
+                last.getScheduledW(),
+                nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis) + last.getKeptMs(),
                 feed.unitsWithUnstoredRecords() + planner.shards().unstoredUnits(),
-                figures(nowMillis),
+                new BesideSchedule(
+                                state.settings(),
+                                last.getScheduledW(),
+                                world.clock().wallSeconds())
+                        .figures(figures(nowMillis)),
                 notices.trouble(),
-                target.hasRunOut(nowMillis),
+                state.hasHadTarget() && target.hasRunOut(nowMillis),
                 world.clock().wallSeconds()));
     }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tidewell.dispatch.wire.AcceptedTarget;
 import tidewell.dispatch.wire.PoolSnapshot;
+import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
@@ -27,6 +28,9 @@ final class PoolState {
     static final long MAX_SEQ = Long.MAX_VALUE - (1L << 40);
 
     private static final int SNAPSHOT_FORMAT = 1;
+
+    /** A release that knows no energy schedule must not take over a pool that has one. */
+    private static final int SCHEDULED_SNAPSHOT_FORMAT = 2;
 
     private final Roster roster = new Roster();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
@@ -110,13 +114,23 @@ final class PoolState {
         return Optional.ofNullable(recentBySeq.get(seq));
     }
 
+    /** An energy schedule makes epochs before any operator has. */
+    boolean hasHadTarget() {
+        return !recentBySeq.isEmpty();
+    }
+
+    /** The operator's last, even if it has run out. */
+    long lastTargetWatts() {
+        return accepted(last.getSeq()).map(AcceptedTarget::getTargetW).orElse(0L);
+    }
+
     /** The seq that a new target must be above, if there is one. */
     OptionalLong newestSeq() {
-        return last.getEpoch() > 0 && last.getSeq() <= MAX_SEQ ? OptionalLong.of(last.getSeq()) : OptionalLong.empty();
+        return hasHadTarget() && last.getSeq() <= MAX_SEQ ? OptionalLong.of(last.getSeq()) : OptionalLong.empty();
     }
 
     OptionalLong seqOf(long epoch) {
-        return epoch == last.getEpoch()
+        return epoch == last.getEpoch() && hasHadTarget()
                 ? OptionalLong.of(last.getSeq())
                 : recentBySeq.reversed().values().stream()
                         .filter(target -> target.getEpoch() == epoch)
@@ -141,7 +155,7 @@ final class PoolState {
 
     List<ByteString> snapshot() {
         var head = PoolSnapshot.newBuilder()
-                .setFormat(SNAPSHOT_FORMAT)
+                .setFormat(EnergySchedule.exists(settings()) ? SCHEDULED_SNAPSHOT_FORMAT : SNAPSHOT_FORMAT)
                 .setEnrolmentChunks(roster.chunks().size())
                 .setLast(last)
                 .addAllRecent(recentBySeq.values())
@@ -158,9 +172,9 @@ final class PoolState {
      */
     List<ByteString> restore(List<ByteString> chunks, Consumer<Enrolment> enrol) {
         var head = Messages.trusted(PoolSnapshot.parser(), chunks.getFirst());
-        if (head.getFormat() != SNAPSHOT_FORMAT) {
+        if (head.getFormat() != SNAPSHOT_FORMAT && head.getFormat() != SCHEDULED_SNAPSHOT_FORMAT) {
             throw new IllegalStateException("the snapshot has format %d, and this release reads %d: upgrade this node"
-                    .formatted(head.getFormat(), SNAPSHOT_FORMAT));
+                    .formatted(head.getFormat(), SCHEDULED_SNAPSHOT_FORMAT));
         }
         int end = 1 + head.getEnrolmentChunks();
         chunks.subList(1, end).forEach(chunk -> enrol.accept(Messages.trusted(Enrolment.parser(), chunk)));

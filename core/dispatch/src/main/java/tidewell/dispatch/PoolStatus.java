@@ -13,6 +13,9 @@ import tidewell.protocol.log.PoolSettings;
  * A pool as one replica sees it.
  *
  * @param ready this replica has caught up, and hears a coordinator
+ * @param hadTarget an operator has sent one. An energy schedule makes epochs without
+ * @param scheduledWatts of the energy schedule, in force on top of the target
+ * @param figures with that power counted as baseline
  * @param unstoredUnits units whose newest report holds records that are not yet in the log
  * @param trouble the shortfall or doubt that stands now, or that was told in the last few seconds
  * @param operatorSilent the last target has run out, so the pool is ramping to zero or at rest
@@ -27,8 +30,10 @@ public record PoolStatus(
         boolean ready,
         long epoch,
         int revision,
+        boolean hadTarget,
         long seq,
         long targetWatts,
+        long scheduledWatts,
         long targetAgeMillis,
         int unstoredUnits,
         Figures figures,
@@ -47,7 +52,7 @@ public record PoolStatus(
 
     /** A restart of all replicas drops the target, and only the wall clock then shows how long ago it came. */
     public boolean targetStands() {
-        return epoch > 0 && !operatorSilent && targetAgeMillis <= settings.getKeepTargetMs();
+        return hadTarget && !operatorSilent && targetAgeMillis <= settings.getKeepTargetMs();
     }
 
     /** What is missing while the pool is short, signed like a target. */

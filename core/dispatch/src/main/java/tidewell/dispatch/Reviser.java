@@ -3,8 +3,8 @@ package tidewell.dispatch;
 import java.util.List;
 import java.util.OptionalLong;
 import tidewell.planner.Plan;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Clock;
-import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.ClockEcho;
@@ -105,7 +105,7 @@ final class Reviser {
                 .setSetpoints(parts.leases().logged(own, stamp, wholeMillis, world.nowMillis()))
                 .setAllocatedW(plan.allocatedWatts())
                 .setHeldW(plan.heldWatts())
-                .setShortW(shortWatts(allocation.getTargetW(), plan, givenUpWatts))
+                .setShortW(shortWatts(new Aim(allocation.getTargetW(), allocation.getScheduledW()), plan, givenUpWatts))
                 .setNode(world.node())
                 .setProposedUs(world.clock().wallMicros())
                 .setTimeInDoubt(world.clock().wallTrust() == Clock.Trust.DISPUTED)
@@ -119,13 +119,11 @@ final class Reviser {
         return appended;
     }
 
-    /** Allocated, held and short sum to the target within its band, whatever the planner left out. */
-    private long shortWatts(long targetWatts, Plan plan, long givenUpWatts) {
-        long restWatts = targetWatts - plan.allocatedWatts() - plan.heldWatts();
+    /** Allocated, held and short sum to all that was asked, within its band, whatever the planner left out. */
+    private long shortWatts(Aim asked, Plan plan, long givenUpWatts) {
+        long restWatts = asked.watts() - plan.allocatedWatts() - plan.heldWatts();
         long statedWatts = plan.shortWatts() + givenUpWatts;
-        return Math.abs(restWatts - statedWatts) < Pools.bandWatts(state.settings(), targetWatts)
-                ? statedWatts
-                : restWatts;
+        return Math.abs(restWatts - statedWatts) < asked.bandWatts(state.settings()) ? statedWatts : restWatts;
     }
 
     /** An unsound plan must stop this replica, since in the log it would stop them all. */

@@ -4,8 +4,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.wire.Grant;
 import tidewell.planner.Plan;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.PoolSettings;
 
 /**
  * Turns a shard's shares into revisions, for one term. It is the middle link of the fence: a revision bears the token
@@ -83,11 +85,14 @@ final class ShardLeader implements Leader {
         }
         Allocation last = parts.state().last();
         boolean newEpoch = share.epoch() > last.getEpoch();
-        boolean newAim = parts.target().aim(share.epoch(), share.grant().getShareW(), share.dueMillis());
+        PoolSettings shard = parts.state().settings();
+        Aim aim = TargetInForce.followed(shard, share.grant().getRevision())
+                .share(share.grant().getShareW(), shard.getShard().getModulus());
+        boolean newAim = parts.target().aim(share.epoch(), aim, share.dueMillis());
         // A share of zero stays as it is when the pool winds down, but the planner must still learn of that.
-        int keepMillis = parts.state().settings().getKeepTargetMs();
+        int keepMillis = shard.getKeepTargetMs();
         if (!newAim && share.grant().getRevision().getAgeMs() > keepMillis && last.getAgeMs() <= keepMillis) {
-            parts.planner().aim(share.epoch(), share.grant().getShareW(), share.dueMillis());
+            parts.planner().aim(share.epoch(), aim, share.dueMillis());
             newAim = true;
         }
         Optional<Plan> plan = Optional.empty();
@@ -96,7 +101,7 @@ final class ShardLeader implements Leader {
         } else if (correcting && !reviser.hushed(nowMillis)) {
             plan = parts.planner().revise(nowMillis);
         }
-        Allocation.Builder revision = revisionOf(share.grant()).setRevision(newEpoch ? 0 : last.getRevision() + 1);
+        Allocation.Builder revision = revisionOf(share.grant(), aim).setRevision(newEpoch ? 0 : last.getRevision() + 1);
         plan.ifPresent(split -> reviser.propose(revision, split, share.dueMillis(), 0, share.endMillis()));
     }
 
@@ -107,14 +112,16 @@ final class ShardLeader implements Leader {
                 && parts.ledger().refusal().isEmpty();
     }
 
-    private static Allocation.Builder revisionOf(Grant grant) {
+    private static Allocation.Builder revisionOf(Grant grant, Aim share) {
         Allocation pools = grant.getRevision();
         return Allocation.newBuilder()
                 .setEpoch(pools.getEpoch())
                 .setSeq(pools.getSeq())
                 .setDueUs(pools.getDueUs())
                 .setDeadlineMs(pools.getDeadlineMs())
-                .setTargetW(grant.getShareW())
+                .setTargetW(share.targetWatts())
+                .setScheduledW(share.scheduledWatts())
+                .setPoolScheduledW(pools.getScheduledW())
                 .setPoolTargetW(pools.getTargetW())
                 .setPoolToken(grant.getToken());
     }

@@ -5,11 +5,15 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.planner.Outlook;
+import tidewell.protocol.Aim;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.PoolSettings;
 
 /** The newest accepted target: when it was due, how much of it is still followed, and where the planner is aimed. */
 final class TargetInForce {
+    static final String AGE_UNKNOWN =
+            "after a restart the target's age is unknown, so it is not followed: send a new one";
+
     private static final int RAMP_STEP_MILLIS = 1_000;
 
     private final PoolState state;
@@ -18,7 +22,7 @@ final class TargetInForce {
     private Allocation newest = Allocation.getDefaultInstance();
     private @Nullable Due due;
     private long aimedEpoch;
-    private long aimedWatts;
+    private Aim aimed = Aim.REST;
 
     TargetInForce(PoolState state, PoolPlanner planner, Dating dating) {
         this.state = state;
@@ -50,17 +54,27 @@ final class TargetInForce {
 
     private void follow(Due since) {
         if (since.isDated() && !newest.getOutdated()) {
-            double share = shareToFollow(state.settings(), newest.getKeptMs());
-            aim(
-                    newest.getEpoch(),
-                    Math.round((newest.getTargetW() - newest.getBeyondAwardW()) * share),
-                    since.latestMillis());
+            aim(newest.getEpoch(), followed(state.settings(), newest), since.latestMillis());
         }
     }
 
-    /** The earliest that it can have been due. Empty for one that may be days old, which is not followed. */
+    /** What a revision's epoch began by following. */
+    static Aim followed(PoolSettings pool, Allocation revision) {
+        double share = shareToFollow(pool, revision.getKeptMs());
+        return new Aim(
+                Math.round((revision.getTargetW() - revision.getBeyondAwardW()) * share), revision.getScheduledW());
+    }
+
+    /** The earliest that the newest epoch can have been due. Empty for one that may be days old, which is not followed. */
     OptionalLong dueMillis() {
         return due != null && due.isDated() ? OptionalLong.of(due.earliestMillis()) : OptionalLong.empty();
+    }
+
+    /** The same for the operator's target, which is older if that epoch only carries it on. */
+    OptionalLong targetDueMillis() {
+        return dueMillis().isPresent() && state.hasHadTarget()
+                ? OptionalLong.of(dueMillis().getAsLong() - newest.getKeptMs())
+                : OptionalLong.empty();
     }
 
     /** How old the operator's target is at least. */
@@ -99,13 +113,13 @@ final class TargetInForce {
     }
 
     /** Says whether the aim changed. */
-    boolean aim(long epoch, long targetWatts, long targetDueMillis) {
-        if (epoch == aimedEpoch && targetWatts == aimedWatts) {
+    boolean aim(long epoch, Aim aim, long targetDueMillis) {
+        if (epoch == aimedEpoch && aim.equals(aimed)) {
             return false;
         }
         aimedEpoch = epoch;
-        aimedWatts = targetWatts;
-        planner.aim(epoch, targetWatts, targetDueMillis);
+        aimed = aim;
+        planner.aim(epoch, aim, targetDueMillis);
         return true;
     }
 }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.Verdicts;
 import tidewell.planner.Outlook;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
@@ -161,7 +162,7 @@ final class Watch {
         }
         if (!fullyAllocated(first)) {
             String cause = "the setpoints of answering units do not sum to the target";
-            warn(first, new Outlook.Unconfirmed(first.getTargetW() - first.getAllocatedW(), cause), role);
+            warn(first, new Outlook.Unconfirmed(Aim.of(first).watts() - first.getAllocatedW(), cause), role);
         }
         if (outlook instanceof Outlook.Met) {
             notices.raise(notices.draft(first.getEpoch(), Notice.Kind.MET, 0, "the meters show the target to be met")
@@ -189,21 +190,23 @@ final class Watch {
                         : notices.draft(epoch, Notice.Kind.SHORT, watts, cause);
             case Outlook.Unconfirmed(long watts, String cause) -> notices.draft(epoch, doubt, watts, cause);
             case Outlook.Open _, Outlook.Met _ ->
-                notices.draft(epoch, doubt, target.getTargetW(), "the meters have not shown the target to be met");
+                notices.draft(epoch, doubt, Aim.of(target).watts(), "the meters have not shown the target to be met");
         };
-        return notice.setSeq(target.getSeq());
+        return target.getKeptMs() == 0 ? notice.setSeq(target.getSeq()) : notice;
     }
 
     /** A target that revision 0 did not give to answering units gets a notice, however it turns out. */
     private boolean fullyAllocated(Allocation first) {
-        return Math.abs(first.getTargetW() - first.getAllocatedW())
+        return Math.abs(Aim.of(first).watts() - first.getAllocatedW())
                 < Pools.bandWatts(state.settings(), first.getTargetW());
     }
 
     /** A new coordinator answers for the targets that the log leaves open, unless it knows what became of them. */
     void takeOver() {
         Allocation last = state.last();
-        Stream<Long> newest = last.getRevision() == 0 && last.getEpoch() > 0 ? Stream.of(last.getEpoch()) : Stream.of();
+        Stream<Long> newest = last.getRevision() == 0 && last.getKeptMs() == 0 && last.getEpoch() > 0
+                ? Stream.of(last.getEpoch())
+                : Stream.of();
         Stream.concat(last.getOpenEpochsList().stream(), newest)
                 .filter(epoch -> !seen.contains(epoch) && !isSettled(epoch))
                 .forEach(sleptThrough::add);

@@ -107,6 +107,23 @@ class ConditionTest {
     private PoolStatus status(PoolSettings pool, long second) {
         var figures = new Figures(10, 10, 0, 0, 0, up, down, List.of(), List.of(), uncoveredWatts);
         return new PoolStatus(
-                pool, 1, List.of(0), 0, 1, true, epoch, 0, epoch, targetWatts, 0, 0, figures, trouble, silent, second);
+                pool,
+                1,
+                List.of(0),
+                0,
+                1,
+                true,
+                epoch,
+                0,
+                epoch > 0,
+                epoch,
+                targetWatts,
+                0,
+                0,
+                0,
+                figures,
+                trouble,
+                silent,
+                second);
     }
 }

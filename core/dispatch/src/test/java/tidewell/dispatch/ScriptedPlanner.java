@@ -12,6 +12,7 @@ import tidewell.planner.Planner;
 import tidewell.planner.Proof;
 import tidewell.planner.Standing;
 import tidewell.planner.Troubles;
+import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
@@ -36,7 +37,7 @@ final class ScriptedPlanner implements Planner {
     int revisionsDue;
     long heldWatts;
     long shortWatts;
-    private long targetWatts;
+    Aim aim = Aim.REST;
 
     @Override
     public void enrol(PoolSettings settings, List<Unit> changed) {}
@@ -78,13 +79,13 @@ final class ScriptedPlanner implements Planner {
     public void commandsMissed(long nowMillis) {}
 
     @Override
-    public void aim(long epoch, long watts, long dueMillis) {
-        targetWatts = watts;
+    public void aim(long epoch, Aim aim, long dueMillis) {
+        this.aim = aim;
     }
 
     @Override
     public Plan plan(long nowMillis) {
-        long watts = targetWatts - heldWatts - shortWatts;
+        long watts = aim.watts() - heldWatts - shortWatts;
         var setpoints =
                 Setpoints.newBuilder().addSlots(slot).addWatts((int) watts).addHoldMs(5_000);
         return new Plan(setpoints.setFenceMs(fenceMillis).build(), watts, heldWatts, shortWatts);

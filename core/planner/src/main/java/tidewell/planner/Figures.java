@@ -69,7 +69,7 @@ public record Figures(
     }
 
     /**
-     * What the pool can do one way. All are positive.
+     * What the pool can do one way. All are positive, but for firm and lasting power that an energy schedule exceeds.
      *
      * @param firmWatts what is left after losing the worst failure domain and random dropouts
      * @param reserveWatts headroom beyond the target in force

@@ -2,6 +2,7 @@ package tidewell.planner;
 
 import java.util.List;
 import java.util.Optional;
+import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
@@ -58,7 +59,7 @@ public interface Planner {
     void learn(int fromSlot, int toSlot, float[] lessons);
 
     /** A new target is in force. The one before it may still be on its way to being met. */
-    void aim(long epoch, long targetWatts, long dueMillis);
+    void aim(long epoch, Aim aim, long dueMillis);
 
     /** Splits the target in force. A plan counts only once it comes back through {@link #commanded}. */
     Plan plan(long nowMillis);

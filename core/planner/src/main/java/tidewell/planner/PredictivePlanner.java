@@ -15,7 +15,7 @@ import tidewell.planner.estimate.SuddenLoss;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
 import tidewell.planner.proof.Prover;
-import tidewell.protocol.Pools;
+import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
@@ -188,11 +188,11 @@ final class PredictivePlanner implements Planner {
     }
 
     @Override
-    public void aim(long epoch, long targetWatts, long dueMillis) {
+    public void aim(long epoch, Aim aim, long dueMillis) {
         double dueSeconds = seconds(dueMillis);
-        double bandWatts = Math.max(1, Pools.bandWatts(settings, targetWatts));
+        double bandWatts = Math.max(1, aim.bandWatts(settings));
         targets.add(new Targets.Target(
-                epoch, targetWatts, bandWatts, dueSeconds, dueSeconds + settings.getDeadlineMs() / 1e3));
+                epoch, aim.watts(), bandWatts, dueSeconds, dueSeconds + settings.getDeadlineMs() / 1e3));
     }
 
     @Override

@@ -2,7 +2,7 @@ package tidewell.planner;
 
 import java.util.Optional;
 import tidewell.planner.control.Targets;
-import tidewell.protocol.Pools;
+import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
 
 /**
@@ -55,10 +55,10 @@ public final class Verdicts {
     }
 
     /** As {@link Planner#aim}. */
-    public void aim(PoolSettings settings, long epoch, long targetWatts, long dueMillis) {
-        double bandWatts = Math.max(1, Pools.bandWatts(settings, targetWatts));
+    public void aim(PoolSettings settings, long epoch, Aim aim, long dueMillis) {
+        double bandWatts = Math.max(1, aim.bandWatts(settings));
         targets.add(new Targets.Target(
-                epoch, targetWatts, bandWatts, dueMillis / 1e3, (dueMillis + settings.getDeadlineMs()) / 1e3));
+                epoch, aim.watts(), bandWatts, dueMillis / 1e3, (dueMillis + settings.getDeadlineMs()) / 1e3));
     }
 
     /** As {@link Planner#outlook}. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Unit;
@@ -48,7 +49,7 @@ class PlannerTest {
 
     private Plan planFor(long targetWatts) {
         IntStream.range(0, UNITS).forEach(slot -> planner.heard(idle(slot).build(), START_MILLIS));
-        planner.aim(1, targetWatts, START_MILLIS);
+        planner.aim(1, new Aim(targetWatts, 0), START_MILLIS);
         return planner.plan(START_MILLIS + 10);
     }
 
@@ -164,7 +165,7 @@ class PlannerTest {
                 planner.heard(garbled(random, millis), nowMillis);
             }
             if (millis % 2_000 == 0) {
-                planner.aim(millis / 2_000 + 1, random.nextLong(-SOLD_WATTS, SOLD_WATTS), nowMillis);
+                planner.aim(millis / 2_000 + 1, new Aim(random.nextLong(-SOLD_WATTS, SOLD_WATTS), 0), nowMillis);
             }
             Plan plan = planner.plan(nowMillis);
             planner.commanded(Stamp.of(1, 0) + revision++, plan.setpoints(), nowMillis);

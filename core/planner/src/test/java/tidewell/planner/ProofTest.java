@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
@@ -122,7 +123,7 @@ class ProofTest {
 
     private Outlook lastCall(Runnable eachPeriod) {
         long lastCallMillis = nowMillis + LAST_CALL_MILLIS;
-        planner.aim(2, TARGET_WATTS, nowMillis);
+        planner.aim(2, new Aim(TARGET_WATTS, 0), nowMillis);
         while (nowMillis + PERIOD_MILLIS < lastCallMillis) {
             eachPeriod.run();
             nowMillis += PERIOD_MILLIS;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.PoolSettings;
@@ -41,7 +42,7 @@ class RetirementTest {
                     .setChargeLimitW(5_000);
             planner.heard(report.setSlot(0).build(), nowMillis);
             planner.heard(report.setSlot(1).setEpoch(epoch).setAppliedAgeMs(450).build(), nowMillis);
-            planner.aim(++epoch, 0, nowMillis);
+            planner.aim(++epoch, new Aim(0, 0), nowMillis);
             Plan plan = planner.plan(nowMillis);
             planner.commanded(Stamp.of(epoch, 0), plan.setpoints(), nowMillis);
             commands += plan.setpoints().getSlotsList().contains(0) ? 1 : 0;

@@ -78,8 +78,8 @@ class ShardedRecordTest {
         assertThat(query("commands")).containsExactlyInAnyOrderElementsOf(expected(_ -> true));
         assertThat(query("commands", "--unit=u5"))
                 .containsExactlyInAnyOrderElementsOf(expected(row -> row.contains(",u5,")));
-        assertThat(query("revisions", "--epoch=29").stream().map(row -> row.substring(row.lastIndexOf(','))))
-                .containsExactly(",", ",", ",0", ",0", ",1", ",1");
+        assertThat(query("revisions", "--epoch=29").stream().map(row -> row.split(",", -1)[13]))
+                .containsExactly("", "", "0", "0", "1", "1");
         query("epoch", "--epoch=29");
         assertThat(Json.MAPPER.readTree(root.resolve("answer")).path("commands"))
                 .hasSameSizeAs(expected(row -> row.startsWith("p01,29,")));

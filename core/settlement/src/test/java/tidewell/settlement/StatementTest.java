@@ -119,6 +119,47 @@ class StatementTest {
         assertThat(requestedOnTheNextDay(replicas)).containsExactly("200 7200 ");
     }
 
+    @Test
+    void scheduledEnergyIsKeptApartFromWhatTargetsAskedFor() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        enrol(replicas, "Ash");
+        long startMicros = (replicas.time.wallSeconds() / 900 + 1) * 900_000_000;
+        // A quarter-hour of 60 kW asked on top of 20 kW sold. Then two with no operator, and 40 kW bought of which 36
+        // flow.
+        for (int step = 0; step < 1_350; step++) {
+            boolean asked = step < 450;
+            long atMicros = startMicros + step * 2_000_000L;
+            var setpoint = Setpoints.newBuilder()
+                    .addSlots(0)
+                    .addWatts(asked ? 80_000 : -40_000)
+                    .addHoldMs(4_000);
+            revise(
+                    replicas,
+                    Allocation.newBuilder()
+                            .setEpoch(step + 1)
+                            .setDueUs(atMicros)
+                            .setTargetW(asked ? 60_000 : 0)
+                            .setKeptMs(asked ? 0 : 60_000)
+                            .setScheduledW(asked ? 20_000 : -40_000)
+                            .setSetpoints(setpoint),
+                    atMicros);
+            report(replicas, step + 1, asked ? 80_000 : -36_000);
+        }
+        try (var desk = new Desk(replicas)) {
+            desk.run("statement", "--pool=p01", "--day=2027-01-15", "--out", root);
+        }
+
+        String query =
+                "select round(delivered_up_kwh)::int, round(delivered_down_kwh)::int, round(scheduled_up_kwh)::int, round(scheduled_down_kwh)::int%s from '%s' where commands > 0 order by quarter";
+        Path folder = root.resolve("p01/2027-01-15_UTC/statement");
+        assertThat(sql(query.formatted(
+                        ", round(off_schedule_kwh)::int, requested_s, in_band_s > 890",
+                        folder.resolve("statement.csv"))))
+                .containsExactly("15 0 5 0 0 900 true ", "0 0 0 10 1 0 false ", "0 0 0 10 1 0 false ");
+        assertThat(sql(query.formatted("", folder.resolve("owners.csv"))))
+                .containsExactly("15 0 5 0 ", "0 0 0 9 ", "0 0 0 9 ");
+    }
+
     /** Gives the next midnight. */
     private static long keepTargetsForTwoHours(Replicas replicas) {
         var settings = Pools.defaults(Replicas.POOL, 100_000).toBuilder().setKeepTargetMs(7_200_000);
@@ -344,8 +385,9 @@ class StatementTest {
         assertThat(lines.get(first)).startsWith("p01," + first + "," + before + figures);
         assertThat(lines.get(first + 1)).startsWith("p01," + (first + 1) + "," + after + figures);
         assertThat(Files.readAllLines(issued.resolve("owners.csv")).get(1))
-                .isEqualTo("p01," + first + "," + before
-                        + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0,0");
+                .isEqualTo(
+                        "p01," + first + "," + before
+                                + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0,0,0,0");
     }
 
     @Test
@@ -370,7 +412,7 @@ class StatementTest {
             report(replicas, 1, 90_000);
             assertThat(desk.run(issue).text()).contains("correction-1");
 
-            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0,0\n");
+            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0,0,0,0\n");
             assertThat(issues.resolve("statement/owners.csv")).hasContent(first);
             assertThat(issues.resolve("correction-1/owners.csv")).content().contains(",u0,0.055556,0,0.05,0,2,0,");
             String asOf =

@@ -26,6 +26,7 @@ public record PoolView(
         Cover down,
         long soldWatts,
         long targetWatts,
+        long scheduledWatts,
         Figures figures,
         List<Sample> history) {
 
@@ -51,6 +52,7 @@ public record PoolView(
                 new Cover(status.award().downWatts(), status.covered(-1)),
                 status.settings().getSoldW(),
                 status.targetWatts(),
+                status.scheduledWatts(),
                 status.figures(),
                 history);
     }
@@ -70,6 +72,7 @@ public record PoolView(
                 down,
                 soldWatts,
                 targetWatts,
+                scheduledWatts,
                 figures,
                 other);
     }

@@ -42,6 +42,7 @@ export function poolPage(overview, feed, name) {
 function figures(name, view) {
   return facts([
     ["Target", power(view.target_watts, view.sold_watts)],
+    ["Energy schedule", power(view.scheduled_watts ?? 0, view.sold_watts)],
     ["Delivery", power(view.figures.delivered_watts, view.sold_watts)],
     ["Held by silent units", power(view.figures.held_watts, view.sold_watts)],
     ["Baseline", power(view.figures.baseline_watts, view.sold_watts)],

@@ -45,6 +45,7 @@
  * @property {Cover} down
  * @property {number} sold_watts
  * @property {number} target_watts
+ * @property {number} [scheduled_watts]
  * @property {Figures} figures
  * @property {Sample[]} history
  */

@@ -8,7 +8,7 @@ enum Point {
     SETPOINT(1, Kind.COMMAND, "kW", "The pool's target"),
     DELIVERY(101, Kind.SIGNED, "kW", "Metered power less the baseline"),
     POWER(102, Kind.SIGNED, "kW", "Metered power"),
-    BASELINE(103, Kind.SIGNED, "kW", "What the units would do anyway"),
+    BASELINE(103, Kind.SIGNED, "kW", "What the units would do anyway, and the energy schedule"),
     ECHO(104, Kind.SIGNED, "kW", "The last accepted setpoint"),
     SHORTFALL(105, Kind.SIGNED, "kW", "The part of the setpoint that will not be met"),
     AVAILABLE_UP(111, Kind.PLAIN, "kW", "Usable power upward"),
@@ -59,8 +59,8 @@ enum Point {
             case SHORTFALL -> feed.shortWatts() / 1e3;
             case AVAILABLE_UP -> figures.up().usableWatts() / 1e3;
             case AVAILABLE_DOWN -> figures.down().usableWatts() / 1e3;
-            case FIRM_UP -> figures.up().firmWatts() / 1e3;
-            case FIRM_DOWN -> figures.down().firmWatts() / 1e3;
+            case FIRM_UP -> Math.max(0, figures.up().firmWatts()) / 1e3;
+            case FIRM_DOWN -> Math.max(0, figures.down().firmWatts()) / 1e3;
             case ENERGY_UP -> figures.up().energyWattHours() / 1e3;
             case ENERGY_DOWN -> figures.down().energyWattHours() / 1e3;
             case GRADIENT_UP -> figures.up().inTimeWatts() / 1e3 / deadlineMinutes;

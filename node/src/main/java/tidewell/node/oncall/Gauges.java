@@ -54,8 +54,13 @@ final class Gauges {
                 view.waitingFor().size());
         add("pool_token", "Rises with each election", pool, (double) view.token());
         add("pool_target_watts", "The last accepted target, positive upward", pool, view.targetKw() * 1_000);
+        add("pool_scheduled_watts", "The energy schedule in force, positive upward", pool, view.scheduledKw() * 1_000);
         add("pool_target_age_seconds", "Since it was due", pool, view.targetAgeMs() / 1_000.0);
-        add("pool_delivered_watts", "Metered delivery of answering units", pool, view.deliveredKw() * 1_000);
+        add(
+                "pool_delivered_watts",
+                "Metered delivery of answering units, less the schedule",
+                pool,
+                view.deliveredKw() * 1_000);
         add("pool_sold_watts", "The most that is ever sold in each direction", pool, view.soldKw() * 1_000);
         add("pool_unstored_units", "Units with records not yet in the log", pool, view.unstoredUnits());
         add("pool_short_watts", "What is missing while the pool is short", pool, view.shortKw() * 1_000);

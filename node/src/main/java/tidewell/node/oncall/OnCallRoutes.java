@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
+import tidewell.catalog.desk.Proposals;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
@@ -65,6 +66,7 @@ public final class OnCallRoutes {
                 .get("/v1/health", Access.ANYONE, _ -> health())
                 .get("/v1/ready", Access.ANYONE, _ -> ready())
                 .get("/v1/overview", Access.READ, _ -> Response.json(overview()))
+                .get(Proposals.ROUTE, Access.READ_FILTERED, new ProposalRoute(catalog, this::overview, clock)::propose)
                 .post("/v1/nodes/{node}/vouch", Access.ADMINISTER, this::vouch);
     }
 

@@ -131,7 +131,8 @@ final class StatusScreen {
                 format("%,d", Math.round(pool.deliveredKw())),
                 format("%,d/%,d", pool.answering(), pool.units()),
                 pool.covered() ? "covers" : "thin",
-                pool.conditions().stream().findFirst().orElse("-"));
+                pool.conditions().stream().findFirst().orElse("-")
+                        + (pool.scheduledKw() == 0 ? "" : format(", %+,.0f kW scheduled", pool.scheduledKw())));
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for this one line.

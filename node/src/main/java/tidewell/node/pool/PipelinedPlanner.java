@@ -16,6 +16,7 @@ import tidewell.planner.Planner;
 import tidewell.planner.Proof;
 import tidewell.planner.Standing;
 import tidewell.planner.Troubles;
+import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
@@ -94,8 +95,8 @@ final class PipelinedPlanner implements Planner {
     }
 
     @Override
-    public void aim(long epoch, long targetWatts, long dueMillis) {
-        tell(() -> planner.aim(epoch, targetWatts, dueMillis));
+    public void aim(long epoch, Aim aim, long dueMillis) {
+        tell(() -> planner.aim(epoch, aim, dueMillis));
     }
 
     @Override

@@ -257,6 +257,29 @@ paths:
           description: What changed, or in a dry run would change.
           content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/schedule/proposal:
+    get:
+      operationId: proposeSchedule
+      tags: [fleet]
+      x-access: read_filtered
+      summary: Proposes the energy that each pool should trade next, to stay charged
+      description: For the first quarter-hour that begins after the notice. It changes nothing.
+      parameters:
+        - {name: notice_minutes, in: query, schema: {type: integer, minimum: 0, maximum: 240, default: 30}}
+        - {name: csv, in: query, description: "Gives the table that editSchedule loads.", schema: {type: boolean}}
+      responses:
+        "200":
+          description: A row for each pool whose charge is known.
+          content:
+            text/csv: {schema: {type: string}}
+            application/json:
+              schema:
+                type: object
+                required: [schedule, unknown]
+                properties:
+                  schedule: {type: array, items: {$ref: "#/components/schemas/Scheduled"}}
+                  unknown: {type: array, items: {type: string}, description: "Pools with no coordinator, or with most units unheard."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/units:
     get:
       operationId: listUnits
@@ -1045,6 +1068,7 @@ components:
         seq: {type: integer, format: int64}
         sold_kw: {type: number}
         target_kw: {type: number}
+        scheduled_kw: {type: number, description: "The energy schedule in force. It counts as baseline, and not as delivery."}
         target_age_ms: {type: integer, format: int64}
         band_kw: {type: number}
         delivered_kw: {type: number}
@@ -1135,13 +1159,14 @@ components:
         warnings: {type: array, items: {type: string}}
     Scheduled:
       type: object
-      required: [pool, from, until, up_kw, down_kw]
+      required: [pool, from, until]
       properties:
         pool: {type: string}
         from: {type: string, format: date-time}
         until: {type: string, format: date-time}
-        up_kw: {type: number}
-        down_kw: {type: number}
+        up_kw: {type: [number, "null"]}
+        down_kw: {type: [number, "null"]}
+        scheduled_kw: {type: [number, "null"], description: "Energy that was sold, or bought if negative."}
     Pool:
       type: object
       required: [pool, sold_kw, period_ms, deadline_ms, band_pct, band_floor_pct, offtake_positive, keep_target_ms,
@@ -1157,6 +1182,7 @@ components:
         limit_to_award: {type: boolean}
         keep_target_ms: {type: integer}
         ramp_down_ms: {type: integer}
+        schedule_ramp_ms: {type: integer}
         fence_ms: {type: integer}
         common_address: {type: integer}
         shards: {type: integer, description: "1 for a pool with one log."}
@@ -1268,6 +1294,8 @@ components:
         epoch: {type: integer, format: int64}
         seq: {type: integer, format: int64}
         target_kw: {type: number}
+        scheduled_kw: {type: number, description: "The energy schedule, on top of the target."}
+        carried_on: {type: boolean, description: "No operator made this epoch. It has the seq of the one before."}
         due: {type: string, format: date-time}
         outdated: {type: boolean, description: "A newer target was already waiting, so it was recorded and not followed."}
         revisions: {type: array, items: {$ref: "#/components/schemas/Revision"}}

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
@@ -51,7 +52,7 @@ class PipelinedPlannerTest {
                 planner.heard(report.build(), nowMillis);
             }
             planner.linkClosed(epoch, nowMillis);
-            planner.aim(epoch, epoch * 300L * UNITS, nowMillis);
+            planner.aim(epoch, new Aim(epoch * 300L * UNITS, 0), nowMillis);
             plans.add(planner.plan(nowMillis));
             planner.commanded(Stamp.of(epoch, 0), plans.getLast().setpoints(), nowMillis);
         }

@@ -63,6 +63,12 @@ public record PoolScore(
 
     /** The same for a pool with a deadline of its own. */
     public static PoolScore judge(double soldKw, int deadlineMillis, List<Target> targets, PowerTrace power) {
-        return new PowerJudge(soldKw, deadlineMillis, targets, power).judge();
+        return judge(soldKw, deadlineMillis, targets, new double[targets.size()], power);
+    }
+
+    /** The same with an energy schedule: for each target, the power that is owed on top of it. */
+    public static PoolScore judge(
+            double soldKw, int deadlineMillis, List<Target> targets, double[] scheduledKw, PowerTrace power) {
+        return new PowerJudge(soldKw, deadlineMillis, targets, scheduledKw, power).judge();
     }
 }

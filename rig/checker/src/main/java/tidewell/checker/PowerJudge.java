@@ -15,6 +15,7 @@ final class PowerJudge {
     private final double soldKw;
     private final long deadlineMillis;
     private final List<Target> targets;
+    private final double[] scheduledKw;
     private final PowerTrace power;
     private final long firstMicros;
     /** From the first target. One more entry ends the last target's time in force. */
@@ -33,7 +34,8 @@ final class PowerJudge {
 
     private record Excursion(boolean happened, double furthestKw) {}
 
-    PowerJudge(double soldKw, long deadlineMillis, List<Target> targets, PowerTrace power) {
+    PowerJudge(double soldKw, long deadlineMillis, List<Target> targets, double[] scheduledKw, PowerTrace power) {
+        this.scheduledKw = scheduledKw;
         this.soldKw = soldKw;
         this.deadlineMillis = deadlineMillis;
         this.targets = targets;
@@ -84,11 +86,15 @@ final class PowerJudge {
         PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
         double closestKw = Double.NaN;
         for (long ms = 0; ms <= withinMillis; ms++) {
-            double offKw = delivered.read(micros(dueMillis[target] + ms))
-                    - targets.get(target).kw();
+            double offKw = delivered.read(micros(dueMillis[target] + ms)) - owedKw(target);
             closestKw = Double.isNaN(closestKw) || Math.abs(offKw) < Math.abs(closestKw) ? offKw : closestKw;
         }
         return closestKw;
+    }
+
+    /** The band is the target's alone. */
+    private double owedKw(int target) {
+        return targets.get(target).kw() + scheduledKw[target];
     }
 
     private @Nullable Double strayShare() {
@@ -98,7 +104,7 @@ final class PowerJudge {
         double finalKw = Double.NaN;
         for (int i = 0; i < power.micros().length; i++) {
             if (power.micros()[i] > fromMicros) {
-                finalKw = power.deliveredKw()[i];
+                finalKw = power.deliveredKw()[i] - scheduledKw[targets.size() - 1];
                 strayKw = Math.max(strayKw, Math.max(finalKw - Math.max(lastKw, 0), Math.min(lastKw, 0) - finalKw));
             }
         }
@@ -107,7 +113,7 @@ final class PowerJudge {
 
     /** Power is continuous, so having been on both sides of the band means having been in it. */
     private boolean reached(int target, double bandKw) {
-        double kw = targets.get(target).kw();
+        double kw = owedKw(target);
         PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
         boolean highEnough = false;
         boolean lowEnough = false;
@@ -120,7 +126,7 @@ final class PowerJudge {
     }
 
     private boolean beyondFleet(int target, double bandKw) {
-        double kw = targets.get(target).kw();
+        double kw = owedKw(target);
         PowerTrace.Cursor limit = power.new Cursor(kw > 0 ? power.upKw() : power.downKw(), micros(dueMillis[target]));
         boolean beyond = true;
         for (long ms = 0; ms <= deadlineMillis && beyond; ms++) {
@@ -151,7 +157,7 @@ final class PowerJudge {
             double offKw = inside ? 0 : kw - Math.clamp(kw, corridor.lowKw, corridor.highKw);
             furthestKw = Math.abs(offKw) > Math.abs(furthestKw) ? offKw : furthestKw;
             if (ms >= WARM_UP_MILLIS) {
-                measure(Double.isNaN(kw) ? 0 : kw, targets.get(target).kw(), corridor, inside);
+                measure(Double.isNaN(kw) ? 0 : kw, target, corridor, inside);
             }
         }
         return new Excursion(!always, furthestKw);
@@ -169,16 +175,17 @@ final class PowerJudge {
     private Corridor corridor(int oldest, int newest) {
         double lowKw = Double.POSITIVE_INFINITY;
         double highKw = Double.NEGATIVE_INFINITY;
-        for (Target target : targets.subList(oldest, newest + 1)) {
-            double bandKw = Rules.bandKw(soldKw, target.kw());
-            lowKw = Math.min(lowKw, target.kw() - bandKw);
-            highKw = Math.max(highKw, target.kw() + bandKw);
+        for (int target = oldest; target <= newest; target++) {
+            double bandKw = Rules.bandKw(soldKw, targets.get(target).kw());
+            lowKw = Math.min(lowKw, owedKw(target) - bandKw);
+            highKw = Math.max(highKw, owedKw(target) + bandKw);
         }
         return new Corridor(lowKw, highKw);
     }
 
-    private void measure(double kw, double wantedKw, Corridor corridor, boolean inside) {
-        errorKwMillis += Math.abs(kw - wantedKw);
+    private void measure(double kw, int target, Corridor corridor, boolean inside) {
+        double wantedKw = targets.get(target).kw();
+        errorKwMillis += Math.abs(kw - owedKw(target));
         wantedKwMillis += Math.abs(wantedKw);
         outsideMillis = inside ? 0 : outsideMillis + 1;
         if (!inside) {

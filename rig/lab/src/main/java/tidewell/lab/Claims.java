@@ -1,6 +1,8 @@
 package tidewell.lab;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import tidewell.planner.Proof;
@@ -46,8 +48,11 @@ final class Claims {
     }
 
     private boolean isFalse(Claim claim, List<Recording.Sample> samples) {
-        DoubleSummaryStatistics watts = samples.stream()
-                .dropWhile(sample -> sample.micros() < claim.fromMillis * 1000)
+        int found = Collections.binarySearch(
+                samples,
+                new Recording.Sample(claim.fromMillis * 1000, 0, 0, 0),
+                Comparator.comparingLong(Recording.Sample::micros));
+        DoubleSummaryStatistics watts = samples.subList(found < 0 ? -found - 1 : found, samples.size()).stream()
                 .takeWhile(sample -> sample.micros() <= claim.toMillis * 1000)
                 .mapToDouble(sample -> sample.deliveredKw() * 1000)
                 .summaryStatistics();

@@ -21,6 +21,7 @@ import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.scenario.Event;
@@ -68,6 +69,12 @@ final class Cluster {
                 .pool();
         tree = new ShardTree(founded.toBuilder().setSlots(roster.size()).build());
         redefine(tree);
+    }
+
+    void schedule(Schedule schedule) {
+        PoolRow.Builder pool = tree.pool().toBuilder();
+        pool.getSettingsBuilder().setSchedule(schedule);
+        redefine(new ShardTree(pool.build()));
     }
 
     void split() {

@@ -2,11 +2,13 @@ package tidewell.lab;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.stream.LongStream;
@@ -20,6 +22,7 @@ import tidewell.checker.PoolScore;
 import tidewell.input.InputException;
 import tidewell.input.Subcommand;
 import tidewell.input.Words;
+import tidewell.planner.Proposal;
 import tidewell.protocol.Shards;
 
 @Command(name = "lab", description = "Try planners against simulated fleets in virtual time, and print their scores.")
@@ -71,6 +74,13 @@ public final class LabCommand implements Subcommand, Runnable {
     @Nullable
     Path signal;
 
+    @Option(
+            names = "--trade",
+            paramLabel = "MINUTES",
+            description = "Accept every proposed energy schedule, at this notice.")
+    @Nullable
+    Integer tradeNoticeMinutes;
+
     @Option(names = "--threads", paramLabel = "N", description = "Pools tried at once. Default: one for each core.")
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
 
@@ -82,6 +92,9 @@ public final class LabCommand implements Subcommand, Runnable {
     public void run() {
         requireWithin("--seeds", seeds, MAX_SEEDS);
         requireWithin("--threads", threads, MAX_THREADS);
+        if (tradeNoticeMinutes != null) {
+            requireWithin("--trade", tradeNoticeMinutes, Proposal.MAX_NOTICE_MINUTES);
+        }
         if (shards != null) {
             requireWithin("--shards", shards, Shards.MAX_AT_ONCE);
         } else if (splitAtSeconds >= 0) {
@@ -124,7 +137,10 @@ public final class LabCommand implements Subcommand, Runnable {
                 .forEach(seed -> families.cases(name, seed).parallelStream()
                         .map(this::sharded)
                         .forEach(pool -> {
-                            Recording recording = Trial.run(pool, contender);
+                            Recording recording = Trial.run(
+                                    pool,
+                                    contender,
+                                    Optional.ofNullable(tradeNoticeMinutes).map(Duration::ofMinutes));
                             PoolScore score = pool.judge(recording);
                             tally.add(pool, recording, score);
                             total.add(pool, recording, score);

@@ -12,6 +12,7 @@ import tidewell.planner.Planner;
 import tidewell.planner.Proof;
 import tidewell.planner.Standing;
 import tidewell.planner.Troubles;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
@@ -138,7 +139,8 @@ final class PlainPlanner implements Planner {
     public void commandsMissed(long nowMillis) {}
 
     @Override
-    public void aim(long epoch, long targetWatts, long dueMillis) {
+    public void aim(long epoch, Aim aim, long dueMillis) {
+        long targetWatts = aim.watts();
         this.targetWatts = targetWatts;
         targets.put(epoch, new Target(targetWatts, dueMillis, meteredWatts));
         targets.headMap(epoch - REMEMBERED_EPOCHS).clear();

@@ -2,6 +2,7 @@ package tidewell.lab;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import tidewell.checker.PoolScore;
 import tidewell.input.PoolRow;
 import tidewell.protocol.Pools;
@@ -80,7 +81,11 @@ record PoolCase(
     }
 
     PoolScore judge(Recording recording) {
-        return PoolScore.judge((double) pool.soldWatts() / 1e3, deadlineMillis, targets, recording.power());
+        double[] scheduledKw = IntStream.range(0, targets.size())
+                .mapToDouble(target -> recording.desk.scheduledKw(dueMillis(target)))
+                .toArray();
+        return PoolScore.judge(
+                (double) pool.soldWatts() / 1e3, deadlineMillis, targets, scheduledKw, recording.power());
     }
 
     /** How far the target moves in all, from rest and back to it. */

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import tidewell.checker.PowerTrace;
-import tidewell.protocol.Pools;
+import tidewell.protocol.Aim;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
@@ -39,6 +39,7 @@ final class Recording {
     final List<Revision> revisions = new ArrayList<>();
     final Wear wear;
     final Claims claims;
+    final Desk desk;
     long commands;
 
     /** Only accepted targets have an entry. */
@@ -50,7 +51,8 @@ final class Recording {
     private final Map<Integer, Notices> noticesByTarget = new HashMap<>();
     private final Map<Long, Integer> targetsByEpoch = new HashMap<>();
 
-    Recording(PoolCase pool, PoolSettings settings, LongSupplier clock) {
+    Recording(PoolCase pool, PoolSettings settings, Desk desk, LongSupplier clock) {
+        this.desk = desk;
         this.pool = pool;
         this.settings = settings;
         this.clock = clock;
@@ -75,11 +77,11 @@ final class Recording {
                         ? allocation
                         : allocation.toBuilder().clearSetpoints().build(),
                 count));
-        if (allocation.getRevision() == 0) {
+        if (allocation.getRevision() == 0 && allocation.getKeptMs() == 0) {
             int target = (int) allocation.getSeq() - 1;
-            long watts = allocation.getTargetW();
+            Aim asked = Aim.of(allocation);
             targetsByEpoch.put(allocation.getEpoch(), target);
-            noticesOf(target).owed = Math.abs(allocation.getAllocatedW() - watts) > Pools.bandWatts(settings, watts);
+            noticesOf(target).owed = Math.abs(allocation.getAllocatedW() - asked.watts()) > asked.bandWatts(settings);
         }
     }
 

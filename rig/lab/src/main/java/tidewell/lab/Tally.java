@@ -13,7 +13,7 @@ final class Tally {
     static final String HEADER =
             "| delivered % | worst pool % | energy error % | overshoot % | longest outside s | stray % "
                     + "| silent | short unsaid | notice % | needless % | throughput | travel | turns/h | commands/unit/s "
-                    + "| false bounds % | misses |";
+                    + "| false bounds % | misses | traded % |";
 
     private final Map<Miss, Integer> misses = new EnumMap<>(Miss.class);
     private int targets;
@@ -31,6 +31,7 @@ final class Tally {
     private double worstRate = 1;
     private double errorKwSeconds;
     private double wantedKwSeconds;
+    private double tradedKwSeconds;
     private double grossJoules;
     private double netJoules;
     private double overshoot;
@@ -56,6 +57,7 @@ final class Tally {
         overshoot = Math.max(overshoot, score.overshoot());
         outsideSeconds = Math.max(outsideSeconds, score.outsideSeconds());
         strayShare = Math.max(strayShare, Objects.requireNonNullElse(score.strayShare(), 0.0));
+        tradedKwSeconds += recording.desk.tradedKwh() * 3600;
         grossJoules += recording.wear.grossJoules;
         netJoules += recording.wear.netJoules;
         travelWatts += recording.wear.travelWatts;
@@ -105,7 +107,7 @@ final class Tally {
     String row() {
         return String.format(
                 Locale.ROOT,
-                "| %6.2f | %5.1f | %5.2f | %5.1f | %4.1f | %4.1f | %d | %d | %4.1f | %4.1f | %.3f | %.2f | %3.0f | %.2f | %.1f | %s |",
+                "| %6.2f | %5.1f | %5.2f | %5.1f | %4.1f | %4.1f | %d | %d | %4.1f | %4.1f | %.3f | %.2f | %3.0f | %.2f | %.1f | %s | %.0f |",
                 percent(delivered, targets),
                 100 * worstRate,
                 percent(errorKwSeconds, wantedKwSeconds),
@@ -123,7 +125,8 @@ final class Tally {
                 percent((double) falseClaims, (double) claims),
                 misses.entrySet().stream()
                         .map(miss -> miss.getValue() + " " + Words.of(miss.getKey()))
-                        .collect(Collectors.joining(", ")));
+                        .collect(Collectors.joining(", ")),
+                percent(tradedKwSeconds, wantedKwSeconds));
     }
 
     private static double percent(double part, double whole) {

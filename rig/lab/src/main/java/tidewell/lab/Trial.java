@@ -1,10 +1,13 @@
 package tidewell.lab;
 
+import java.time.Duration;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.Supplier;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.planner.Planner;
+import tidewell.protocol.Award;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.unit.Downlink;
 import tidewell.scenario.Event;
@@ -25,6 +28,11 @@ final class Trial implements History {
     /** The slowest units take this long to come to rest. */
     private static final int SETTLING_MILLIS = 12_000;
 
+    /** The desk asks for a proposal this long before its notice would run out. */
+    private static final int TRADE_AHEAD_MILLIS = 10_000;
+
+    private static final int QUARTER_MILLIS = Award.QUARTER_SECONDS * 1000;
+
     private final PoolCase pool;
     private final PoolSettings settings;
     private final VirtualTime time = new VirtualTime(1_800_000_000_000_000L);
@@ -39,7 +47,8 @@ final class Trial implements History {
         this.pool = pool;
         this.settings = settings;
         startMillis = Math.min(0, pool.dueMillis(0)) - LEAD_IN_MILLIS - pool.longestReportMillis();
-        recording = new Recording(pool, settings, this::nowMillis);
+        recording = new Recording(
+                pool, settings, new Desk(settings, time.wallMicros() / 1000 - startMillis), this::nowMillis);
         cluster = new Cluster(pool, settings, newPlanner, time, recording);
         sockets = new Sockets(settings.getName(), pool.roster(), cluster, this::toFleet);
         fleet = new Fleet(pool.seed(), pool.units(), startMillis * 1000, sockets, this);
@@ -57,9 +66,15 @@ final class Trial implements History {
 
     /** Runs until the operator has fallen silent and the pool has wound down. */
     static Recording run(PoolCase pool, Contender contender) {
+        return run(pool, contender, Optional.empty());
+    }
+
+    /** The same, with every proposal traded at this notice. */
+    static Recording run(PoolCase pool, Contender contender, Optional<Duration> tradeNotice) {
         PoolSettings settings = pool.settings();
-        return new Trial(pool, settings, contender::create)
-                .runPastTheLastTarget(settings.getKeepTargetMs() + settings.getRampDownMs() + SETTLING_MILLIS);
+        var trial = new Trial(pool, settings, contender::create);
+        tradeNotice.ifPresent(trial::tradeNext);
+        return trial.runPastTheLastTarget(settings.getKeepTargetMs() + settings.getRampDownMs() + SETTLING_MILLIS);
     }
 
     Recording runPastTheLastTarget(long millis) {
@@ -80,6 +95,19 @@ final class Trial implements History {
         }
         fleet.flushHistory();
         return recording;
+    }
+
+    private void tradeNext(Duration notice) {
+        long sinceMillis = time.wallMicros() / 1000 + notice.toMillis() + TRADE_AHEAD_MILLIS;
+        time.schedule(
+                () -> {
+                    Optional.of(coordinator())
+                            .filter(Node::isRunning)
+                            .flatMap(node -> node.replica.status())
+                            .ifPresent(status -> cluster.schedule(recording.desk.trade(status, notice)));
+                    tradeNext(notice);
+                },
+                QUARTER_MILLIS - sinceMillis % QUARTER_MILLIS);
     }
 
     Node coordinator() {

@@ -13,6 +13,7 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.protocol.Aim;
 import tidewell.scenario.Recipe;
 
 /** Times a whole plan, survey included, for one pool of 60,000 units that has been following its targets. */
@@ -55,7 +56,7 @@ public class PlannerBenchmark {
 
     /** The time alternates, so that no plan can use the survey of the one before. */
     private Plan plan(long watts) {
-        planner.aim(epoch, watts, nowMillis);
+        planner.aim(epoch, new Aim(watts, 0), nowMillis);
         return planner.plan(nowMillis + (calls++ & 1));
     }
 }

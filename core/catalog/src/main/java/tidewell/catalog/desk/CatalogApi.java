@@ -27,6 +27,7 @@ import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
@@ -146,7 +147,12 @@ public final class CatalogApi {
                 source(request),
                 text(request, MAX_POOLS_BYTES),
                 request.query("zone").map(Moments::zone));
-        return change(request, question().setSchedule(sheet.edits().setNowS(clock.wallSeconds())), sheet.unread());
+        var edits = sheet.edits().setNowS(clock.wallSeconds());
+        boolean energy = edits.getEditsList().stream().anyMatch(ScheduleEdit::hasScheduledW);
+        return change(
+                request,
+                energy ? question().setEnergySchedule(edits) : question().setSchedule(edits),
+                sheet.unread());
     }
 
     private Response editUnits(Request request) throws InterruptedException {

@@ -1,5 +1,8 @@
 package tidewell.catalog.desk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +15,10 @@ import picocli.CommandLine.Spec;
 import tidewell.input.Subcommand;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
+import tidewell.web.Response;
 
 /** The trading desk's commands. */
-@Command(name = "schedule", description = "Lists and loads what pools have sold, by quarter-hour.")
+@Command(name = "schedule", description = "Lists, loads and proposes awards and energy trades, by quarter-hour.")
 public final class ScheduleCommand implements Subcommand {
     private static final String ROUTE = "/v1/schedule";
 
@@ -26,13 +30,16 @@ public final class ScheduleCommand implements Subcommand {
             @Mixin NodeOptions node,
             @Option(names = "--csv", description = "Prints it as `schedule apply` reads it.") boolean csv) {
         try (var client = node.client()) {
-            List<List<String>> rows = client.get(ROUTE, ScheduleSheet.Listing.class).schedule().stream()
-                    .map(row -> row.cells().stream().map(Columns::text).toList())
+            var listed = client.get(ROUTE, ScheduleSheet.Listing.class).schedule();
+            boolean energy = listed.stream().anyMatch(row -> row.scheduledKw() != null);
+            var columns = ScheduleSheet.COLUMNS.subList(0, ScheduleSheet.COLUMNS.size() - (energy ? 0 : 1));
+            List<List<String>> rows = listed.stream()
+                    .map(row -> row.cells().subList(0, columns.size()))
                     .toList();
             if (csv) {
-                Columns.printCsv(spec.commandLine().getOut(), ScheduleSheet.COLUMNS, rows);
+                Columns.printCsv(spec.commandLine().getOut(), columns, rows);
             } else {
-                Columns.print(spec.commandLine().getOut(), ScheduleSheet.COLUMNS, rows);
+                Columns.print(spec.commandLine().getOut(), columns, rows);
             }
         }
     }
@@ -44,5 +51,41 @@ public final class ScheduleCommand implements Subcommand {
             @Option(names = "--zone", description = "For times without an offset, such as Europe/Berlin.") @Nullable
                     String zone) {
         upload.file(zone == null ? ROUTE : ROUTE + "?zone=" + NodeClient.encode(zone), file, false);
+    }
+
+    @Command(
+            description =
+                    "Prints the energy that each pool should trade next to stay charged, as `schedule apply` reads it.")
+    void propose(
+            @Mixin NodeOptions node,
+            @Option(
+                            names = "--notice",
+                            paramLabel = "MINUTES",
+                            defaultValue = "" + Proposals.DEFAULT_NOTICE_MINUTES,
+                            description = "The time that a trade takes. Default: ${DEFAULT-VALUE}.")
+                    int noticeMinutes,
+            @Option(
+                            names = "--accept",
+                            description = "Also loads it. The pools will then deliver it, so it must be traded.")
+                    boolean accept) {
+        try (var client = node.client()) {
+            Proposals proposals = client.get(Proposals.ROUTE + "?notice_minutes=" + noticeMinutes, Proposals.class);
+            PrintWriter remarks = spec.commandLine().getErr();
+            proposals
+                    .unknown()
+                    .forEach(pool -> remarks.println("No proposal for " + pool
+                            + ": it has no coordinator, or most of its units are not answering."));
+            if (accept && !proposals.schedule().isEmpty()) {
+                client.call(
+                                "POST",
+                                ROUTE + "?file=proposal",
+                                Response.CSV,
+                                proposals.csv().getBytes(UTF_8),
+                                Changes.class)
+                        .print(remarks);
+            }
+            spec.commandLine().getOut().print(proposals.csv());
+            spec.commandLine().getOut().flush();
+        }
     }
 }

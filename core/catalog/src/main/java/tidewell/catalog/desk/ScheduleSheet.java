@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.catalog.wire.ScheduleEdits;
 import tidewell.input.Headings;
@@ -15,18 +16,29 @@ import tidewell.input.Moments;
 import tidewell.input.PoolRow;
 import tidewell.input.Table;
 import tidewell.protocol.Award;
+import tidewell.protocol.EnergySchedule;
+import tidewell.protocol.StepFunction;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
 
 /** A table of what pools have sold: read as edits, and listed from a pool's settings. */
 final class ScheduleSheet {
-    static final List<String> COLUMNS = List.of("pool", "from", "until", "up_kw", "down_kw");
+    static final List<String> COLUMNS = List.of("pool", "from", "until", "up_kw", "down_kw", "scheduled_kw");
 
     private static final int MAX_ROWS = 100_000;
 
-    /** A stretch of whole quarter-hours in which nothing changes. */
-    record Row(String pool, String from, String until, double upKw, double downKw) {
-        List<Object> cells() {
-            return List.of(pool, from, until, upKw, downKw);
+    /** A stretch of whole quarter-hours in which nothing changes. A power is null where the pool has no such thing. */
+    record Row(
+            String pool,
+            String from,
+            String until,
+            @Nullable Double upKw,
+            @Nullable Double downKw,
+            @Nullable Double scheduledKw) {
+        List<String> cells() {
+            return Stream.<@Nullable Object>of(pool, from, until, upKw, downKw, scheduledKw)
+                    .map(cell -> cell == null ? "" : Columns.text(cell))
+                    .toList();
         }
     }
 
@@ -61,16 +73,17 @@ final class ScheduleSheet {
                 .setPool(row.name("pool"))
                 .setFromS(fromSecond)
                 .setUntilS(untilSecond);
-        Sheets.given(row, "up_kw", column -> watts(row, column), edit::setUpW);
-        Sheets.given(row, "down_kw", column -> watts(row, column), edit::setDownW);
-        if (!edit.hasUpW() && !edit.hasDownW()) {
+        Sheets.given(row, "up_kw", column -> watts(row, column, 0), edit::setUpW);
+        Sheets.given(row, "down_kw", column -> watts(row, column, 0), edit::setDownW);
+        Sheets.given(row, "scheduled_kw", column -> watts(row, column, -PoolRow.MAX_SOLD_KW), edit::setScheduledW);
+        if (!edit.hasUpW() && !edit.hasDownW() && !edit.hasScheduledW()) {
             throw row.error("it gives no power. The columns are: " + String.join(", ", COLUMNS) + ".");
         }
         return edit;
     }
 
-    private static long watts(Table row, String column) {
-        return Math.round(row.number(column, 0, PoolRow.MAX_SOLD_KW) * 1e3);
+    private static long watts(Table row, String column, double leastKw) {
+        return Math.round(row.number(column, leastKw, PoolRow.MAX_SOLD_KW) * 1e3);
     }
 
     private static long quarterHour(Table row, String column, Optional<ZoneId> zone) {
@@ -83,21 +96,28 @@ final class ScheduleSheet {
 
     /** From the quarter-hour in progress to the last change. Applied again, the rows change nothing. */
     static List<Row> list(PoolSettings pool, long nowSecond) {
+        Schedule schedule = pool.getSchedule();
         var changes = new TreeSet<Long>();
-        Stream.of(pool.getSchedule().getUp(), pool.getSchedule().getDown())
+        Stream.of(schedule.getUp(), schedule.getDown(), schedule.getEnergy())
                 .forEach(steps -> changes.addAll(steps.getFromSList()));
         var rows = new ArrayList<Row>();
+        for (long change : List.copyOf(changes.tailSet(nowSecond, false))) {
+            changes.add(change / Award.QUARTER_SECONDS * Award.QUARTER_SECONDS);
+        }
         for (long until : changes.tailSet(nowSecond, false)) {
             Long from = changes.lower(until);
-            if (from != null) {
+            // A change to the quarter-hour in progress is listed for all of it, in place of what it replaced.
+            if (from != null && until % Award.QUARTER_SECONDS == 0) {
                 Award award = Award.at(pool, from);
+                boolean awarded = Award.haveBegun(pool, from);
                 long shownFrom = Math.max(from, nowSecond) / Award.QUARTER_SECONDS * Award.QUARTER_SECONDS;
                 rows.add(new Row(
                         pool.getName(),
                         Instant.ofEpochSecond(shownFrom).toString(),
                         Instant.ofEpochSecond(until).toString(),
-                        award.upWatts() / 1e3,
-                        award.downWatts() / 1e3));
+                        awarded ? award.upWatts() / 1e3 : null,
+                        awarded ? award.downWatts() / 1e3 : null,
+                        EnergySchedule.exists(pool) ? StepFunction.wattsAt(schedule.getEnergy(), from) / 1e3 : null));
             }
         }
         return rows;

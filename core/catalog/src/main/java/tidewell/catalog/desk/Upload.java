@@ -62,16 +62,13 @@ final class Upload {
         }
     }
 
-    /** The writer would guard a leading minus against spreadsheets, which changes the value. */
     private static void write(TableWriter table, String cell) {
-        if (cell.matches("-\\d+(\\.\\d+)?")) {
-            table.number(Double.parseDouble(cell));
-        } else {
+        if (!Columns.isNegativeNumber(cell)) {
             Names.problem(cell).ifPresent(problem -> {
                 throw new InputException(problem);
             });
-            table.text(cell);
         }
+        Columns.write(table, cell);
     }
 
     static Map<String, String> only(List<String> known, Map<String, String> values) {

@@ -51,6 +51,21 @@ class ScheduleDeskTest extends DeskFixture {
         assertThat(listed()).contains("north,2027-01-05T09:00:00Z,2027-01-05T12:00:00Z,0,0");
     }
 
+    @Test
+    void energyIsScheduledWithoutEndingSoldKwAndItsListLoadsBack() throws IOException {
+        String table = "pool,from,scheduled_kw\nnorth,2027-01-05T09:00Z,-250.5\nnorth,2027-01-05T09:30Z,100\n";
+        now = Instant.parse("2027-01-05T09:05:00Z");
+        run("schedule", "apply", file(table));
+
+        assertThat(listed()).isEqualTo("""
+                pool,from,until,up_kw,down_kw,scheduled_kw
+                north,2027-01-05T09:00:00Z,2027-01-05T09:15:00Z,,,-250.5
+                north,2027-01-05T09:15:00Z,2027-01-05T09:30:00Z,,,0
+                north,2027-01-05T09:30:00Z,2027-01-05T09:45:00Z,,,100
+                """);
+        assertThat(run("schedule", "apply", file(listed()))).isEqualTo("1 unchanged\n");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             west,2027-01-05T13:00Z,,5,5                    | there is no pool west

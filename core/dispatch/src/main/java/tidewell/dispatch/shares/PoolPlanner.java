@@ -11,7 +11,7 @@ import tidewell.planner.Plan;
 import tidewell.planner.Planner;
 import tidewell.planner.Standing;
 import tidewell.planner.Verdicts;
-import tidewell.protocol.Pools;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.ClockEcho;
 import tidewell.protocol.log.PoolSettings;
@@ -33,7 +33,7 @@ public final class PoolPlanner {
     /** Where a share of the newest plan is to go. The echo was read before that plan was proposed. */
     public record Grantee(int shard, int node, ClockEcho echo, long shareWatts) {}
 
-    private record Aim(long epoch, long watts, long dueMillis) {}
+    private record Aimed(long epoch, Aim aim, long dueMillis) {}
 
     private final Planner own;
     private final long processId;
@@ -41,8 +41,8 @@ public final class PoolPlanner {
     private final Sharing sharing;
     private final Verdicts verdicts = new Verdicts();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
-    private Aim aim = new Aim(0, 0, 0);
-    private Aim ownAim = aim;
+    private Aimed aimed = new Aimed(0, Aim.REST, 0);
+    private Aimed ownAimed = aimed;
     private Plan ownPlan = NOTHING;
     private List<Grantee> grantees = List.of();
     private long plannedMillis = Long.MIN_VALUE / 2;
@@ -86,13 +86,13 @@ public final class PoolPlanner {
         own.commandsMissed(nowMillis);
     }
 
-    public void aim(long epoch, long targetWatts, long dueMillis) {
-        aim = new Aim(epoch, targetWatts, dueMillis);
+    public void aim(long epoch, Aim aim, long dueMillis) {
+        aimed = new Aimed(epoch, aim, dueMillis);
         if (settings.getShardsCount() > 0) {
-            verdicts.aim(settings, epoch, targetWatts, dueMillis);
+            verdicts.aim(settings, epoch, aim, dueMillis);
         }
         if (alone()) {
-            own.aim(epoch, targetWatts, dueMillis);
+            own.aim(epoch, aim, dueMillis);
         }
     }
 
@@ -101,7 +101,7 @@ public final class PoolPlanner {
             return own.plan(nowMillis);
         }
         hearOwnLog(false, nowMillis);
-        sharing.drawUp(aim.epoch(), aim.watts(), nowMillis);
+        sharing.drawUp(aimed.epoch(), aimed.aim().watts(), nowMillis);
         return combined(steerOwnUnits(true, nowMillis), nowMillis);
     }
 
@@ -110,7 +110,7 @@ public final class PoolPlanner {
             return own.revise(nowMillis);
         }
         hearOwnLog(false, nowMillis);
-        boolean changed = sharing.review(aim.epoch(), aim.watts(), bandWatts(), nowMillis);
+        boolean changed = sharing.review(aimed.epoch(), aimed.aim().watts(), bandWatts(), nowMillis);
         Optional<Setpoints> commands = steerOwnUnits(false, nowMillis);
         return changed || commands.isPresent() || nowMillis >= plannedMillis + RENEW_AFTER_MILLIS
                 ? Optional.of(combined(commands, nowMillis))
@@ -118,15 +118,18 @@ public final class PoolPlanner {
     }
 
     private Optional<Setpoints> steerOwnUnits(boolean inFull, long nowMillis) {
-        Optional<Aim> share = table.ownLog().map(view -> new Aim(aim.epoch(), sharing.wattsOf(view), aim.dueMillis()));
+        Optional<Aimed> share = table.ownLog()
+                .map(view -> aimed.aim()
+                        .share(sharing.wattsOf(view), table.steering().size()))
+                .map(part -> new Aimed(aimed.epoch(), part, aimed.dueMillis()));
         if (share.isEmpty()) {
             ownPlan = NOTHING;
             return Optional.empty();
         }
-        boolean newAim = !share.get().equals(ownAim);
+        boolean newAim = !share.get().equals(ownAimed);
         if (newAim) {
-            ownAim = share.get();
-            own.aim(ownAim.epoch(), ownAim.watts(), ownAim.dueMillis());
+            ownAimed = share.get();
+            own.aim(ownAimed.epoch(), ownAimed.aim(), ownAimed.dueMillis());
         }
         Optional<Plan> plan = inFull || newAim ? Optional.of(own.plan(nowMillis)) : own.revise(nowMillis);
         ownPlan = plan.orElse(ownPlan);
@@ -143,7 +146,7 @@ public final class PoolPlanner {
             long shareWatts = sharing.wattsOf(view);
             if (table.isLost(view, nowMillis)) {
                 heldWatts += shareWatts;
-            } else if (view.number != Shards.NONE && view.takesPartIn(aim.epoch())) {
+            } else if (view.number != Shards.NONE && view.takesPartIn(aimed.epoch())) {
                 long placedWatts = view.placeable(shareWatts) - view.sums().getHeldW();
                 setpoints.addShares(Share.newBuilder()
                         .setShard(view.number)
@@ -156,7 +159,7 @@ public final class PoolPlanner {
         }
         grantees = addressed;
         plannedMillis = nowMillis;
-        long restWatts = aim.watts() - allocatedWatts - heldWatts;
+        long restWatts = aimed.aim().watts() - allocatedWatts - heldWatts;
         return new Plan(
                 setpoints.setFenceMs(table.grantMillis()).build(),
                 allocatedWatts,
@@ -165,7 +168,7 @@ public final class PoolPlanner {
     }
 
     private double bandWatts() {
-        return Pools.bandWatts(settings, aim.watts());
+        return aimed.aim().bandWatts(settings);
     }
 
     public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
@@ -210,7 +213,7 @@ public final class PoolPlanner {
         var statuses = new ArrayList<ShardStatus>(table.statuses(nowMillis));
         table.ownLog()
                 .ifPresent(_ -> statuses.add(Statuses.of(own.figures(nowMillis)).build()));
-        return Statuses.sum(statuses, aim.watts());
+        return Statuses.sum(statuses, aimed.aim().watts());
     }
 
     private void hearOwnLog(boolean proving, long nowMillis) {

@@ -35,7 +35,9 @@ final class MonthTotals {
             "without_record",
             "impossible_records",
             "time_in_doubt",
-            "available_kw_h");
+            "available_kw_h",
+            "scheduled_up_kwh",
+            "scheduled_down_kwh");
     private static final int AVAILABLE = SUMMED.indexOf("available_kw_h");
     private static final int DELIVERED_UP = SUMMED.indexOf("delivered_up_kwh");
     private static final int DELIVERED_DOWN = SUMMED.indexOf("delivered_down_kwh");
@@ -65,16 +67,18 @@ final class MonthTotals {
         BigDecimal allKwh = totals.values().stream().map(MonthTotals::energy).reduce(BigDecimal.ZERO, BigDecimal::add);
         BigDecimal allAvailable =
                 totals.values().stream().map(sums -> sums[AVAILABLE]).reduce(BigDecimal.ZERO, BigDecimal::add);
-        int columns = byOwner ? SUMMED.size() : AVAILABLE;
+        int columns = byOwner ? AVAILABLE + 1 : AVAILABLE;
         var text = new OutputStreamWriter(out, UTF_8);
         text.write("pool," + (byOwner ? "owner," : "day,") + String.join(",", SUMMED.subList(0, columns))
-                + (byOwner ? ",capacity_share" : "") + ",energy_share\n");
+                + (byOwner ? ",capacity_share" : "") + ",energy_share,"
+                + String.join(",", SUMMED.subList(AVAILABLE + 1, SUMMED.size())) + "\n");
         for (var row : totals.entrySet()) {
             String figures = Stream.of(
                             Arrays.stream(row.getValue(), 0, columns),
                             Stream.of(share(row.getValue()[AVAILABLE], allAvailable))
                                     .filter(_ -> byOwner),
-                            Stream.of(share(energy(row.getValue()), allKwh)))
+                            Stream.of(share(energy(row.getValue()), allKwh)),
+                            Arrays.stream(row.getValue()).skip(AVAILABLE + 1))
                     .flatMap(part -> part)
                     .map(value -> value.stripTrailingZeros().toPlainString())
                     .collect(Collectors.joining(","));

@@ -42,7 +42,7 @@ public final class CsvExport {
         var table = TableWriter.to(
                 out,
                 "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms,outcome,hold_ms,owner,proposed_us"
-                        + (edition == Edition.THIRD ? ",impossible" : ""));
+                        + (edition.includes(Edition.THIRD) ? ",impossible" : ""));
         scan.rows((slice, unit, row, outcome) -> {
             if (!rows.has(slice, row, outcome)) {
                 return;
@@ -59,7 +59,7 @@ public final class CsvExport {
             }
             table.text(outcome.word()).whole(block.holdMillis()[row]).text(slice.owner(unit, row));
             table.whole(allocation.getProposedUs());
-            if (edition == Edition.THIRD) {
+            if (edition.includes(Edition.THIRD)) {
                 table.text(
                         slice.impossible(row).map(RecordLimits.Impossible::word).orElse(""));
             }
@@ -72,7 +72,8 @@ public final class CsvExport {
         var table = TableWriter.to(
                 out,
                 "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,token,due_us,outdated"
-                        + (edition == Edition.THIRD ? ",shard" : ""));
+                        + (edition.includes(Edition.THIRD) ? ",shard" : "")
+                        + (edition.includes(Edition.FOURTH) ? ",scheduled_kw,carried_on" : ""));
         scan.revisions(logged -> {
             Revision revision = logged.revision();
             Allocation allocation = revision.getAllocation();
@@ -84,8 +85,11 @@ public final class CsvExport {
             table.number(kilo(allocation.getHeldW())).number(kilo(allocation.getShortW()));
             table.whole(allocation.getNode()).whole(allocation.getProposedUs()).whole(revision.getToken());
             table.whole(allocation.getDueUs()).text(Boolean.toString(allocation.getOutdated()));
-            if (edition == Edition.THIRD) {
+            if (edition.includes(Edition.THIRD)) {
                 wholeIf(logged.shard() != Shards.NONE, logged.shard(), table);
+            }
+            if (edition.includes(Edition.FOURTH)) {
+                table.number(kilo(allocation.getScheduledW())).text(Boolean.toString(allocation.getKeptMs() > 0));
             }
             table.endRow();
         });
@@ -94,12 +98,13 @@ public final class CsvExport {
 
     public static void notices(Scan scan, Edition edition, OutputStream out) throws IOException {
         var table = TableWriter.to(
-                out, "pool,epoch,kind,kw,cause,node,raised_us" + (edition == Edition.THIRD ? ",seq,repeat" : ""));
+                out,
+                "pool,epoch,kind,kw,cause,node,raised_us" + (edition.includes(Edition.THIRD) ? ",seq,repeat" : ""));
         scan.notices(notice -> {
             table.text(scan.pool()).whole(notice.getEpoch()).text(Words.of(notice.getKind()));
             table.number(kilo(notice.getWatts())).text(notice.getCause());
             table.whole(notice.getNode()).whole(notice.getRaisedUs());
-            if (edition == Edition.THIRD) {
+            if (edition.includes(Edition.THIRD)) {
                 wholeIf(notice.hasSeq(), notice.getSeq(), table);
                 table.whole(notice.getRepeat());
             }

@@ -8,9 +8,16 @@ public enum Edition {
     FIRST,
     SECOND,
     /** Adds the columns {@code impossible}, {@code shard}, {@code seq} and {@code repeat}. */
-    THIRD;
+    THIRD,
+    /** Adds the columns {@code scheduled_kw} and {@code carried_on}. */
+    FOURTH;
 
-    public static final Edition CURRENT = THIRD;
+    public static final Edition CURRENT = FOURTH;
+
+    /** Whether it has what that one added. */
+    boolean includes(Edition other) {
+        return compareTo(other) >= 0;
+    }
 
     /** As {@code export.json} gives it. */
     public int number() {

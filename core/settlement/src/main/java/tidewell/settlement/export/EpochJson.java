@@ -56,6 +56,8 @@ public final class EpochJson {
                 .writeNumberProperty("epoch", target.getEpoch())
                 .writeNumberProperty("seq", target.getSeq())
                 .writeNumberProperty("target_kw", kilo(target.getTargetW()))
+                .writeNumberProperty("scheduled_kw", kilo(target.getScheduledW()))
+                .writeBooleanProperty("carried_on", target.getKeptMs() > 0)
                 .writeStringProperty("due", Times.text(target.getDueUs()))
                 .writeBooleanProperty("outdated", target.getOutdated());
         json.writeArrayPropertyStart("revisions");

@@ -51,7 +51,7 @@ public final class ParquetExport {
     private int rowsInGroup;
 
     private ParquetExport(String poolName, Edition edition, OutputStream out) {
-        impossible = edition == Edition.THIRD ? column("impossible", Type.BYTE_ARRAY) : null;
+        impossible = edition.includes(Edition.THIRD) ? column("impossible", Type.BYTE_ARRAY) : null;
         this.poolName = poolName.getBytes(UTF_8);
         this.out = out;
     }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Setpoints;
@@ -14,6 +15,7 @@ import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.segment.Revisions;
+import tidewell.settlement.segment.Segment;
 import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Evidence;
 import tidewell.settlement.wire.Names;
@@ -72,7 +74,10 @@ final class SegmentBuilder {
                 .toList();
         Contents built = Contents.newBuilder()
                 .setSalt(salt)
-                .setFormat(format)
+                .setFormat(
+                        format == Segment.FORMAT && EnergySchedule.exists(tail.settings())
+                                ? Segment.SCHEDULED_FORMAT
+                                : format)
                 .addAllSpanW(
                         format == 0
                                 ? List.of()

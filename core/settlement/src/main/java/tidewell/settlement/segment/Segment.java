@@ -7,8 +7,11 @@ import tidewell.settlement.wire.Names;
 
 /** A stretch of one pool's record. Block {@code i} holds the slots from {@code i * Block.MAX_UNITS} on. */
 public interface Segment {
-    /** The newest format: see {@code Contents} in archive.proto. */
+    /** The format that is built: see {@code Contents} in archive.proto. */
     int FORMAT = 2;
+
+    /** The same for a pool with an energy schedule, which an earlier release would state as delivery. */
+    int SCHEDULED_FORMAT = 3;
 
     Contents contents() throws IOException;
 

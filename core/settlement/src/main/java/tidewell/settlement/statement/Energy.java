@@ -19,6 +19,11 @@ final class Energy {
         downWattMillis -= Math.min(wattMillis, 0);
     }
 
+    void add(Energy other) {
+        upWattMillis += other.upWattMillis;
+        downWattMillis += other.downWattMillis;
+    }
+
     void write(TableWriter table) {
         table.number(kwh((double) upWattMillis)).number(kwh((double) downWattMillis));
     }

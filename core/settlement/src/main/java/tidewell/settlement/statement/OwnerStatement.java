@@ -25,7 +25,8 @@ import tidewell.settlement.wire.RollCall;
 public final class OwnerStatement {
     private static final String HEADER = "pool,quarter,start,owner,requested_up_kwh,requested_down_kwh,"
             + "delivered_up_kwh,delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record,"
-            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,metered_up_kwh,metered_down_kwh,available_kw_h";
+            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,metered_up_kwh,metered_down_kwh,available_kw_h,"
+            + "scheduled_up_kwh,scheduled_down_kwh";
 
     private static final int MINUTE_MILLIS = 60_000;
 
@@ -34,6 +35,7 @@ public final class OwnerStatement {
         final Energy requested = new Energy();
         final Energy delivered = new Energy();
         final Energy metered = new Energy();
+        final Energy scheduled = new Energy();
         long requestedMillis;
         long inBandMillis;
         double shortWattMillis;
@@ -42,6 +44,12 @@ public final class OwnerStatement {
         long impossible;
         long timeInDoubt;
         double availableWattMillis;
+
+        void deliver(long wattMillis, double scheduledShare) {
+            long scheduledWattMillis = Math.round(wattMillis * scheduledShare);
+            scheduled.add(scheduledWattMillis);
+            delivered.add(wattMillis - scheduledWattMillis);
+        }
     }
 
     private final Map<String, Account> accounts = new HashMap<>();
@@ -91,6 +99,7 @@ public final class OwnerStatement {
         table.whole(account.impossible).whole(account.timeInDoubt);
         account.metered.write(table);
         table.number(Energy.kwh(account.availableWattMillis));
+        account.scheduled.write(table);
         table.endRow();
     }
 
@@ -119,7 +128,10 @@ public final class OwnerStatement {
                     slice,
                     unit -> wanted.get(unit) && fleet.concernsAFall(slice, unit),
                     (unit, row) -> account(slice, unit, row, selected)
-                            .<LongConsumer>map(account -> account.delivered::add)
+                            .<LongConsumer>map(account -> {
+                                double share = scheduledShare(slice, row);
+                                return wattMillis -> account.deliver(wattMillis, share);
+                            })
                             .orElse(_ -> {}));
         };
     }
@@ -129,6 +141,11 @@ public final class OwnerStatement {
             return Optional.empty();
         }
         return account(slice.owner(unit, row));
+    }
+
+    private static double scheduledShare(Slice slice, int row) {
+        return ScheduledPower.shareOf(
+                slice.revisions().all().get(slice.block().revision()[row]).getAllocation());
     }
 
     /** The mean of its two limits, for a minute. */
@@ -172,8 +189,9 @@ public final class OwnerStatement {
         int watts = block.deliveredWatts()[row];
         long millis = Integer.toUnsignedLong(block.inForceMillis()[row]);
         Corridor corridor = band.between(block.setpointWatts()[Math.max(first, row - 1)], block.setpointWatts()[row]);
-        account.requested.add(block.setpointWatts()[row] * millis);
-        account.delivered.add(watts * millis);
+        double scheduledShare = scheduledShare(slice, row);
+        account.requested.add(Math.round(block.setpointWatts()[row] * millis * (1 - scheduledShare)));
+        account.deliver(watts * millis, scheduledShare);
         account.metered.add(watts * millis);
         account.requestedMillis += millis;
         account.inBandMillis += corridor.contains(watts) ? millis : 0;

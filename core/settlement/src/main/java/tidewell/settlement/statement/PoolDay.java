@@ -23,7 +23,7 @@ final class PoolDay {
     static final int MARGIN_QUARTERS = 1;
 
     /** A target, in force from its due time until the next one's, or until the pool stops keeping it. */
-    record Request(long fromMicros, long toMicros, long watts, PoolSettings settings) {}
+    record Request(long fromMicros, long toMicros, long watts, long scheduledWatts, PoolSettings settings) {}
 
     private record EpochInQuarter(long epoch, int quarter) {}
 
@@ -34,6 +34,7 @@ final class PoolDay {
     final long fromMicros;
     final int quarters;
     final List<Request> requests = new ArrayList<>();
+    final List<ScheduledPower.Stretch> scheduled = new ArrayList<>();
     /** The records as they came, each in the quarter of its proposal and signed by its epoch's sum. */
     final List<Energy> metered;
     /** By quarter. */
@@ -46,6 +47,7 @@ final class PoolDay {
     private final Map<EpochInQuarter, Net> netByEpoch = new HashMap<>();
     private final PowerCurve.Builder power;
     private final FleetPower fleet;
+    private final ScheduledPower schedule = new ScheduledPower();
     private long requestedEpoch;
 
     PoolDay(Quarters day) {
@@ -68,11 +70,27 @@ final class PoolDay {
         return Selection.period(fromMicros, fromMicros + quarters * Quarters.MICROS);
     }
 
+    /** Gives the power that is left once the energy schedule is taken off. */
     PowerCurve read(Scan scan) throws IOException {
         scan.slices(this::begin);
         fleet.finish();
         netByEpoch.forEach((key, net) -> metered.get(key.quarter()).add(net.wattMillis));
+        scheduled.addAll(schedule.finish());
+        addSchedule(-1, power);
         return power.build();
+    }
+
+    PowerCurve scheduledPower() {
+        var curve = new PowerCurve.Builder(fromMicros / 1_000, seconds());
+        addSchedule(1, curve);
+        return curve.build();
+    }
+
+    private void addSchedule(int sign, PowerCurve.Builder curve) {
+        for (var stretch : scheduled) {
+            curve.change(stretch.fromMicros() / 1_000, sign * stretch.watts() * 1_000);
+            curve.change(stretch.toMicros() / 1_000, -sign * stretch.watts() * 1_000);
+        }
     }
 
     private Scan.Visitor<Slice> begin(Part part) throws IOException {
@@ -87,6 +105,9 @@ final class PoolDay {
                 nets[i] = netByEpoch.computeIfAbsent(
                         new EpochInQuarter(revision.getEpoch(), quarterOf[i]), _ -> new Net());
                 timeInDoubt[quarterOf[i]] += segment.revisions().timeInDoubt(i) ? 1 : 0;
+            }
+            if (!segment.contents().getSettings().hasShard()) {
+                schedule.add(revision);
             }
             // Any revision will do, since the first of a standing target may be from long before the day.
             if (revision.getEpoch() > requestedEpoch
@@ -114,10 +135,15 @@ final class PoolDay {
             dueMicros = wentBack ? dueMicros : Math.max(dueMicros, last.fromMicros());
             long endMicros = wentBack ? last.fromMicros() + settings.getPeriodMs() * 1_000L : dueMicros;
             requests.add(new Request(
-                    last.fromMicros(), Math.min(last.toMicros(), endMicros), last.watts(), last.settings()));
+                    last.fromMicros(),
+                    Math.min(last.toMicros(), endMicros),
+                    last.watts(),
+                    last.scheduledWatts(),
+                    last.settings()));
         }
         long leftMillis = Math.max(0, settings.getKeepTargetMs() - target.getKeptMs());
-        requests.add(new Request(dueMicros, dueMicros + leftMillis * 1_000, target.getTargetW(), settings));
+        requests.add(new Request(
+                dueMicros, dueMicros + leftMillis * 1_000, target.getTargetW(), target.getScheduledW(), settings));
     }
 
     private void add(Slice slice, int unit, int[] quarterOf, Net[] nets) {

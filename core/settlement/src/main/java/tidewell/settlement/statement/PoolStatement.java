@@ -3,6 +3,7 @@ package tidewell.settlement.statement;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
@@ -21,17 +22,20 @@ public final class PoolStatement {
             + "delivered_down_kwh,requested_s,in_band_s,shortfall_kwh,commands,without_record,"
             + "pjm_accuracy,pjm_delay,pjm_precision,pjm_score,"
             + "de_in_channel_s,de_accepted_up_kwh,de_accepted_down_kwh,de_lacking_up_kwh,de_lacking_down_kwh,"
-            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,sold_up_kw,sold_down_kw,metered_up_kwh,metered_down_kwh";
+            + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,sold_up_kw,sold_down_kw,metered_up_kwh,metered_down_kwh,"
+            + "scheduled_up_kwh,scheduled_down_kwh,off_schedule_kwh";
     private static final long SECOND_MICROS = 1_000_000;
     private static final int PRODUCT_HOURS = 4;
     private static final double SCORE_DECIMALS = 1e4;
 
     private final PoolDay day;
     private final PowerCurve power;
+    private final PowerCurve scheduled;
     private final List<Energy> requested;
     /** The rest are by second. */
     private final double[] meanWatts;
 
+    private final double[] scheduledWatts;
     private final double[] targetWatts;
     private final double[] lowWatts;
     private final double[] highWatts;
@@ -40,11 +44,16 @@ public final class PoolStatement {
 
     private final Award[] awards;
 
+    /** A schedule ran and no target did, so whatever power was off it is no delivery. */
+    private final BitSet scheduleAlone = new BitSet();
+
     private PoolStatement(PoolDay day, PowerCurve power) {
         this.day = day;
         this.power = power;
         requested = Stream.generate(Energy::new).limit(day.quarters).toList();
         meanWatts = power.wattsBySecond();
+        scheduled = day.scheduledPower();
+        scheduledWatts = scheduled.wattsBySecond();
         targetWatts = new double[day.seconds()];
         soldWatts = new double[day.seconds()];
         awards = new Award[day.seconds()];
@@ -52,7 +61,13 @@ public final class PoolStatement {
         highWatts = new double[day.seconds()];
         Arrays.fill(lowWatts, Double.POSITIVE_INFINITY);
         Arrays.fill(highWatts, Double.NEGATIVE_INFINITY);
+        day.scheduled.forEach(stretch -> scheduleAlone.set(
+                second(stretch.fromMicros()), second(stretch.toMicros() + ScheduledPower.LONGEST_HOLD_MICROS)));
         day.requests.forEach(this::add);
+    }
+
+    private int second(long micros) {
+        return Math.clamp((micros - day.fromMicros) / SECOND_MICROS, 0, day.seconds());
     }
 
     public static void write(Scanner scanner, Quarters quarters, OutputStream out) throws IOException {
@@ -75,12 +90,18 @@ public final class PoolStatement {
         }
         double bandWatts = Pools.bandWatts(request.settings(), request.watts());
         long lingersMicros = toMicros + request.settings().getDeadlineMs() * 1_000L;
+        if (toMicros > fromMicros) {
+            long woundDownMicros =
+                    day.fromMicros + lingersMicros + request.settings().getRampDownMs() * 1_000L;
+            scheduleAlone.clear(second(request.fromMicros()), second(woundDownMicros));
+        }
+        long owedWatts = request.watts() + request.scheduledWatts();
         for (long second = Math.max(0, fromMicros / SECOND_MICROS);
                 second < day.seconds() && second * SECOND_MICROS < lingersMicros;
                 second++) {
             int t = (int) second;
-            lowWatts[t] = Math.min(lowWatts[t], request.watts() - bandWatts);
-            highWatts[t] = Math.max(highWatts[t], request.watts() + bandWatts);
+            lowWatts[t] = Math.min(lowWatts[t], owedWatts - scheduledWatts[t] - bandWatts);
+            highWatts[t] = Math.max(highWatts[t], owedWatts - scheduledWatts[t] + bandWatts);
             long middleMicros = second * SECOND_MICROS + SECOND_MICROS / 2;
             if (middleMicros >= fromMicros && middleMicros < toMicros) {
                 targetWatts[t] = (double) request.watts();
@@ -102,8 +123,9 @@ public final class PoolStatement {
             int quarter = ofDay + PoolDay.MARGIN_QUARTERS;
             table.text(pool).whole(ofDay + 1L).text(quarters.label(ofDay));
             requested.get(quarter).write(table);
-            power.energy(quarter * Quarters.SECONDS, (quarter + 1) * Quarters.SECONDS)
-                    .write(table);
+            var delivered = new Energy();
+            seconds(quarter).filter(t -> !scheduleAlone.get(t)).forEach(t -> delivered.add(power.energy(t, t + 1)));
+            delivered.write(table);
             table.whole(requestedSeconds(quarter).count());
             table.whole(requestedSeconds(quarter)
                     .filter(t -> corridor(t).contains(meanWatts[t]))
@@ -127,6 +149,14 @@ public final class PoolStatement {
             writeMeanKw(quarter, Award::upWatts, table);
             writeMeanKw(quarter, Award::downWatts, table);
             day.metered.get(quarter).write(table);
+            scheduled
+                    .energy(quarter * Quarters.SECONDS, (quarter + 1) * Quarters.SECONDS)
+                    .write(table);
+            table.number(Energy.kwh(1_000
+                    * seconds(quarter)
+                            .filter(scheduleAlone::get)
+                            .mapToDouble(t -> meanWatts[t])
+                            .sum()));
             table.endRow();
         }
         table.flush();

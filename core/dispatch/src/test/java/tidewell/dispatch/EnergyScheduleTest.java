@@ -1,0 +1,155 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidewell.protocol.log.Notice.Kind.MET;
+import static tidewell.protocol.log.Notice.Kind.OPERATOR_SILENT;
+import static tidewell.protocol.log.Notice.Kind.SHORT;
+import static tidewell.protocol.log.Notice.Kind.UNCONFIRMED;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidewell.planner.Outlook;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
+import tidewell.protocol.log.Steps;
+
+class EnergyScheduleTest {
+    private static final long BOUGHT_WATTS = -30_000;
+
+    @Test
+    void itIsDeliveredOnTopOfEachTargetAndMakesNoEpochWhileTargetsCome() {
+        Bench bench = new Bench(bought(10, 60, 8_000).build());
+
+        for (int seq = 0; seq < 10; seq++) {
+            assertThat(bench.answer(0, seq, 50_000)).isEqualTo(new Answer.Accepted(seq + 1, false));
+            bench.run(1_999);
+        }
+
+        assertThat(bench.allocations()).hasSize(10).allSatisfy(revision -> {
+            assertThat(revision.getTargetW()).isEqualTo(50_000);
+            assertThat(revision.getAllocatedW()).isEqualTo(50_000 + revision.getScheduledW());
+            assertThat(revision.getShortW()).isZero();
+        });
+        assertThat(bench.allocations())
+                .extracting(revision -> Math.round(revision.getScheduledW() / 1e3))
+                .containsExactly(0L, 0L, 0L, -1L, -9L, -16L, -24L, -30L, -30L, -30L);
+        assertThat(bench.node(1).verdicts).extracting(Notice::getKind).containsOnly(MET);
+    }
+
+    @Test
+    void theBandIsTheTargetsAlone() {
+        Bench bench = new Bench(bought(0, 60, 0).build());
+        bench.node(0).planner.shortWatts = 500;
+
+        bench.answer(0, 1, 1_000);
+        bench.run(500);
+
+        assertThat(bench.node(0).planner.aim.bandWatts(Bench.POOL)).isEqualTo(300);
+        assertThat(bench.node(1).notices)
+                .singleElement()
+                .returns(UNCONFIRMED, Notice::getKind)
+                .returns(500L, Notice::getWatts);
+    }
+
+    @Test
+    void itBeginsAndEndsWithNoOperatorAndLeavesTheFirstSeqFree() {
+        Bench bench = new Bench(bought(30, 50, 0).build());
+
+        bench.run(29_000);
+        assertThat(bench.allocations()).isEmpty();
+        bench.run(1_500);
+        assertThat(allocatedWatts(bench)).isEqualTo(BOUGHT_WATTS);
+        assertThat(bench.node(1).status().conditions())
+                .contains(Condition.IDLE)
+                .doesNotContain(Condition.OPERATOR_SILENT);
+        bench.run(20_000);
+
+        assertThat(allocatedWatts(bench)).isZero();
+        assertThat(bench.node(1).verdicts).isEmpty();
+        assertThat(bench.answer(1, 0, 7_000)).isEqualTo(new Answer.Accepted(3, false));
+    }
+
+    @Test
+    void aStandingTargetIsCarriedOnAndItsRetryKeepsItsEpoch() {
+        Bench bench = new Bench(bought(10, 60, 0).setKeepTargetMs(120_000).build());
+
+        bench.answer(0, 5, 50_000);
+        bench.run(11_000);
+
+        assertThat(allocatedWatts(bench)).isEqualTo(20_000);
+        assertThat(bench.node(2).status().targetAgeMillis()).isBetween(10_900L, 11_100L);
+        assertThat(bench.answer(0, 5, 50_000)).isEqualTo(new Answer.Accepted(1, false));
+        assertThat(bench.answer(0, 6, 10_000)).isEqualTo(new Answer.Accepted(3, false));
+    }
+
+    @Test
+    void aSilentOperatorIsToldOnceAndThePoolRampsToItsSchedule() {
+        Bench bench = new Bench(bought(0, 600, 0).build());
+
+        bench.answer(0, 1, 40_000);
+        bench.run(40_000);
+
+        assertThat(bench.allocations())
+                .extracting(Allocation::getAllocatedW)
+                .endsWith(10_000L, 0L, -10_000L, -20_000L, BOUGHT_WATTS);
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(OPERATOR_SILENT);
+        assertThat(bench.node(1).status().targetWatts()).isEqualTo(40_000);
+    }
+
+    @Test
+    void aShortfallIsToldWhileOnlyTheScheduleRuns() {
+        Bench bench = new Bench(bought(0, 600, 0).build());
+        bench.run(20_000);
+
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(-9_000, "too full"));
+        bench.run(4_000);
+
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).contains(SHORT);
+    }
+
+    @Test
+    void aSuccessorTakesTheStepThatFellIntoTheFailover() {
+        Bench bench = new Bench(bought(10, 60, 0).setKeepTargetMs(120_000).build());
+        bench.answer(0, 1, 50_000);
+        bench.run(9_000);
+
+        bench.node(0).paused = true;
+        bench.run(1_000);
+        bench.elect(1);
+        bench.run(500);
+
+        assertThat(bench.allocations().getLast())
+                .returns(1, Allocation::getNode)
+                .returns(20_000L, Allocation::getAllocatedW);
+    }
+
+    @Test
+    void afterARestartOfAllItGoesOnWithoutTheTargetWhoseAgeIsLost() {
+        Bench bench = new Bench(bought(0, 600, 0).setKeepTargetMs(120_000).build());
+        bench.answer(0, 1, 50_000);
+
+        IntStream.range(0, 3).forEach(bench::restart);
+        bench.elect(1);
+        bench.run(3_000);
+
+        assertThat(allocatedWatts(bench)).isEqualTo(BOUGHT_WATTS);
+        assertThat(bench.node(2).notices).extracting(Notice::getKind).contains(SHORT, OPERATOR_SILENT);
+        assertThat(bench.answer(1, 2, 50_000)).isInstanceOf(Answer.Accepted.class);
+        assertThat(allocatedWatts(bench)).isEqualTo(20_000);
+    }
+
+    private static long allocatedWatts(Bench bench) {
+        return bench.allocations().getLast().getAllocatedW();
+    }
+
+    private static PoolSettings.Builder bought(long fromSecond, long untilSecond, int rampMillis) {
+        var energy =
+                Steps.newBuilder().addAllFromS(List.of(fromSecond, untilSecond)).addAllWatts(List.of(BOUGHT_WATTS, 0L));
+        return Bench.POOL.toBuilder()
+                .setScheduleRampMs(rampMillis)
+                .setSchedule(Schedule.newBuilder().setEnergy(energy));
+    }
+}

@@ -1,0 +1,29 @@
+package tidewell.protocol;
+
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.PoolSettings;
+
+/** What a pool is steered to: an operator's target, and the power of the {@link EnergySchedule} on top of it. */
+public record Aim(long targetWatts, long scheduledWatts) {
+    public static final Aim REST = new Aim(0, 0);
+
+    /** All that a revision was asked for, which its allocated, held and short power sum to. */
+    public static Aim of(Allocation revision) {
+        return new Aim(revision.getTargetW(), revision.getScheduledW());
+    }
+
+    public long watts() {
+        return targetWatts + scheduledWatts;
+    }
+
+    /** The operator judges its own target, so a schedule neither widens nor narrows the band. */
+    public double bandWatts(PoolSettings pool) {
+        return Pools.bandWatts(pool, targetWatts);
+    }
+
+    /** A share of this, for a shard that is one of so many. Under a schedule their bands add up to the pool's. */
+    public Aim share(long shareWatts, int shards) {
+        long partWatts = scheduledWatts == 0 ? shareWatts : targetWatts / shards;
+        return new Aim(partWatts, shareWatts - partWatts);
+    }
+}
