@@ -211,6 +211,7 @@ public final class PoolReplica implements StateMachine {
                 state.hasHadTarget(),
                 last.getSeq(),
                 state.lastTargetWatts(),
+                target.isFollowed(nowMillis) ? state.meanTargetWatts() : 0,
                 last.getScheduledW(),
                 nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis) + last.getKeptMs(),
                 feed.unitsWithUnstoredRecords() + planner.shards().unstoredUnits(),

@@ -27,6 +27,7 @@ final class PoolState {
     /** A higher seq leaves no room to count on. An earlier release took such ones. */
     static final long MAX_SEQ = Long.MAX_VALUE - (1L << 40);
 
+    private static final int HOUR_MILLIS = 3_600_000;
     private static final int SNAPSHOT_FORMAT = 1;
 
     /** A release that knows no energy schedule must not take over a pool that has one. */
@@ -122,6 +123,16 @@ final class PoolState {
     /** The operator's last, even if it has run out. */
     long lastTargetWatts() {
         return accepted(last.getSeq()).map(AcceptedTarget::getTargetW).orElse(0L);
+    }
+
+    /** Over the last hour, if the operator has kept to its period. */
+    long meanTargetWatts() {
+        int count = Math.clamp(HOUR_MILLIS / Math.max(1, settings().getPeriodMs()), 1, MAX_RECENT_TARGETS);
+        return recentBySeq.reversed().values().stream()
+                        .limit(count)
+                        .mapToLong(AcceptedTarget::getTargetW)
+                        .sum()
+                / count;
     }
 
     /** The seq that a new target must be above, if there is one. */

@@ -14,6 +14,7 @@ import tidewell.protocol.log.PoolSettings;
  *
  * @param ready this replica has caught up, and hears a coordinator
  * @param hadTarget an operator has sent one. An energy schedule makes epochs without
+ * @param meanTargetWatts over about the last hour, or zero while no target stands
  * @param scheduledWatts of the energy schedule, in force on top of the target
  * @param figures with that power counted as baseline
  * @param unstoredUnits units whose newest report holds records that are not yet in the log
@@ -33,6 +34,7 @@ public record PoolStatus(
         boolean hadTarget,
         long seq,
         long targetWatts,
+        long meanTargetWatts,
         long scheduledWatts,
         long targetAgeMillis,
         int unstoredUnits,

@@ -121,6 +121,7 @@ class ConditionTest {
                 0,
                 0,
                 0,
+                0,
                 figures,
                 trouble,
                 silent,

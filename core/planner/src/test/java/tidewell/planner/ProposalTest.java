@@ -28,14 +28,14 @@ class ProposalTest {
     }
 
     @Test
-    void whatOwnersWillUseIsBoughtAndWhatIsAlreadyTradedIsNotTradedAgain() {
+    void whatWillDrainIsBoughtAndWhatIsAlreadyTradedIsNotTradedAgain() {
         assertThat(kw(POOL, stock(1_600, 100))).isEqualTo(-150);
         assertThat(kw(scheduled(0, 400), stock(2_700, 0))).isEqualTo(100);
     }
 
     @Test
     void noTradeTakesPowerThatTheAwardNeeds() {
-        assertThat(kw(POOL, stock(4_000, 0))).isEqualTo(600);
+        assertThat(kw(POOL, stock(4_000, 0))).isEqualTo(440);
     }
 
     @Test
@@ -60,9 +60,9 @@ class ProposalTest {
         return Proposal.next(pool, stock, 0, NOTICE).watts() / 1_000;
     }
 
-    /** Of 4,000 kWh, with 1,600 kW firm each way. */
-    private static Proposal.Stock stock(long upKwh, long ownersKw) {
-        return new Proposal.Stock(upKwh * 1_000, (4_000 - upKwh) * 1_000, 1_600_000, 1_600_000, ownersKw * 1_000);
+    /** Of 4,000 kWh, with 1,600 kW usable each way. */
+    private static Proposal.Stock stock(long upKwh, long drainKw) {
+        return new Proposal.Stock(upKwh * 1_000, (4_000 - upKwh) * 1_000, 1_600_000, 1_600_000, drainKw * 1_000);
     }
 
     private static PoolSettings scheduled(long fromSecond, long kw) {

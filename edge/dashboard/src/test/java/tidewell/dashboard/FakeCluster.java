@@ -85,6 +85,7 @@ final class FakeCluster implements Site {
                 0,
                 0,
                 0,
+                0,
                 figures,
                 trouble.map(kind -> notice(pool, kind, 7, 0).notice()),
                 silent,

@@ -50,9 +50,9 @@ record ProposalRoute(Catalog catalog, Supplier<Overview> overview, Clock clock) 
                 .map(view -> new Proposal.Stock(
                         whole(view.up().energyKwh()),
                         whole(view.down().energyKwh()),
-                        whole(view.up().firmKw() + view.scheduledKw()),
-                        whole(view.down().firmKw() - view.scheduledKw()),
-                        whole(view.baselineKw() - view.scheduledKw())));
+                        whole(view.up().usableKw() + view.scheduledKw()),
+                        whole(view.down().usableKw() - view.scheduledKw()),
+                        whole(view.baselineKw() - view.scheduledKw() + view.meanTargetKw())));
     }
 
     private static Proposals.Row row(PoolSettings pool, Proposal next) {

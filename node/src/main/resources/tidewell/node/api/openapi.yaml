@@ -1068,6 +1068,7 @@ components:
         seq: {type: integer, format: int64}
         sold_kw: {type: number}
         target_kw: {type: number}
+        mean_target_kw: {type: number, description: "Over about the last hour, or 0 while no target stands."}
         scheduled_kw: {type: number, description: "The energy schedule in force. It counts as baseline, and not as delivery."}
         target_age_ms: {type: integer, format: int64}
         band_kw: {type: number}

@@ -24,7 +24,10 @@ final class Desk {
     /** Gives the pool's schedule with the trade in it. */
     Schedule trade(PoolStatus status, Duration notice) {
         var proposal = Proposal.next(
-                settings, Proposal.Stock.of(status.figures(), status.scheduledWatts()), status.wallSeconds(), notice);
+                settings,
+                Proposal.Stock.of(status.figures(), status.scheduledWatts(), status.meanTargetWatts()),
+                status.wallSeconds(),
+                notice);
         var energy = new StepFunction(settings.getSchedule().getEnergy());
         energy.set(proposal.fromSecond(), proposal.untilSecond(), proposal.watts());
         settings = settings.toBuilder()
