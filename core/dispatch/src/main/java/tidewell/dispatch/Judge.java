@@ -10,6 +10,9 @@ final class Judge {
     /** The last call comes this long before a deadline: a tick, and the notice's way to the operator. */
     private static final int LAST_CALL_LEAD_MILLIS = 350;
 
+    /** A skimming follower's comes with its first tick after the coordinator's, whose verdict it has heard by then. */
+    private static final int SKIMMING_LEAD_MILLIS = 270;
+
     private final Dating dating;
     private final Watch watch;
     private final LapseWatch lapses;
@@ -31,7 +34,8 @@ final class Judge {
      */
     void tick(long nowMillis, long plannedMillis, Role role, boolean current) {
         tardiness.ticked(nowMillis - plannedMillis);
-        long leadMillis = LAST_CALL_LEAD_MILLIS + tardiness.allowanceMillis();
+        long leadMillis =
+                (role == Role.SKIMMING ? SKIMMING_LEAD_MILLIS : LAST_CALL_LEAD_MILLIS) + tardiness.allowanceMillis();
         watch.tick(nowMillis, leadMillis, role);
         if (current) {
             lapses.tick(nowMillis, leadMillis, role);

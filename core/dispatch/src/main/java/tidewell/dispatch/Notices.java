@@ -146,6 +146,11 @@ final class Notices {
         return trouble.at(world.nowMillis());
     }
 
+    boolean hasWarnedOf(long epoch) {
+        return told.contains(new Key(epoch, Notice.Kind.SHORT, 0))
+                || told.contains(new Key(epoch, Notice.Kind.UNCONFIRMED, 0));
+    }
+
     /** When the operator was last warned about a target that was in force about then. */
     long warnedMillis() {
         return warnedMillis;

@@ -95,6 +95,12 @@ final class Peers {
                 .orElse(0);
     }
 
+    /** 0 while it is unknown. */
+    int roundTripMillis(int peer) {
+        RoundTrips trips = roundTrips.get(peer);
+        return trips == null ? 0 : trips.leastMillis();
+    }
+
     boolean inReach(int node) {
         return heardWithin(node, SILENCE_MILLIS);
     }
@@ -104,7 +110,7 @@ final class Peers {
         return holdersByBucket.stream().flatMap(List::stream).allMatch(node -> heardWithin(node, millis));
     }
 
-    private boolean heardWithin(int node, int millis) {
+    boolean heardWithin(int node, int millis) {
         Heard last = heard.get(node);
         return node == world.node() || (last != null && world.nowMillis() - last.atMillis() < millis);
     }

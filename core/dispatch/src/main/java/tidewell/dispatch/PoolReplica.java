@@ -7,14 +7,13 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.shares.PoolPlanner;
-import tidewell.dispatch.shares.Statuses;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.dispatch.wire.Summary;
+import tidewell.dispatch.wire.Verdicts;
 import tidewell.planner.BesideSchedule;
-import tidewell.planner.Figures;
 import tidewell.planner.Planner;
 import tidewell.planner.Troubles;
 import tidewell.protocol.Layout;
@@ -36,12 +35,6 @@ import tidewell.protocol.unit.Report;
  */
 public final class PoolReplica implements StateMachine {
 
-    /** The planner walks all units for its figures, so those who ask within this time share them. */
-    private static final int FIGURES_EVERY_MILLIS = 950;
-
-    /** A very large pool's are shared for longer, so that they take the same small part of its thread. */
-    private static final int FIGURES_UNITS_PER_MILLI = 60;
-
     /** What exists only between start and stop. */
     private record Running(
             ReplicatedLog log,
@@ -49,6 +42,7 @@ public final class PoolReplica implements StateMachine {
             Reception reception,
             Leadership leadership,
             Commander commander,
+            Attention attention,
             TargetRouter router) {}
 
     private final Surroundings world;
@@ -70,13 +64,12 @@ public final class PoolReplica implements StateMachine {
     private final Forwarder forwarder;
     private final Tutor tutor;
     private final Ticks ticks;
+    private final PoolFigures figures;
     private Enrolment wanted = Enrolment.getDefaultInstance();
     private Layout layout = new Layout(0, List.of());
     private Consumer<List<Unit>> enrolled = _ -> {};
     private Runnable takeHeldReports = () -> {};
     private @Nullable Running running;
-    private @Nullable Figures figures;
-    private long figuresMillis;
 
     /** For a pool that has one log. */
     public PoolReplica(Surroundings world, Planner planner, Ledger ledger) {
@@ -91,7 +84,8 @@ public final class PoolReplica implements StateMachine {
         groups = new Groups(shard, groupWire);
         this.ledger = ledger;
         ticks = new Ticks(world, this::tick);
-        feed = new ReportFeed(state, unitPlanner, ledger, leases, this::takeRecords);
+        figures = new PoolFigures(state, planner);
+        feed = new ReportFeed(world.loop(), state, unitPlanner, ledger, leases, this::takeRecords);
         clients = new Clients(state, ledger);
         fence = new FenceWait(world.nowMillis());
         dating = new Dating(world);
@@ -115,6 +109,7 @@ public final class PoolReplica implements StateMachine {
                 new Reception(parts, clients, feed),
                 leadership,
                 new Commander(parts, clients),
+                new Attention(parts),
                 new TargetRouter(parts, forwarder, leadership));
         ticks.next(0);
     }
@@ -219,31 +214,26 @@ public final class PoolReplica implements StateMachine {
                                 state.settings(),
                                 last.getScheduledW(),
                                 world.clock().wallSeconds())
-                        .figures(figures(nowMillis)),
+                        .figures(figures.current(nowMillis)),
                 notices.trouble(),
                 state.hasHadTarget() && target.hasRunOut(nowMillis),
                 world.clock().wallSeconds()));
     }
 
     private ShardStatus shardStatus() {
-        return Statuses.of(figures(world.nowMillis()))
-                .setEnrolmentVersion(state.roster().version())
+        return figures.status(world.nowMillis())
                 .setUnstoredUnits(feed.unitsWithUnstoredRecords())
                 .build();
     }
 
     /** See {@link Planner#troubles}. Empty from a replica that is not ready, whose units would all seem silent. */
     public Optional<Troubles> troubles(int offset, int limit) {
-        return status().filter(PoolStatus::ready).map(_ -> unitPlanner.troubles(world.nowMillis(), offset, limit));
-    }
-
-    private Figures figures(long nowMillis) {
-        int everyMillis = Math.max(FIGURES_EVERY_MILLIS, state.roster().size() / FIGURES_UNITS_PER_MILLI);
-        if (figures == null || nowMillis - figuresMillis >= everyMillis) {
-            figures = planner.figures(nowMillis);
-            figuresMillis = nowMillis;
+        if (running == null || status().filter(PoolStatus::ready).isEmpty()) {
+            return Optional.empty();
         }
-        return figures;
+        running.attention().disturb();
+        feed.skimmer().catchUp();
+        return Optional.of(unitPlanner.troubles(world.nowMillis(), offset, limit));
     }
 
     // ---- From units ----
@@ -306,6 +296,9 @@ public final class PoolReplica implements StateMachine {
         now.peers().heard(node, summary);
         dating.heard(summary);
         judge.heard(summary, world.nowMillis());
+        if (summary.hasFigures() && node == now.log().leader()) {
+            figures.heard(summary.getFigures(), world.nowMillis());
+        }
         now.reception().summarized(node, summary);
     }
 
@@ -410,7 +403,7 @@ public final class PoolReplica implements StateMachine {
         clients.enrolled(enrolment.getUnitsList());
         leases.grow(state.roster().size());
         feed.grow(state.roster().size());
-        figures = null;
+        figures.outdate();
         planner.enrol(enrolment.getSettings(), enrolment.getUnitsList(), world.nowMillis());
         enrolled.accept(enrolment.getUnitsList());
     }
@@ -436,10 +429,23 @@ public final class PoolReplica implements StateMachine {
 
     // ---- Time ----
 
+    private Consumer<Summary.Builder> leadersWord(long nowMillis) {
+        Verdicts verdicts = judge.verdicts(nowMillis);
+        Optional<ShardStatus> news = figures.news(nowMillis);
+        return summary -> news.ifPresent(summary.setVerdicts(verdicts)::setFigures);
+    }
+
     private void tick(long plannedMillis) {
         if (!(running
                 instanceof
-                Running(ReplicatedLog log, Peers peers, Reception reception, Leadership leadership, var _, var _))) {
+                Running(
+                        ReplicatedLog log,
+                        Peers peers,
+                        Reception reception,
+                        Leadership leadership,
+                        var _,
+                        Attention attention,
+                        var _))) {
             return;
         }
         clients.announceIfRestored();
@@ -449,11 +455,16 @@ public final class PoolReplica implements StateMachine {
             ticks.active();
         }
         ticks.next(Cadence.gapMillis(world.nowMillis(), target.dueMillis(), leading));
+        feed.skimmer().skim(attention.maySkim());
         takeHeldReports.run();
         long nowMillis = world.nowMillis();
         int leader = log.leader();
         boolean led = leader != world.node() && leader != ReplicatedLog.NOBODY;
-        Role role = !peers.majorityInReach() ? Role.CUT_OFF : leading ? Role.COORDINATOR : Role.FOLLOWER;
+        Role role = !peers.majorityInReach()
+                ? Role.CUT_OFF
+                : leading
+                        ? Role.COORDINATOR
+                        : feed.skimmer().isSkimming() && attention.isLeaderPrompt() ? Role.SKIMMING : Role.FOLLOWER;
         target.tick(nowMillis);
         // A share is no promise to anyone. Its pool judges the target, by all the shards' sums.
         if (!groups.isShard()) {
@@ -461,7 +472,7 @@ public final class PoolReplica implements StateMachine {
             judge.tick(nowMillis, plannedMillis, role, current);
             acceptance.review(leading);
         }
-        reception.tick(leading ? Optional.of(judge.verdicts(nowMillis)) : Optional.empty());
+        reception.tick(leading ? leadersWord(nowMillis) : _ -> {});
         leadership.tick(wanted, nowMillis);
         if (led && peers.inReach(leader)) {
             tutor.ask(leader, nowMillis);

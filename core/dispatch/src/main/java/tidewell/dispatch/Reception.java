@@ -4,10 +4,9 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Consumer;
 import tidewell.dispatch.wire.Relayed;
 import tidewell.dispatch.wire.Summary;
-import tidewell.dispatch.wire.Verdicts;
 import tidewell.protocol.Shards;
 import tidewell.protocol.unit.Spread;
 
@@ -71,9 +70,10 @@ final class Reception {
                 .add(summary);
     }
 
-    void tick(Optional<Verdicts> verdicts) {
+    /** @param leadersWord adds to each summary what only a leader has to say */
+    void tick(Consumer<Summary.Builder> leadersWord) {
         standby.tick(peers, world.nowMillis());
-        summaries.tick(verdicts, feed::has);
+        summaries.tick(leadersWord, feed::has);
     }
 
     private void readRelayed(Summary summary, long cameMillis) {

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tidewell.planner.Planner;
 import tidewell.protocol.Ledger;
+import tidewell.protocol.Loop;
 import tidewell.protocol.unit.Report;
 
 /** Merges the copies of reports that come through a bucket's holders, and passes each on once, in order. */
@@ -22,6 +23,7 @@ final class ReportFeed {
     private final Leases leases;
     private final Consumer<Report> withRecords;
     private final RecentBatches recent = new RecentBatches();
+    private final Skimmer skimmer;
     private long[] rows = {};
 
     /** How many holders have lost their link to the unit since it was last heard. */
@@ -33,18 +35,25 @@ final class ReportFeed {
 
     private long replacedEpoch = -1;
 
-    ReportFeed(PoolState state, Planner planner, Ledger ledger, Leases leases, Consumer<Report> withRecords) {
+    ReportFeed(
+            Loop loop, PoolState state, Planner planner, Ledger ledger, Leases leases, Consumer<Report> withRecords) {
         this.ledger = ledger;
         this.leases = leases;
         this.state = state;
         this.planner = planner;
         this.withRecords = withRecords;
+        skimmer = new Skimmer(loop, this::pass);
+    }
+
+    Skimmer skimmer() {
+        return skimmer;
     }
 
     void grow(int units) {
         rows = Arrays.copyOf(rows, units * COLUMNS);
         linksClosed = Arrays.copyOf(linksClosed, units);
         recent.grow(units);
+        skimmer.grow(units);
     }
 
     boolean has(long fingerprint) {
@@ -60,7 +69,8 @@ final class ReportFeed {
             planner.cloudHeard(batch.cloud(), heardMillis);
         }
         for (int report = 0; report < batch.count(); report++) {
-            touched += state.roster().has(batch.slot(report)) ? rows[batch.slot(report) * COLUMNS + CLOCK_MILLIS] : 0;
+            int slot = batch.slot(report);
+            touched += state.roster().has(slot) ? rows[slot * COLUMNS + CLOCK_MILLIS] + skimmer.touch(slot) : 0;
         }
         for (int report = 0; report < batch.count(); report++) {
             int slot = batch.slot(report);
@@ -78,7 +88,7 @@ final class ReportFeed {
         if (batch.epoch(report) == state.last().getEpoch() + 1 && !state.heirs().maySteer(slot)) {
             replacedEpoch = state.last().getEpoch();
         }
-        pass(batch.parse(report).build(), heardMillis);
+        skimmer.take(batch, report, heardMillis);
     }
 
     private void pass(Report report, long heardMillis) {
@@ -120,6 +130,7 @@ final class ReportFeed {
     /** One holder lost its link to the unit. The planner is told when the last one has. */
     void linkClosed(int slot, int holdersInReach, long nowMillis) {
         if (state.roster().has(slot) && ++linksClosed[slot] >= holdersInReach) {
+            skimmer.catchUp(slot, slot + 1);
             planner.linkClosed(slot, nowMillis);
         }
     }

@@ -4,6 +4,9 @@ package tidewell.dispatch;
 enum Role {
     COORDINATOR,
     FOLLOWER,
+
+    /** A follower that knows less than its coordinator, and has just heard from it. So it lets that one speak first. */
+    SKIMMING,
     /** It hears no majority. The units that it cannot hear may well be delivering under another coordinator. */
     CUT_OFF
 }

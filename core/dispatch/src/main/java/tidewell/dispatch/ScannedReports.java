@@ -1,6 +1,7 @@
 package tidewell.dispatch;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.nio.ByteBuffer;
@@ -237,6 +238,15 @@ final class ScannedReports {
     /** Of the last command that the unit applied. */
     long stamp(int report) {
         return Stamp.of(epoch(report), (int) value(report, Report.REVISION_FIELD_NUMBER));
+    }
+
+    int setpointWatts(int report) {
+        return CodedInputStream.decodeZigZag32((int) value(report, Report.SETPOINT_W_FIELD_NUMBER));
+    }
+
+    /** 0 if it is left out. */
+    int deliveredWatts(int report) {
+        return CodedInputStream.decodeZigZag32((int) value(report, Report.DELIVERED_W_FIELD_NUMBER));
     }
 
     int holdLeftMillis(int report) {

@@ -4,12 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.dispatch.wire.Summary;
-import tidewell.dispatch.wire.Verdicts;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.ClockEcho;
 
@@ -49,12 +48,12 @@ final class Summaries {
     }
 
     /** {@code had} says whether a batch with this fingerprint has come. */
-    void tick(Optional<Verdicts> verdicts, LongPredicate had) {
+    void tick(Consumer<Summary.Builder> leadersWord, LongPredicate had) {
         offersByPeer.keySet().retainAll(log.members());
         // A follower may be waiting for the coordinator's copy, and the coordinator ticks last.
         long offeredByMillis = world.nowMillis() - (log.leader() == world.node() ? 0 : Cadence.SPREAD_MILLIS);
         send((offers, summary) -> {
-            verdicts.ifPresent(summary::setVerdicts);
+            leadersWord.accept(summary);
             offers.ask(summary, had, offeredByMillis);
         });
     }

@@ -5,8 +5,8 @@ import tidewell.dispatch.wire.PeerMessage;
 import tidewell.planner.Planner;
 
 /**
- * Gives a restarted replica what the coordinator has learned of the units' responses. Learning that from the meters
- * takes half a minute or more, and a successor that takes slow units for quick ones steers power out of the corridor.
+ * Keeps a follower supplied with what its leader has learned of the units' responses. A follower that skims, or has just
+ * started, learns far less by itself, and a successor that takes slow units for quick ones steers out of the corridor.
  */
 final class Tutor {
     /** About 80 KB, which does not hold up the log. */
@@ -14,12 +14,14 @@ final class Tutor {
 
     private static final int ASK_AGAIN_MILLIS = 500;
 
+    /** From the end of one round of all units to the start of the next. */
+    static final int REST_MILLIS = 20_000;
+
     private final Surroundings world;
     private final PoolState state;
     private final Planner planner;
     private int nextSlot;
     private long askMillis;
-    private boolean taught;
 
     Tutor(Surroundings world, PoolState state, Planner planner) {
         this.world = world;
@@ -28,9 +30,9 @@ final class Tutor {
         askMillis = world.nowMillis();
     }
 
-    /** Asks for the next units, until it has had them all once. */
+    /** Asks for the next units, if it is time to. */
     void ask(int coordinator, long nowMillis) {
-        if (!taught && nowMillis >= askMillis && state.roster().defined()) {
+        if (nowMillis >= askMillis && state.roster().defined()) {
             askMillis = nowMillis + ASK_AGAIN_MILLIS;
             world.send(coordinator, PeerMessage.newBuilder().setLessonsFromSlot(nextSlot));
         }
@@ -52,8 +54,7 @@ final class Tutor {
 
     /** Under another roster a slot may have another battery in it. */
     void learn(Lessons lessons) {
-        if (taught
-                || lessons.getFromSlot() != nextSlot
+        if (lessons.getFromSlot() != nextSlot
                 || lessons.getRosterVersion() != state.roster().version()
                 || lessons.getToSlot() > state.roster().size()) {
             return;
@@ -63,8 +64,8 @@ final class Tutor {
             values[i] = lessons.getValues(i);
         }
         planner.learn(nextSlot, lessons.getToSlot(), values);
-        nextSlot = lessons.getToSlot();
-        taught = nextSlot == state.roster().size();
-        askMillis = world.nowMillis();
+        boolean roundEnds = lessons.getToSlot() == state.roster().size();
+        nextSlot = roundEnds ? 0 : lessons.getToSlot();
+        askMillis = world.nowMillis() + (roundEnds ? REST_MILLIS : 0);
     }
 }

@@ -149,6 +149,9 @@ final class Watch {
         if (!lastCall && !(role == Role.COORDINATOR && committed)) {
             return false;
         }
+        if (role == Role.SKIMMING && notices.hasWarnedOf(first.getEpoch())) {
+            return true;
+        }
         Outlook outlook = committed
                 ? target.cut.orElseGet(() -> planner.outlook(first.getEpoch(), nowMillis, lastCall))
                 : new Outlook.Unconfirmed(first.getTargetW(), OUT_OF_TOUCH);

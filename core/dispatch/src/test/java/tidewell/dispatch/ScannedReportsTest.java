@@ -71,6 +71,8 @@ class ScannedReportsTest {
                         scanned.stamp(i),
                         scanned.holdLeftMillis(i),
                         scanned.periodMillis(i),
+                        scanned.setpointWatts(i),
+                        scanned.deliveredWatts(i),
                         scanned.records(i),
                         scanned.oldestRecordStamp(i),
                         scanned.newestRecordStamp(i)
@@ -82,6 +84,8 @@ class ScannedReportsTest {
                             Stamp.of(report.getEpoch(), report.getRevision()),
                             report.getHoldLeftMs(),
                             report.getPeriodMs(),
+                            report.getSetpointW(),
+                            report.getDeliveredW(),
                             records,
                             records == 0 ? 0 : stamp(report.getRecords(0)),
                             records == 0 ? 0 : stamp(report.getRecords(records - 1)));
@@ -114,6 +118,7 @@ class ScannedReportsTest {
                 .setEpoch(number())
                 .setRevision((int) number())
                 .setHoldLeftMs((int) number())
+                .setSetpointW((int) number())
                 .setDeliveredW((int) -number())
                 .setPeriodMs((int) number());
         for (int left = random.nextInt(3); left > 0; left--) {

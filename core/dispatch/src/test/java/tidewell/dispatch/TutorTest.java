@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class TutorTest {
     @Test
-    void aRestartedReplicaIsTaughtOnceByTheCoordinator() {
+    void aReplicaIsTaughtByTheCoordinatorAfterItsStartAndThenInRounds() {
         var bench = new Bench();
         bench.node(0).planner.known = new float[] {3, 5};
         var pupil = bench.restart(1);
@@ -21,5 +21,7 @@ class TutorTest {
         bench.node(0).planner.known = new float[] {7, 9};
         bench.run(2_000);
         assertThat(pupil.planner.known).containsExactly(3, 5);
+        bench.run(Tutor.REST_MILLIS);
+        assertThat(pupil.planner.known).containsExactly(7, 9);
     }
 }

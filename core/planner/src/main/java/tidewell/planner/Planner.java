@@ -58,6 +58,9 @@ public interface Planner {
     /** Takes a peer's {@link #lessons} for those units of which the peer is surer. Another release's are ignored. */
     void learn(int fromSlot, int toSlot, float[] lessons);
 
+    /** The pool's power, as the leader has it. By this a successor knows which targets have been reached. */
+    default void metered(long watts, long nowMillis) {}
+
     /** A new target is in force. The one before it may still be on its way to being met. */
     void aim(long epoch, Aim aim, long dueMillis);
 

@@ -188,6 +188,11 @@ final class PredictivePlanner implements Planner {
     }
 
     @Override
+    public void metered(long watts, long nowMillis) {
+        targets.observe((double) watts, seconds(nowMillis));
+    }
+
+    @Override
     public void aim(long epoch, Aim aim, long dueMillis) {
         double dueSeconds = seconds(dueMillis);
         double bandWatts = Math.max(1, aim.bandWatts(settings));

@@ -95,6 +95,11 @@ final class PipelinedPlanner implements Planner {
     }
 
     @Override
+    public void metered(long watts, long nowMillis) {
+        tell(() -> planner.metered(watts, nowMillis));
+    }
+
+    @Override
     public void aim(long epoch, Aim aim, long dueMillis) {
         tell(() -> planner.aim(epoch, aim, dueMillis));
     }

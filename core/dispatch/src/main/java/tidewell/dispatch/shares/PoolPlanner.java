@@ -216,6 +216,14 @@ public final class PoolPlanner {
         return Statuses.sum(statuses, aimed.aim().watts());
     }
 
+    /** The leader's figures, in place of this replica's own. */
+    public Figures adopt(ShardStatus leaders, long nowMillis) {
+        if (alone()) {
+            own.metered(leaders.getDeliveredW(), nowMillis);
+        }
+        return Statuses.sum(List.of(leaders), aimed.aim().watts());
+    }
+
     private void hearOwnLog(boolean proving, long nowMillis) {
         table.ownLog().ifPresent(view -> {
             var clock = ClockEcho.newBuilder().setProcessId(processId).setClockMs(nowMillis);

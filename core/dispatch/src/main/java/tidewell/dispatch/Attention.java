@@ -1,0 +1,45 @@
+package tidewell.dispatch;
+
+/** Decides when a follower may {@linkplain Skimmer skim}: while its leader can be counted on to steer and to judge. */
+final class Attention {
+    /** No later than an election begins, so that a successor has caught up long before its fence wait is over. */
+    private static final int FALTERING_MILLIS = 280;
+
+    /** The leader's last tick has been heard of. */
+    private static final int PROMPT_MILLIS = 150;
+
+    /** With a longer round trip the coordinator's last verdict would come too late for a follower to wait for it. */
+    private static final int NEAR_MILLIS = 60;
+
+    /** Longer than a deadline, so that the targets of a failover are judged in full. */
+    static final int STEADY_MILLIS = 5_000;
+
+    private final Parts parts;
+    private long steadySinceMillis;
+
+    Attention(Parts parts) {
+        this.parts = parts;
+        disturb();
+    }
+
+    void disturb() {
+        steadySinceMillis = parts.world().nowMillis();
+    }
+
+    /** Asked at each tick. */
+    boolean maySkim() {
+        int leader = parts.log().leader();
+        Peers peers = parts.peers();
+        boolean steady = leader != parts.world().node()
+                && peers.heardWithin(leader, FALTERING_MILLIS)
+                && (parts.groups().isShard() || peers.roundTripMillis(leader) <= NEAR_MILLIS);
+        if (!steady) {
+            disturb();
+        }
+        return parts.world().nowMillis() - steadySinceMillis >= STEADY_MILLIS;
+    }
+
+    boolean isLeaderPrompt() {
+        return parts.peers().heardWithin(parts.log().leader(), PROMPT_MILLIS);
+    }
+}
