@@ -20,9 +20,10 @@ final class Notices {
     /** Several summaries' worth, so that a follower may lose some. */
     private static final int MET_PASSED_ON_MILLIS = 500;
 
-    private record Key(long epoch, Notice.Kind kind, int repeat) {
+    /** A reminder is never logged, so it must not pass for a peer's warning that has the same number. */
+    private record Key(long epoch, Notice.Kind kind, int repeat, boolean reminder) {
         static Key of(Notice notice) {
-            return new Key(notice.getEpoch(), notice.getKind(), notice.getRepeat());
+            return new Key(notice.getEpoch(), notice.getKind(), notice.getRepeat(), false);
         }
     }
 
@@ -76,7 +77,7 @@ final class Notices {
 
     /** For the operator alone: it says nothing of the pool, and so is kept out of the record. */
     void remind(Notice.Builder draft) {
-        post(withSeq(draft));
+        post(new Key(draft.getEpoch(), draft.getKind(), draft.getRepeat(), true), withSeq(draft));
     }
 
     /** @param news false for an entry that is read back after a restart */
@@ -84,7 +85,7 @@ final class Notices {
         if (news) {
             tell(withSeq(notice.toBuilder()));
         } else {
-            post(withSeq(notice.toBuilder().setReplayed(true)));
+            post(Key.of(notice), withSeq(notice.toBuilder().setReplayed(true)));
         }
         unlogged.remove(Key.of(notice));
     }
@@ -97,7 +98,7 @@ final class Notices {
     }
 
     private boolean tell(Notice notice) {
-        if (!post(notice)) {
+        if (!post(Key.of(notice), notice)) {
             return false;
         }
         long nowMillis = world.nowMillis();
@@ -116,8 +117,8 @@ final class Notices {
         return true;
     }
 
-    private boolean post(Notice notice) {
-        if (!told.add(Key.of(notice))) {
+    private boolean post(Key key, Notice notice) {
+        if (!told.add(key)) {
             return false;
         }
         if (told.size() > MAX_REMEMBERED) {
@@ -147,8 +148,8 @@ final class Notices {
     }
 
     boolean hasWarnedOf(long epoch) {
-        return told.contains(new Key(epoch, Notice.Kind.SHORT, 0))
-                || told.contains(new Key(epoch, Notice.Kind.UNCONFIRMED, 0));
+        return told.contains(new Key(epoch, Notice.Kind.SHORT, 0, false))
+                || told.contains(new Key(epoch, Notice.Kind.UNCONFIRMED, 0, false));
     }
 
     /** When the operator was last warned about a target that was in force about then. */
@@ -165,10 +166,15 @@ final class Notices {
         latelyMet.removeIf(met -> met.atMillis() < oldestMillis);
     }
 
-    /** An entry was overwritten and its epoch went to another target, which must get notices of its own. */
-    void forget(long epoch) {
+    /**
+     * An entry was overwritten, and its epoch went to the target with this seq, which must get notices of its own. Those of
+     * another target are void, since it was never accepted. A retry of the same one still owes them to the log.
+     */
+    void overwritten(long epoch, long seq) {
         told.removeIf(key -> key.epoch() == epoch);
-        unlogged.keySet().removeIf(key -> key.epoch() == epoch);
+        unlogged.values()
+                .removeIf(waiting ->
+                        waiting.notice().getEpoch() == epoch && waiting.notice().getSeq() != seq);
     }
 
     /** Passes on, once in a while, each notice of a committed epoch that the log still lacks. */

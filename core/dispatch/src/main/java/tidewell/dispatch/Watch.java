@@ -78,7 +78,7 @@ final class Watch {
             return;
         }
         if (!seen.add(epoch)) {
-            notices.forget(epoch);
+            notices.overwritten(epoch, allocation.getSeq());
         }
         sleptThrough.remove(epoch);
         watched.remove(epoch);

@@ -69,6 +69,13 @@ final class Bench {
         term++;
     }
 
+    /** The entries that no replica has applied are lost, as they are when a node that lacks them is elected. */
+    void loseUncommitted() {
+        int kept = nodes.stream().mapToInt(node -> node.applied).max().orElseThrow();
+        entries.subList(kept, entries.size()).clear();
+        nodes.forEach(node -> node.appended = Math.min(node.appended, kept));
+    }
+
     /** A new process with a clock of its own, which reads the log back from its disk. */
     Node restart(int id) {
         node(id).replica.stop();

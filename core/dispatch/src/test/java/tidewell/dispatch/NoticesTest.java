@@ -222,6 +222,35 @@ class NoticesTest {
     }
 
     @Test
+    void aNoticeReachesTheLogThoughItsTargetWasOverwrittenByARetry() {
+        warnOfATargetThatIsThenLost();
+        bench.answer(1, 1, 50_000);
+        bench.run(1_500);
+
+        assertThat(bench.log()).filteredOn(Entry::hasNotice).isNotEmpty();
+    }
+
+    @Test
+    void aNoticeOfATargetThatWasNeverAcceptedIsNotHeldAgainstTheNext() {
+        warnOfATargetThatIsThenLost();
+        bench.answer(1, 2, 50_000);
+        bench.run(1_500);
+
+        assertThat(bench.log()).filteredOn(Entry::hasNotice).isEmpty();
+    }
+
+    private void warnOfATargetThatIsThenLost() {
+        bench.committing = false;
+        bench.node(0).offer(1, 50_000, 0);
+        bench.run(3_900);
+        assertThat(bench.node(1).notices).extracting(Notice::getSeq).containsExactly(1L);
+        bench.loseUncommitted();
+        bench.elect(1);
+        bench.committing = true;
+        bench.run(2_000);
+    }
+
+    @Test
     void aCoordinatorThatWakesSaysNothingOfTargetsThatItsSuccessorJudged() {
         bench.node(0).planner.outlook = new Outlook.Open();
         bench.answer(0, 1, 50_000);
