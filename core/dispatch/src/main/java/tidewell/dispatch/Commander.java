@@ -58,7 +58,6 @@ final class Commander {
         // Neither token ever falls, so their sum rises whenever one does.
         long tokens = entry.getToken() + allocation.getPoolToken();
         if (lastTokens != 0 && tokens != lastTokens) {
-            planner.leaderChanged(nowMillis);
             // Nobody waits for their windows any more.
             cutShort.clear();
         }

@@ -20,6 +20,9 @@ final class LapseWatch {
     /** The coordinator knows best, so its repeats go in time to be logged before the followers' are due. */
     private static final int HEAD_START_MILLIS = 300;
 
+    /** A proof ends a warning if it has this long left, which is until the next is taken. */
+    private static final int LASTING_MILLIS = 1_400;
+
     private final PoolState state;
     private final PoolPlanner planner;
     private final TargetInForce target;
@@ -52,8 +55,8 @@ final class LapseWatch {
         long ageThenMillis = target.leastAgeMillis(nowMillis) - (nowMillis - atMillis);
         int deadlineMillis = state.settings().getDeadlineMs();
         // A proof that is nearly too old would end a warning only for the next to begin.
-        boolean lasting =
-                nowMillis - atMillis <= deadlineMillis / 2 || atMillis - notices.warnedMillis() >= 2L * deadlineMillis;
+        boolean lasting = nowMillis - atMillis <= Math.max(deadlineMillis / 2, deadlineMillis - LASTING_MILLIS)
+                || atMillis - notices.warnedMillis() >= 2L * deadlineMillis;
         if (ageThenMillis >= deadlineMillis && lasting) {
             notices.kept(atMillis);
         }

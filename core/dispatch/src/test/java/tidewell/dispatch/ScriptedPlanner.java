@@ -30,7 +30,6 @@ final class ScriptedPlanner implements Planner {
 
     float[] known = {0, 0};
     int cloudsHeard;
-    int leaderChanges;
     int proofAgeMillis = 500;
     int fenceMillis;
     int slot;
@@ -68,11 +67,6 @@ final class ScriptedPlanner implements Planner {
     @Override
     public void learn(int fromSlot, int toSlot, float[] lessons) {
         known = lessons;
-    }
-
-    @Override
-    public void leaderChanged(long nowMillis) {
-        leaderChanges++;
     }
 
     @Override

@@ -57,16 +57,6 @@ class TargetInForceTest {
     }
 
     @Test
-    void everyPlannerIsToldOfANewCoordinatorOnce() {
-        bench.answer(0, 1, 50_000);
-        bench.run(2_000);
-        bench.elect(1);
-        bench.run(10_000);
-
-        assertThat(bench.nodes).allMatch(node -> node.planner.leaderChanges == 1);
-    }
-
-    @Test
     void aFollowerTellsOfALapseWhenTheCoordinatorIsGone() {
         bench.answer(0, 1, 50_000);
         bench.run(16_000);

@@ -49,9 +49,6 @@ public interface Planner {
     /** Revisions were committed that will never come through {@link #commanded}. Only proofs depend on knowing. */
     void commandsMissed(long nowMillis);
 
-    /** The next revision is a new leader's first, so units have gone without commands for a while. */
-    void leaderChanged(long nowMillis);
-
     /** What has been learned of the responses of the enrolled units from one slot up to another, for a peer. */
     float[] lessons(int fromSlot, int toSlot);
 

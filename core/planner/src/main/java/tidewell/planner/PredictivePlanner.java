@@ -160,11 +160,6 @@ final class PredictivePlanner implements Planner {
     }
 
     @Override
-    public void leaderChanged(long nowMillis) {
-        prover.commands.interrupted(seconds(nowMillis));
-    }
-
-    @Override
     public void commandsMissed(long nowMillis) {
         prover.commands.missed(seconds(nowMillis));
     }

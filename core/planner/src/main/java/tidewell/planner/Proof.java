@@ -30,7 +30,7 @@ public final class Proof {
     private final double[] variance;
     private final double[] unmeteredWatts;
 
-    /** The highest that power has surely been, and the lowest. */
+    /** How high power has been, and how low. */
     public record Extremes(double highWatts, double lowWatts) {}
 
     /**
@@ -169,6 +169,23 @@ public final class Proof {
                 highWatts = Math.max(highWatts, mean(leastWatts, start, ticks) - doubtWatts);
                 lowWatts = Math.min(lowWatts, mean(mostWatts, start, ticks) + doubtWatts);
             }
+        }
+        return new Extremes(highWatts, lowWatts);
+    }
+
+    /** The highest and lowest that power may have been in a span of time. It is anything, if the span's end is not covered. */
+    Extremes possible(long fromMillis, long toMillis) {
+        long first = Math.max(0, Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS));
+        long last = Math.floorDiv(toMillis - startMillis, TICK_MILLIS);
+        if (first > last || last >= ticks()) {
+            return new Extremes(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
+        }
+        double highWatts = Double.NEGATIVE_INFINITY;
+        double lowWatts = Double.POSITIVE_INFINITY;
+        for (int tick = (int) first; tick <= last; tick++) {
+            double doubtWatts = SURE_DEVIATIONS * Math.sqrt(Math.max(0, noise[tick] + variance[tick]));
+            highWatts = Math.max(highWatts, mostWatts[tick] + doubtWatts);
+            lowWatts = Math.min(lowWatts, leastWatts[tick] - doubtWatts);
         }
         return new Extremes(highWatts, lowWatts);
     }

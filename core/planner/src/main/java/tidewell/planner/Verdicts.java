@@ -1,6 +1,7 @@
 package tidewell.planner;
 
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidewell.planner.control.Targets;
 import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
@@ -16,6 +17,9 @@ public final class Verdicts {
     /** At the last call a pool this near its limit is called short, since its limit is known no better than that. */
     private static final double NEAR_LIMIT_BAND_SHARE = 0.3;
 
+    /** A forecast that comes nearer than this many bands may be wrong, so the target is only unconfirmed. */
+    private static final double SURELY_SHORT_BANDS = 2;
+
     /** A proof that power is inside the corridor is sought in spans of this length, newest first. */
     private static final int SPAN_MILLIS = 3_000;
 
@@ -24,6 +28,12 @@ public final class Verdicts {
      * to reach the followers before their last call.
      */
     static final int LAST_READINGS_MILLIS = 650;
+
+    /** At the last call even prompt units have not been read for the last of a deadline, so the forecast speaks for it. */
+    private static final int UNREAD_MILLIS = 1_250;
+
+    /** A standing target is proved once a second, and each proof must reach the followers before their last call. */
+    private static final int STANDING_LEAD_MILLIS = 2_000;
 
     private static final String NOT_FOLLOWED = "this node has not followed the target";
 
@@ -74,10 +84,10 @@ public final class Verdicts {
             return lastCall ? new Outlook.Unconfirmed(0, NOT_FOLLOWED) : new Outlook.Open();
         }
         Targets.Target target = found.get();
+        long dueMillis = Math.round(target.dueSeconds * 1e3);
         long deadlineMillis = Math.round(target.deadlineSeconds * 1e3);
         boolean waiting = !lastCall && proof.endMillis() + Proof.TICK_MILLIS < deadlineMillis - LAST_READINGS_MILLIS;
-        Proof.Extremes proved =
-                (waiting ? proof.byMetersAlone() : proof).extremes(Math.round(target.dueSeconds * 1e3), deadlineMillis);
+        Proof.Extremes proved = (waiting ? proof.byMetersAlone() : proof).extremes(dueMillis, deadlineMillis);
         double belowWatts = target.watts - proved.highWatts();
         double aboveWatts = proved.lowWatts() - target.watts;
         if (Math.max(belowWatts, aboveWatts) <= PROVED_BAND_SHARE * target.bandWatts) {
@@ -92,18 +102,17 @@ public final class Verdicts {
         if (!lastCall) {
             return new Outlook.Open();
         }
-        int step = Math.clamp(
-                Math.round((double) (deadlineMillis - sumsMillis) / Aggregate.FORECAST_STEP_MILLIS),
-                0,
-                sums.forecastWatts().size() - 1);
-        double gapWatts = target.watts - sums.forecastWatts().get(step);
-        if (toGo * gapWatts > target.bandWatts) {
-            return new Outlook.Shortfall(Math.round(gapWatts), "the units will not get there by the deadline");
-        }
-        // The forecast of a last step into the band is no more to be trusted than those that went before.
-        double nowGapWatts = target.watts - sums.forecastWatts().getFirst();
-        if (toGo * nowGapWatts > target.bandWatts && toGo * gapWatts > target.bandWatts / 2) {
-            return new Outlook.Shortfall(Math.round(nowGapWatts), "the meters show that the units have not got there");
+        double forecastGapWatts = sums.forecastWatts().stream()
+                .limit(1 + Math.max(0, Math.ceilDiv(deadlineMillis - sumsMillis, Aggregate.FORECAST_STEP_MILLIS)))
+                .mapToDouble(watts -> toGo * (target.watts - watts))
+                .min()
+                .orElse(0);
+        Proof.Extremes possible = proof.possible(dueMillis, deadlineMillis - UNREAD_MILLIS);
+        double leastGapWatts = toGo > 0 ? target.watts - possible.highWatts() : possible.lowWatts() - target.watts;
+        if (leastGapWatts > target.bandWatts && forecastGapWatts > SURELY_SHORT_BANDS * target.bandWatts) {
+            // The pool may be on its way to a newer target by now, so the size is by its closest approach.
+            double gapWatts = Math.min(forecastGapWatts, toGo > 0 ? belowWatts : aboveWatts);
+            return new Outlook.Shortfall(Math.round(toGo * gapWatts), "the units will not get there by the deadline");
         }
         double doubtWatts = belowWatts > aboveWatts ? belowWatts : -aboveWatts;
         return new Outlook.Unconfirmed(
@@ -121,21 +130,40 @@ public final class Verdicts {
     Standing standing(long sumsMillis, Proof proof, Aggregate sums, Absent absent) {
         return targets.isEmpty()
                 ? new Standing(Standing.NEVER, new Outlook.Unconfirmed(0, NOT_FOLLOWED))
-                : new Standing(insideMillis(proof), lapse(sumsMillis / 1e3, sums, absent));
+                : new Standing(insideMillis(proof, sumsMillis), lapse(sumsMillis / 1e3, sums, absent));
     }
 
-    private long insideMillis(Proof proof) {
-        for (int tick = proof.ticks() - 1; tick >= 0; tick--) {
-            long fromMillis = proof.startMillis() + (long) tick * Proof.TICK_MILLIS - 1;
-            long toMillis = Math.min(proof.endMillis() + Proof.TICK_MILLIS, fromMillis + SPAN_MILLIS);
-            Proof.Extremes proved = proof.extremes(fromMillis, toMillis);
-            if (proved.highWatts() >= targets.lastingEdgeWatts(-1, PROVED_BAND_SHARE, fromMillis / 1e3, toMillis / 1e3)
-                    && proved.lowWatts()
-                            <= targets.lastingEdgeWatts(1, PROVED_BAND_SHARE, fromMillis / 1e3, toMillis / 1e3)) {
-                return fromMillis;
-            }
-        }
-        return Standing.NEVER;
+    /**
+     * The newest time at which the meters show power inside the corridor. Responses may show a newer one, but a unit that
+     * has stopped following looks sound until its meter says otherwise, so they are used no sooner than they must be.
+     */
+    private long insideMillis(Proof proof, long nowMillis) {
+        Targets.Target target = targets.newest();
+        long waitMillis = Math.round((target.deadlineSeconds - target.dueSeconds) * 1e3) - STANDING_LEAD_MILLIS;
+        long neededTick = Math.floorDiv(nowMillis - waitMillis - proof.startMillis(), Proof.TICK_MILLIS);
+        int needed = Math.clamp(neededTick, 0, proof.ticks());
+        Proof metered = proof.byMetersAlone();
+        IntStream newestFirst = IntStream.iterate(proof.ticks() - 1, tick -> tick >= needed, tick -> tick - 1);
+        IntStream leastNewFirst = IntStream.concat(
+                IntStream.range(needed, proof.ticks()),
+                IntStream.iterate(needed - 1, tick -> tick >= 0, tick -> tick - 1));
+        return firstInside(metered, newestFirst)
+                .or(() -> firstInside(proof, leastNewFirst))
+                .orElse(Standing.NEVER);
+    }
+
+    private Optional<Long> firstInside(Proof proof, IntStream ticks) {
+        return ticks.mapToObj(tick -> proof.startMillis() + (long) tick * Proof.TICK_MILLIS - 1)
+                .filter(fromMillis -> isInside(proof, fromMillis))
+                .findFirst();
+    }
+
+    private boolean isInside(Proof proof, long fromMillis) {
+        long toMillis = Math.min(proof.endMillis() + Proof.TICK_MILLIS, fromMillis + SPAN_MILLIS);
+        Proof.Extremes proved = proof.extremes(fromMillis, toMillis);
+        return proved.highWatts() >= targets.lastingEdgeWatts(-1, PROVED_BAND_SHARE, fromMillis / 1e3, toMillis / 1e3)
+                && proved.lowWatts()
+                        <= targets.lastingEdgeWatts(1, PROVED_BAND_SHARE, fromMillis / 1e3, toMillis / 1e3);
     }
 
     /** What to say when there has been no proof of the corridor for too long. */

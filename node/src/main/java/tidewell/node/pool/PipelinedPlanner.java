@@ -75,11 +75,6 @@ final class PipelinedPlanner implements Planner {
     }
 
     @Override
-    public void leaderChanged(long nowMillis) {
-        tell(() -> planner.leaderChanged(nowMillis));
-    }
-
-    @Override
     public void commandsMissed(long nowMillis) {
         tell(() -> planner.commandsMissed(nowMillis));
     }

@@ -133,9 +133,6 @@ final class PlainPlanner implements Planner {
     public void learn(int fromSlot, int toSlot, float[] lessons) {}
 
     @Override
-    public void leaderChanged(long nowMillis) {}
-
-    @Override
     public void commandsMissed(long nowMillis) {}
 
     @Override

@@ -7,7 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import tidewell.checker.PoolScore;
 import tidewell.checker.PowerTrace;
 import tidewell.protocol.Aim;
 import tidewell.protocol.log.Allocation;
@@ -25,6 +28,8 @@ final class Recording {
         boolean owed;
         boolean unconfirmed;
         boolean shortfall;
+        /** It was called met, at any time and by any node. */
+        boolean met;
 
         boolean any() {
             return unconfirmed || shortfall;
@@ -32,6 +37,8 @@ final class Recording {
     }
 
     record Sample(long micros, double deliveredKw, double upKw, double downKw) {}
+
+    private record Warning(int target, long atMillis) {}
 
     record Revision(long atMillis, Allocation allocation, int commands) {}
 
@@ -50,6 +57,7 @@ final class Recording {
     private final LongSupplier clock;
     private final Map<Integer, Notices> noticesByTarget = new HashMap<>();
     private final Map<Long, Integer> targetsByEpoch = new HashMap<>();
+    private final List<Warning> warnings = new ArrayList<>();
 
     Recording(PoolCase pool, PoolSettings settings, Desk desk, LongSupplier clock) {
         this.desk = desk;
@@ -103,11 +111,30 @@ final class Recording {
 
     void noticed(Notice notice) {
         Integer target = targetsByEpoch.get(notice.getEpoch());
-        if (target != null && clock.getAsLong() <= pool.dueMillis(target) + settings.getDeadlineMs()) {
-            Notices notices = noticesOf(target);
-            notices.shortfall |= notice.getKind() == Notice.Kind.SHORT;
-            notices.unconfirmed |= notice.getKind() == Notice.Kind.UNCONFIRMED;
+        if (target == null) {
+            return;
         }
+        Notices notices = noticesOf(target);
+        notices.met |= notice.getKind() == Notice.Kind.MET;
+        if (notice.getKind() == Notice.Kind.SHORT || notice.getKind() == Notice.Kind.UNCONFIRMED) {
+            warnings.add(new Warning(target, clock.getAsLong()));
+            boolean inTime = clock.getAsLong() <= pool.dueMillis(target) + settings.getDeadlineMs();
+            notices.shortfall |= inTime && notice.getKind() == Notice.Kind.SHORT;
+            notices.unconfirmed |= inTime && notice.getKind() == Notice.Kind.UNCONFIRMED;
+        }
+    }
+
+    /** Whether power stayed outside the corridor for over a deadline, with no warning or refusal about then. */
+    boolean isUntold(PoolScore.Lapse lapse) {
+        long sinceMillis = lapse.startMicros() / 1000 - settings.getDeadlineMs();
+        long untilMillis = lapse.startMicros() / 1000 + settings.getDeadlineMs();
+        IntPredicate inForce = target -> pool.dueMillis(target) <= untilMillis
+                && (target + 1 == pool.targets().size() || pool.dueMillis(target + 1) >= sinceMillis);
+        return lapse.endMicros() / 1000 > untilMillis
+                && IntStream.range(0, pool.targets().size()).filter(inForce).allMatch(accepted::containsKey)
+                && warnings.stream()
+                        .filter(warning -> warning.atMillis >= sinceMillis && warning.atMillis <= untilMillis)
+                        .noneMatch(warning -> inForce.test(warning.target));
     }
 
     PowerTrace power() {

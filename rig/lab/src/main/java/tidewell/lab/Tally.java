@@ -13,7 +13,7 @@ final class Tally {
     static final String HEADER =
             "| delivered % | worst pool % | energy error % | overshoot % | longest outside s | stray % "
                     + "| silent | short unsaid | notice % | needless % | throughput | travel | turns/h | commands/unit/s "
-                    + "| false bounds % | misses | traded % |";
+                    + "| false bounds % | misses | traded % | false met |";
 
     private final Map<Miss, Integer> misses = new EnumMap<>(Miss.class);
     private int targets;
@@ -24,6 +24,7 @@ final class Tally {
     private int noticed;
     private long claims;
     private long falseClaims;
+    private int falseMet;
     private double strayShare;
     private double travelWatts;
     private double targetTravelWatts;
@@ -45,10 +46,15 @@ final class Tally {
         int targetsBefore = targets;
         int deliveredBefore = delivered;
         for (int target = 0; target < score.verdicts().size(); target++) {
-            if (score.verdicts().get(target).scored()) {
-                add(pool, target, score.verdicts().get(target), recording);
+            PoolScore.Verdict verdict = score.verdicts().get(target);
+            Recording.Notices notices = recording.accepted.getOrDefault(target, new Recording.Notices());
+            falseMet += notices.met && !verdict.reached() ? 1 : 0;
+            if (verdict.scored()) {
+                add(pool, target, verdict, recording);
             }
         }
+        silentMisses +=
+                (int) score.lapses().stream().filter(recording::isUntold).count();
         if (targets > targetsBefore) {
             worstRate = Math.min(worstRate, (double) (delivered - deliveredBefore) / (targets - targetsBefore));
         }
@@ -95,6 +101,10 @@ final class Tally {
         return silentMisses;
     }
 
+    int falseMet() {
+        return falseMet;
+    }
+
     long falseClaims() {
         return falseClaims;
     }
@@ -107,7 +117,7 @@ final class Tally {
     String row() {
         return String.format(
                 Locale.ROOT,
-                "| %6.2f | %5.1f | %5.2f | %5.1f | %4.1f | %4.1f | %d | %d | %4.1f | %4.1f | %.3f | %.2f | %3.0f | %.2f | %.1f | %s | %.0f |",
+                "| %6.2f | %5.1f | %5.2f | %5.1f | %4.1f | %4.1f | %d | %d | %4.1f | %4.1f | %.3f | %.2f | %3.0f | %.2f | %.1f | %s | %.0f | %d |",
                 percent(delivered, targets),
                 100 * worstRate,
                 percent(errorKwSeconds, wantedKwSeconds),
@@ -126,7 +136,8 @@ final class Tally {
                 misses.entrySet().stream()
                         .map(miss -> miss.getValue() + " " + Words.of(miss.getKey()))
                         .collect(Collectors.joining(", ")),
-                percent(tradedKwSeconds, wantedKwSeconds));
+                percent(tradedKwSeconds, wantedKwSeconds),
+                falseMet);
     }
 
     private static double percent(double part, double whole) {

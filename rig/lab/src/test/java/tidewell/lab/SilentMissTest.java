@@ -48,6 +48,39 @@ class SilentMissTest {
     }
 
     @Test
+    void metersThatAllReadLowDoNotHideAnExcess() {
+        Tally tally = tally("""
+                units: 200, duration_s: 40, weak_share: 0, columns: {sim_meter_gain: 0.965},
+                activations: [{from_s: 0, to_s: 40, level: 0.9}]""");
+
+        assertThat(tally.misses()).isPositive();
+        assertThat(tally.silentMisses()).isZero();
+    }
+
+    @Test
+    void aRestartedCoordinatorDoesNotTakeSleepersForAwake() {
+        Tally tally = tally("""
+                units: 300, duration_s: 70, nameplate_ratio: 1.5,
+                columns: {sim_meter_ms: 3000, meter_lag_ms: 1500, sim_wake_ms: 20000, sim_house_kw: 0},
+                activations: [{from_s: 0, to_s: 56, level: 0}, {from_s: 56, to_s: 70, level: 0.9}],
+                events: [{at_s: 5, do: kill, node: 0, for_s: 2}, {at_s: 15, do: kill, node: 0, for_s: 2},
+                         {at_s: 25, do: kill, node: 0, for_s: 2}]""");
+
+        assertThat(tally.misses()).isPositive();
+        assertThat(tally.falseMet()).isZero();
+        assertThat(tally.silentMisses()).isZero();
+    }
+
+    @Test
+    void responsesThatAreNotYetLearnedProveNothingBetweenRareReadings() {
+        Tally tally = tally("""
+                seed: 2, units: 300, duration_s: 40, period_s: 4, deadline_s: 30, shape: sharp,
+                columns: {sim_report_ms: 5000, sim_cycle_ms: 5000}""");
+
+        assertThat(tally.falseClaims()).isZero();
+    }
+
+    @Test
     void aMeterThatFrozeAtRestDoesNotProveThatItsUnitStaysThere() {
         Tally tally = tally("""
                 seed: 415, units: 600, duration_s: 60, nameplate_ratio: 2.1, columns: {command_gap_ms: 5000},

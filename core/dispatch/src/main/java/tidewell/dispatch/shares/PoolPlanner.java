@@ -77,10 +77,6 @@ public final class PoolPlanner {
         own.commanded(stamp, setpoints, nowMillis);
     }
 
-    public void leaderChanged(long nowMillis) {
-        own.leaderChanged(nowMillis);
-    }
-
     public void commandsMissed(long nowMillis) {
         table.grantsMissed(nowMillis);
         own.commandsMissed(nowMillis);

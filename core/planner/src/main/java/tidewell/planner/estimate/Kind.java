@@ -16,11 +16,17 @@ public final class Kind {
     private static final double TELLING_SOONER_SHARE = 0.12;
     private static final int TELLING_METERS = 3;
     private static final double SMOOTHING = 0.02;
+    private static final double GAIN_STEP = 0.001;
+
+    /** No working meter shows less of the truth than this, so a unit that seems weaker is. */
+    private static final double LEAST_METER_GAIN = 0.94;
 
     /** Its place among the maker's kinds. */
     public final int number;
 
     final ResponsePrior response = new ResponsePrior();
+    final Starts wakings = new Starts();
+    final Starts reversals = new Starts();
     final Overshoot overshoot = new Overshoot();
     final Threshold minWatts = new Threshold(Stalls.MOST_MIN_WATTS, Stalls::likelyMinWatts, this::stallsChanged);
     final Threshold restSeconds =
@@ -29,6 +35,7 @@ public final class Kind {
             new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds, this::stallsChanged);
 
     private int stallsVersion;
+    private double bestGain = 1;
     private double soonerShare;
     private int noisyMeters;
     private int spareRetests;
@@ -94,6 +101,18 @@ public final class Kind {
     /** A unit that reports seldom would take a minute to show that by itself. */
     boolean metersShowNoise() {
         return noisyMeters >= TELLING_METERS;
+    }
+
+    /** A loaded unit meters this share of its setpoint. The best of the last ten or so is kept. */
+    public void gainShown(double gain) {
+        if (gain > LEAST_METER_GAIN) {
+            bestGain = Math.max(gain, bestGain - GAIN_STEP);
+        }
+    }
+
+    /** What its meters may all show of the truth. If even its best units seem a little weak, their meters may be low. */
+    public double leastMeterGain() {
+        return Math.min(1, bestGain);
     }
 
     /** How much its dead time differs from one command to the next. */

@@ -201,6 +201,11 @@ final class Register {
         watts = newWatts;
     }
 
+    /** The value that it shows. */
+    int watts() {
+        return watts;
+    }
+
     /** Whether the newest report repeats the value of the one before. */
     boolean isRepeated() {
         return repeated;

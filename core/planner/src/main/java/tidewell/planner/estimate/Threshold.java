@@ -19,6 +19,7 @@ final class Threshold {
     private final int[] below = new int[BINS];
     private double value;
     private boolean bounded;
+    private double commonMost = Double.POSITIVE_INFINITY;
 
     /** With only a bound from below, the value is taken to be {@code reach} of that. */
     Threshold(double most, DoubleUnaryOperator reach, Runnable changed) {
@@ -67,6 +68,11 @@ final class Threshold {
             return common >= least && common <= most ? common : between(least, most);
         }
 
+        /** The most that it can be. That is infinite until a unit of the kind has shown a bound. */
+        double most() {
+            return commonMost >= least ? Math.min(most, commonMost) : most;
+        }
+
         /** Whether neither the unit nor its kind can have a value as high as this. */
         boolean rulesOut(double bound) {
             return most < bound && value < bound;
@@ -111,7 +117,8 @@ final class Threshold {
             next++;
         }
         bounded = next < BINS;
-        double counted = between(best * binSize, bounded ? next * binSize : Double.POSITIVE_INFINITY);
+        commonMost = bounded ? next * binSize : Double.POSITIVE_INFINITY;
+        double counted = between(best * binSize, commonMost);
         if (counted != value) {
             value = counted;
             changed.run();

@@ -246,6 +246,16 @@ public final class TrackedUnit {
         stalls.shape(trajectory, charge.baselineWatts());
     }
 
+    /** Frees a limited trajectory of the stalls that no reading has shown, and says whether there were any. */
+    public boolean free(Trajectory trajectory) {
+        return stalls.shapeFree(trajectory, charge.baselineWatts(), delivery.seconds() - response.deadSeconds());
+    }
+
+    /** Puts a stall into it that is not expected, and returns the share of such units that may be caught in one. */
+    public double stall(Trajectory trajectory) {
+        return stalls.shapeStalled(trajectory, charge.baselineWatts(), delivery.seconds() - response.deadSeconds());
+    }
+
     private double limitWatts(int sign) {
         return withdrawn ? 0 : Math.min(charge.limitWatts(sign), meter.ceilingWatts(sign));
     }
@@ -285,6 +295,16 @@ public final class TrackedUnit {
     /** The share of a reading by which its meter may be off, as the agent states it. */
     public double meterError() {
         return meterError;
+    }
+
+    /** What its meter shows, which may be a mean over some seconds. */
+    public double meterWatts() {
+        return register.watts();
+    }
+
+    /** How late its meter is, by its data sheet. */
+    public double meterLagSeconds() {
+        return register.lagSeconds();
     }
 
     /** What the steps of a coarse meter add to the variance of a reading. */

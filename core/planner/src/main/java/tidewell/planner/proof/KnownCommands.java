@@ -12,10 +12,6 @@ public final class KnownCommands {
     /** A coordinator that stood still for longer than this may have been replaced. */
     private static final double LONGEST_PAUSE_SECONDS = 0.5;
 
-    /** A hold that runs out, and then the slowest meter. */
-    private static final double UNSETTLED_SECONDS = 8;
-
-    private double interruptedSeconds = Double.NEGATIVE_INFINITY;
     private long newestStamp = Stamp.NONE;
     private double currentSeconds = Double.NEGATIVE_INFINITY;
     private double missedSeconds = Double.POSITIVE_INFINITY;
@@ -33,16 +29,6 @@ public final class KnownCommands {
 
     public void missed(double nowSeconds) {
         missedSeconds = nowSeconds;
-    }
-
-    /** A failover has just ended. */
-    public void interrupted(double nowSeconds) {
-        interruptedSeconds = nowSeconds;
-    }
-
-    /** After a failover, units have been seen to stray from their commands before late meters showed it. */
-    boolean foretellPower(double nowSeconds) {
-        return nowSeconds > interruptedSeconds + UNSETTLED_SECONDS;
     }
 
     public void committed(long stamp, double nowSeconds) {

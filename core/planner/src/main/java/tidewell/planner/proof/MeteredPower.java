@@ -18,8 +18,12 @@ final class MeteredPower implements Evidence {
     /** Readings that come this often are averaged by the proof as independent ones. */
     private static final double QUICK_SECONDS = 0.75;
 
+    /** Under this share of nameplate, a unit shows little of its gain. */
+    private static final double LOADED_SHARE = 0.1;
+
     final Ticks ticks = new Ticks();
     final Sums sums = new Sums();
+    final Samples samples = new Samples(ticks);
 
     private final KnownCommands commands;
     private final Envelope envelope;
@@ -34,6 +38,9 @@ final class MeteredPower implements Evidence {
         long tick = Ticks.before(nowSeconds);
         for (long fresh = Math.max(ticks.newest(), tick - Ticks.KEPT) + 1; fresh <= tick; fresh++) {
             sums.clear(fresh);
+            for (Sample sample : samples) {
+                sample.sharedError.begin(fresh);
+            }
         }
         ticks.advanceTo(tick);
     }
@@ -47,6 +54,7 @@ final class MeteredPower implements Evidence {
     @Override
     public void seen(TrackedUnit unit, double fromWatts, double fromSeconds, double turnedWatts) {
         double movedWatts = unit.delivery.watts() - fromWatts;
+        learn(unit, movedWatts);
         if (fromWatts == 0 && movedWatts == 0 && turnedWatts == 0) {
             return;
         }
@@ -68,15 +76,32 @@ final class MeteredPower implements Evidence {
     @Override
     public void followed(
             TrackedUnit unit, Trajectory trajectory, double fromWatts, double fromSeconds, double offWatts) {
+        learn(unit, unit.delivery.watts() - fromWatts);
+        SharedError sharedError = samples.of(unit).sharedError;
+        double lowWatts = Math.min(fromWatts, Math.min(unit.delivery.watts(), unit.meterWatts()));
+        double highWatts = Math.max(fromWatts, Math.max(unit.delivery.watts(), unit.meterWatts()));
         double watts = fromWatts;
         double seconds = fromSeconds;
         for (long tick = ticks.after(fromSeconds), last = ticks.upTo(unit.delivery.seconds()); tick <= last; tick++) {
             trajectory.span(watts, seconds, tick * Ticks.SECONDS);
             double nextWatts = unit.response.follow(trajectory);
             sums.metered(tick, unit, nextWatts + offWatts);
+            // A swing that came and went between two readings may never have happened.
+            double swingWatts = nextWatts + offWatts - Math.clamp(nextWatts + offWatts, lowWatts, highWatts);
+            sums.bound(tick, Math.min(0, -swingWatts), Math.max(0, -swingWatts));
             sums.variance[index(tick)] += Sums.modelVariance(unit.response, nextWatts - watts, offWatts);
+            sharedError.interpolated(tick, unit, nextWatts + offWatts, nextWatts - watts);
             watts = nextWatts;
             seconds = tick * Ticks.SECONDS;
+        }
+    }
+
+    private void learn(TrackedUnit unit, double movedWatts) {
+        if (Math.abs(unit.delivery.watts()) > LOADED_SHARE * unit.nameplateWatts) {
+            unit.kind.gainShown(unit.response.gain());
+        }
+        if (!unit.isPrompt()) {
+            samples.of(unit).sharedError.misfit.read(unit, movedWatts);
         }
     }
 

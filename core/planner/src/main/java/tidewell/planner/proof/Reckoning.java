@@ -2,13 +2,9 @@ package tidewell.planner.proof;
 
 import static tidewell.planner.proof.Ticks.index;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tidewell.planner.Proof;
 import tidewell.planner.estimate.Delivery;
-import tidewell.planner.estimate.Kind;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
 import tidewell.planner.estimate.UnitLink;
@@ -19,7 +15,7 @@ import tidewell.planner.proof.Sample.Column;
  *
  * <ul>
  *   <li>Up to its newest report it was alive, and said what it obeyed and what limited it. Its response stands in for the
- *       meter, with a margin.
+ *       meter, with margins for its own error, its kind's {@link SharedError} and a stall that may or may not come.
  *   <li>From then until its next report is due, the same holds except for a share that its kind's {@link Sample} bounds.
  *   <li>A unit that is overdue, deaf or ill metered counts as anything that it was ever told.
  * </ul>
@@ -31,6 +27,7 @@ final class Reckoning {
     private final MeteredPower metered;
     private final KnownCommands commands;
     private final Ticks ticks;
+    private final Samples samples;
     private final Envelope envelope;
     private final Trajectory trajectory = new Trajectory();
 
@@ -38,13 +35,14 @@ final class Reckoning {
     private final Sums single = new Sums();
     private final Sums onward = new Sums();
 
-    private final List<Sample> samples = new ArrayList<>();
-    private @Nullable Sample[] byKind = {};
+    /** One unit's expected power at each tick. */
+    private final double[] expectedWatts = new double[Ticks.KEPT];
 
     Reckoning(MeteredPower metered, KnownCommands commands) {
         this.metered = metered;
         this.commands = commands;
         ticks = metered.ticks;
+        samples = metered.samples;
         envelope = new Envelope(commands, ticks);
     }
 
@@ -91,11 +89,11 @@ final class Reckoning {
             return;
         }
         if (followed && delivery.seconds() < link.reportSeconds()) {
-            follow(unit, sampleOf(unit), ticks.upTo(link.reportSeconds()));
+            follow(unit, samples.of(unit), ticks.upTo(link.reportSeconds()));
         }
         if (!followed && delivery.surpriseWatts() != 0) {
             // It has just fallen short. Without it, the readings that vouch for its kind would be those of survivors.
-            sampleOf(unit).read(delivery, Math.max(delivery.mostWatts(), -delivery.leastWatts()));
+            samples.of(unit).read(delivery, Math.max(delivery.mostWatts(), -delivery.leastWatts()));
         }
         double fromSeconds = followed ? link.reportSeconds() : delivery.seconds();
         envelope.of(unit, fromSeconds, Double.NEGATIVE_INFINITY);
@@ -105,7 +103,7 @@ final class Reckoning {
             envelope.fade(ticks.newest() * Ticks.SECONDS, single);
             boolean recent = link.dueSeconds() + link.periodSeconds() + RECENT_SECONDS > listenedSeconds;
             if (recent && (followed || unit.cutWatts() != 0)) {
-                sampleOf(unit).missing(Math.max(envelope.mostWatts(), -envelope.leastWatts()));
+                samples.of(unit).missing(Math.max(envelope.mostWatts(), -envelope.leastWatts()));
             }
         }
     }
@@ -130,15 +128,16 @@ final class Reckoning {
         }
         // A prompt unit's next reading is so near that it costs little to count it as anything until then.
         boolean prompt = unit.isPrompt() && delivery.seconds() == link.reportSeconds();
-        if (prompt || !commands.foretellPower(listenedSeconds)) {
+        if (prompt) {
             boundFrom(delivery.seconds(), leastWatts, mostWatts);
             return;
         }
+        Sample sample = samples.of(unit);
+        sample.sharedError.count(unit);
         boolean steady = unit.isSteady(ticks.newest() * Ticks.SECONDS);
         if (loadWatts == 0 && steady && unit.cutWatts() == 0) {
             return;
         }
-        Sample sample = sampleOf(unit);
         sample.count(loadWatts, unit.isReadingLate());
         sample.missing(Math.abs(unit.cutWatts()));
         // Only reports that were due before any could be missed are a fair sample. Later ones are of survivors.
@@ -173,13 +172,30 @@ final class Reckoning {
             double nextWatts = unit.response.follow(trajectory);
             single.metered(tick, unit, nextWatts);
             single.variance[index(tick)] += Sums.modelVariance(unit.response, nextWatts - watts, nextWatts - readWatts);
-            sample.addFrom(Column.MOVED, tick, nextWatts - watts);
+            int step = trajectory.schedule.stepAt(tick * Ticks.SECONDS - unit.response.deadSeconds() / 2);
+            double toGoWatts = trajectory.goalWatts(step, unit.response.gain()) - nextWatts;
+            sample.sharedError.predicted(tick, unit, nextWatts, nextWatts - watts, toGoWatts);
             sample.addFrom(Column.UNMETERED, tick, nextWatts - addedWatts);
             if (tick >= pending) {
                 sample.addFrom(Column.PENDING, tick, tick == pending ? nextWatts : nextWatts - watts);
             }
-            addedWatts = watts = nextWatts;
+            expectedWatts[index(tick)] = addedWatts = watts = nextWatts;
             seconds = tick * Ticks.SECONDS;
+        }
+        allowForTrajectory(unit, unit.free(trajectory) ? 1 : 0, last);
+        allowForTrajectory(unit, unit.stall(trajectory), last);
+    }
+
+    /** This share of such units may follow the trajectory as it now is, and not as was expected. */
+    private void allowForTrajectory(TrackedUnit unit, double share, long last) {
+        double watts = unit.delivery.watts();
+        double seconds = unit.delivery.seconds();
+        for (long tick = ticks.after(seconds); share > 0 && tick <= last; tick++) {
+            trajectory.span(watts, seconds, tick * Ticks.SECONDS);
+            watts = unit.response.follow(trajectory);
+            seconds = tick * Ticks.SECONDS;
+            double offWatts = share * (watts - expectedWatts[index(tick)]);
+            single.bound(tick, Math.min(0, offWatts), Math.max(0, offWatts));
         }
     }
 
@@ -190,6 +206,7 @@ final class Reckoning {
         double unseenBelowWatts = 0;
         double unseenAboveWatts = 0;
         double commonSquares = 0;
+        double commonSum = 0;
         for (Sample sample : samples) {
             double surpriseWatts = sample.surpriseWatts(tick);
             double frozenWatts = sample.frozenWatts(tick);
@@ -201,22 +218,12 @@ final class Reckoning {
                     + Math.max(0, -frozenWatts);
             unseenBelowWatts = Math.max(unseenBelowWatts, sample.unseenShare(tick) * sample.belowWatts(tick));
             unseenAboveWatts = Math.max(unseenAboveWatts, sample.unseenShare(tick) * sample.aboveWatts(tick));
-            commonSquares += sample.commonErrorWatts(tick) * sample.commonErrorWatts(tick);
+            double sharedWatts = sample.sharedError.watts(tick);
+            double commonWatts = sample.sharedError.commonShare(tick) * sharedWatts;
+            commonSquares += sharedWatts * sharedWatts - commonWatts * commonWatts;
+            commonSum += commonWatts;
         }
-        double commonWatts = Math.sqrt(commonSquares);
+        double commonWatts = Math.sqrt(commonSquares + commonSum * commonSum);
         single.bound(tick, -belowWatts - unseenBelowWatts - commonWatts, aboveWatts + unseenAboveWatts + commonWatts);
-    }
-
-    private Sample sampleOf(TrackedUnit unit) {
-        int place = unit.maker.number * Kind.COUNT + unit.kind.number;
-        if (place >= byKind.length) {
-            byKind = Arrays.copyOf(byKind, 2 * place + 1);
-        }
-        Sample sample = byKind[place];
-        if (sample == null) {
-            sample = byKind[place] = new Sample(ticks);
-            samples.add(sample);
-        }
-        return sample;
     }
 }

@@ -1,7 +1,6 @@
 package tidewell.planner.proof;
 
 import static tidewell.planner.proof.Margins.CHANCE_REPEATS;
-import static tidewell.planner.proof.Margins.COMMON_ERROR;
 import static tidewell.planner.proof.Margins.SURPRISE_DEVIATIONS;
 import static tidewell.planner.proof.Margins.SURPRISE_GROWTH;
 import static tidewell.planner.proof.Margins.UNSEEN_UNITS;
@@ -30,10 +29,11 @@ final class Sample {
         METERED,
         SURPRISE,
         SURPRISE_VARIANCE,
-        /** Of those without one: their expected power, and how far it has moved since their readings. */
-        UNMETERED,
-        MOVED
+        /** The expected power of those without one. */
+        UNMETERED
     }
+
+    final SharedError sharedError = new SharedError();
 
     private final double[][] columns = new double[Column.values().length][Ticks.KEPT];
     private final Ticks ticks;
@@ -51,6 +51,7 @@ final class Sample {
     void clear() {
         Arrays.stream(columns).forEach(column -> Arrays.fill(column, 0));
         loadWatts = loadSquares = missingWatts = lateWatts = surpriseShare = 0;
+        sharedError.clear();
     }
 
     void addFrom(Column column, long tick, double value) {
@@ -136,10 +137,5 @@ final class Sample {
     double frozenWatts(long tick) {
         double share = lateWatts / Math.max(1, loadWatts);
         return share > CHANCE_REPEATS ? share * at(Column.UNMETERED, tick) : 0;
-    }
-
-    /** How far the error that its units share can put their sum off. */
-    double commonErrorWatts(long tick) {
-        return COMMON_ERROR * at(Column.MOVED, tick);
     }
 }

@@ -27,11 +27,16 @@ final class Sums {
         most[index(tick)] += mostWatts;
     }
 
-    /** Adds a unit whose meter shows this, or would. It may be off by its error, and no battery gives more than it is asked. */
+    /**
+     * Adds a unit whose meter shows this, or would. It may be off by its error, or read low with its kind. No battery
+     * gives more than it is asked.
+     */
     void metered(long tick, TrackedUnit unit, double watts) {
-        double errorWatts = (unit.meterError() > 0 ? unit.meterError() : UNSTATED_METER_ERROR) * Math.abs(watts);
-        double askedWatts = watts / Math.max(1, unit.response.gain());
-        bound(tick, Math.min(askedWatts, watts - errorWatts), Math.max(askedWatts, watts + errorWatts));
+        boolean stated = unit.meterError() > 0;
+        double error = stated ? unit.meterError() : UNSTATED_METER_ERROR;
+        double nearWatts = watts * Math.min(1 - error, 1 / unit.response.gain());
+        double farWatts = watts * (stated ? 1 + error : Math.max(1 + error, 1 / unit.kind.leastMeterGain()));
+        bound(tick, Math.min(nearWatts, farWatts), Math.max(nearWatts, farWatts));
     }
 
     /** The variance of a unit's power where its response stands in for a reading. */
