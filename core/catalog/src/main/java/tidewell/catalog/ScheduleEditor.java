@@ -112,7 +112,8 @@ final class ScheduleEditor {
 
     private Steps changed(PoolSettings pool, Steps old, Column column, List<ScheduleEdit> byStart) {
         // A ramp begins half its length before its step, and that must not lie in the past either.
-        long earliestSecond = request.getNowS() + (column.equals(ENERGY) ? EnergySchedule.rampMillis(pool) / 2_000 : 0);
+        long earliestSecond =
+                request.getNowS() + (column.equals(ENERGY) ? 1 + EnergySchedule.rampMillis(pool) / 2_000 : 0);
         var function = new StepFunction(old);
         List<ScheduleEdit> edits = byStart.stream().filter(column.given()).toList();
         for (int i = 0; i < edits.size(); i++) {

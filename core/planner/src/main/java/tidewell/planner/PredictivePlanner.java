@@ -189,6 +189,7 @@ final class PredictivePlanner implements Planner {
 
     @Override
     public void aim(long epoch, Aim aim, long dueMillis) {
+        controller.aimed(aim);
         double dueSeconds = seconds(dueMillis);
         double bandWatts = Math.max(1, aim.bandWatts(settings));
         targets.add(new Targets.Target(

@@ -11,6 +11,7 @@ import tidewell.planner.Plan;
 import tidewell.planner.estimate.CommandDelays;
 import tidewell.planner.estimate.Makers;
 import tidewell.planner.estimate.SuddenLoss;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 
@@ -31,6 +32,9 @@ public final class Controller {
     /** Whether the last survey found the pool off its course. */
     private boolean offCourse;
 
+    /** An energy schedule is steered to for as long as it lasts, whatever has become of the operator. */
+    private boolean scheduled;
+
     public Controller(
             Survey survey,
             Targets targets,
@@ -48,6 +52,10 @@ public final class Controller {
     public void settings(PoolSettings settings) {
         this.settings = settings;
         allocator.sold(settings.getSoldW());
+    }
+
+    public void aimed(Aim aim) {
+        scheduled = aim.scheduledWatts() != 0;
     }
 
     public void committed(double nowSeconds) {
@@ -111,7 +119,9 @@ public final class Controller {
     /** The operator has been silent for longer than a target is kept, and the aim has been lowered. */
     private boolean isWindingDown() {
         Targets.Target target = targets.newest();
-        return targets.isNewestAmended() && survey.nowSeconds() > target.dueSeconds + settings.getKeepTargetMs() / 1e3;
+        return !scheduled
+                && targets.isNewestAmended()
+                && survey.nowSeconds() > target.dueSeconds + settings.getKeepTargetMs() / 1e3;
     }
 
     /**
