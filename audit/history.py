@@ -95,7 +95,10 @@ class LoggedNotice(NamedTuple):
 
 
 class Command(NamedTuple):
-    """One copy of a command. It could be applied until `expires`, which is 0 if it was for another boot."""
+    """
+    One copy of a command, or of a keep-alive, whose lease stands in `hold_ms`. It could be applied until `expires`,
+    which is 0 if it was for another boot.
+    """
     pool: str
     unit: str
     epoch: int
@@ -110,6 +113,8 @@ class Command(NamedTuple):
     sender: str
     shard: int
     shard_token: int
+    keeps_epoch: int = 0
+    keeps_revision: int = 0
 
 
 class Delivery(NamedTuple):

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 from ..history import Command, History
-from .cases import Cases, grouped
+from .cases import Cases, address, grouped
 
 MAX_HOLD_MS = 10_000
 MAX_COMMANDS_IN_10_S = 20
@@ -45,14 +45,24 @@ def fenced_have_expired(history: History) -> Cases:
         yield command.expires <= fenced, (command, "a higher token arrived at", fenced)
 
 
+def keep_alives_are_fenced(history: History) -> Cases:
+    """The other checks of the fence count them as commands. This shows that some had a successor."""
+    for command, fenced in _fenced_at(history, lambda each: each.arrived):
+        if command.keeps_epoch:
+            yield command.expires <= fenced, (command, "a higher token arrived at", fenced)
+
+
 def holds_are_bounded(history: History) -> Cases:
     for command in history.commands:
         yield command.hold_ms <= MAX_HOLD_MS, command
 
 
 def command_rate_is_bounded(history: History) -> Cases:
-    for unit, rows in grouped(history.rows, lambda each: each.unit).items():
-        times = sorted(row.proposed for row in rows)
+    """Keep-alives count too. They have no row, so their time is that of the first copy to arrive."""
+    sent = {address(each): each.arrived for each in reversed(history.commands) if each.keeps_epoch}
+    sent.update((address(row), row.proposed) for row in history.rows)
+    for unit, addresses in grouped(sent, lambda each: each[1]).items():
+        times = sorted(sent[each] for each in addresses)
         for first, last in zip(times, times[MAX_COMMANDS_IN_10_S:]):
             yield last - first >= 10, (unit, MAX_COMMANDS_IN_10_S + 1, "commands from", first, "to", last)
 

@@ -8,10 +8,19 @@ STAMP_S = 1
 
 def commands_are_recorded(history: History) -> Cases:
     rows = grouped(history.rows, address)
-    for command in history.commands:
+    for command in (each for each in history.commands if not each.keeps_epoch):
         found = rows.get(address(command), [])
         yield ([(row.token, row.setpoint_w, row.hold_ms) for row in found]
                == [(command.token, command.setpoint_w, command.hold_ms)], (command, found))
+
+
+def keep_alives_keep_a_recorded_command(history: History) -> Cases:
+    """One of the same token, so that no coordinator prolongs what another has set. It has no row of its own."""
+    tokens = {address(row): row.token for row in history.rows}
+    for each in history.commands:
+        if each.keeps_epoch:
+            yield (tokens.get((each.pool, each.unit, each.keeps_epoch, each.keeps_revision)) == each.token
+                   and address(each) not in tokens and each.hold_ms > 0), each
 
 
 def deliveries_are_recorded(history: History) -> Cases:

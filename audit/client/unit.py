@@ -15,6 +15,7 @@ from .protobuf import Message, fixed64, nested, sint, uint
 MAX_HOLD_MS = MAX_PERIOD_MS = 10_000
 MAX_RECORDS_IN_REPORT = 64
 MAX_DRIFT = 0.001
+KEEP_ALIVE_SHARE = 0.6
 
 
 class Order(NamedTuple):
@@ -25,6 +26,19 @@ class Order(NamedTuple):
     sender: str
     shard: int
     shard_token: int
+
+    def keeps(self) -> tuple[int, int] | None:
+        """The command that it keeps alive."""
+        return (self.fields.uint(10), self.fields.uint(11)) if self.fields.uint(10) else None
+
+
+class InForce(NamedTuple):
+    """The command that a unit follows. It ends with its lease, which keep-alives move up to the end of its hold."""
+    order: Order
+    since: float
+    counted_ws: float
+    hold_ends: float
+    ends: float
 
 
 class Enrolment(NamedTuple):
@@ -47,6 +61,7 @@ class Unit:
         self.limit_w = self.nameplate_w
         self.charge_pct = 50
         self.counter_blips = False
+        self.takes_keep_alives = self.chance.random() < KEEP_ALIVE_SHARE
         self.report_phase = self.chance.getrandbits(16)
         self.slot: int | None = None
         self.slot_version = 0
@@ -66,9 +81,8 @@ class Unit:
         self.stamp = (0, 0)
         self.first_since_boot = True
         self.applied_at = self.gap_ends = at
-        self.hold_ends: float | None = None
+        self.in_force: InForce | None = None
         self.setpoint_w = 0
-        self.counted_ws = 0.0
         self.period_ms, self.owes_report = self.data_sheet.report_ms, False
 
     def weaken(self, share: float, admitted: bool) -> None:
@@ -88,7 +102,7 @@ class Unit:
         self._run_out(at)
         self.owes_report, shown = False, self.meter.read(at)
         age_ms = self._ms(at - self.applied_at) if self.stamp[0] else 0
-        left_ms = math.ceil((self.hold_ends - at) * self.ms_per_s) if self.hold_ends else 0
+        left_ms = math.ceil((self.in_force.ends - at) * self.ms_per_s) if self.in_force else 0
         return b"".join([
             uint(1, slot), fixed64(2, self.boot_id), uint(3, self._clock_ms(at)),
             uint(4, self.stamp[0]), uint(5, self.stamp[1]), uint(6, age_ms), sint(7, self.setpoint_w), uint(8, left_ms),
@@ -105,11 +119,12 @@ class Unit:
             self.receipt((fields.uint(6), fields.uint(7)))
         if outcome == "applied":
             self._apply(order, at)
+        keeps = order.keeps()
         own_boot = fields.uint(2) == self.boot_id
         expires = self.on_at + (fields.uint(3) - self.origin_ms) / self.ms_per_s if own_boot else 0
         self.history.commands.append(Command(self.pool, self.name, *order.stamp, order.token, fields.sint(4),
-                                             fields.uint(5), order.arrived, at, expires, outcome, order.sender,
-                                             order.shard, order.shard_token))
+                                             fields.uint(9 if keeps else 5), order.arrived, at, expires, outcome,
+                                             order.sender, order.shard, order.shard_token, *keeps or (0, 0)))
 
     def receipt(self, stamp: tuple[int, int]) -> None:
         if stamp > self.receipted:
@@ -119,7 +134,7 @@ class Unit:
             self.records.popleft()
 
     def drained(self) -> bool:
-        return self.hold_ends is None and not self.records
+        return self.in_force is None and not self.records
 
     def _judge(self, order: Order, at: float) -> str:
         if order.token < self.token:
@@ -130,6 +145,9 @@ class Unit:
             return "late"
         if order.stamp <= self.stamp:
             return "superseded"
+        if order.keeps():
+            kept = self.in_force and self.in_force.order
+            return "applied" if kept and (kept.stamp, kept.token) == (order.keeps(), order.token) else "not_in_force"
         return "too_soon" if at < self.gap_ends and self._is_change(order.fields.sint(4)) else "applied"
 
     def _clock_ms(self, at: float) -> int:
@@ -139,7 +157,8 @@ class Unit:
         return max(0, int(seconds * self.ms_per_s))
 
     def _declarations(self, shown: Shown, at: float) -> Iterator[bytes]:
-        """An ideal unit makes none."""
+        if self.takes_keep_alives:
+            yield uint(23, 1)
         if self.period_ms != IDEAL.report_ms:
             yield uint(17, self.period_ms)
         if self.data_sheet.follows_pace:
@@ -156,6 +175,12 @@ class Unit:
         return setpoint_w not in (0, self.setpoint_w)
 
     def _apply(self, order: Order, at: float) -> None:
+        self.stamp, self.applied_at = order.stamp, at
+        in_force = self.in_force if order.keeps() and self.in_force else self._take_up(order, at)
+        lease_ms = self.takes_keep_alives and order.fields.uint(9) or MAX_HOLD_MS
+        self.in_force = in_force._replace(ends=min(in_force.hold_ends, at + lease_ms / self.ms_per_s))
+
+    def _take_up(self, order: Order, at: float) -> InForce:
         setpoint_w, shortest_ms = order.fields.sint(4), self.data_sheet.report_ms
         pace_ms = min(order.fields.uint(8), MAX_PERIOD_MS) if self.data_sheet.follows_pace else 0
         period_ms = max(1, pace_ms // shortest_ms) * shortest_ms
@@ -163,27 +188,27 @@ class Unit:
         if self._is_change(setpoint_w):
             self.gap_ends = at + self.data_sheet.gap_ms / self.ms_per_s
         self._steer(at, setpoint_w)
-        self.stamp, self.applied_at, self.period_ms = order.stamp, at, period_ms
-        self.hold_ends = at + min(order.fields.uint(5), MAX_HOLD_MS) / self.ms_per_s
+        self.period_ms, hold_ends = period_ms, at + min(order.fields.uint(5), MAX_HOLD_MS) / self.ms_per_s
+        return InForce(order, at, self.battery.energy_ws(at), hold_ends, hold_ends)
 
     def _run_out(self, at: float) -> None:
-        if self.hold_ends is not None and self.hold_ends <= at:
-            self._steer(self.hold_ends, 0)
+        if self.in_force and self.in_force.ends <= at:
+            self._steer(self.in_force.ends, 0)
 
     def _steer(self, at: float, setpoint_w: int) -> None:
-        """A record comes from the energy counter, which has no lag and no steps."""
-        counted_ws = self.battery.energy_ws(at)
-        if self.hold_ends is not None:
-            in_force_s = max(at - self.applied_at, 0.001)
-            self._close(round((counted_ws - self.counted_ws) / in_force_s), in_force_s)
+        if self.in_force:
+            self._close(self.in_force, at)
         self.battery.steer(at, setpoint_w)
-        self.counted_ws, self.setpoint_w, self.hold_ends = counted_ws, setpoint_w, None
+        self.setpoint_w, self.in_force = setpoint_w, None
 
-    def _close(self, mean_w: int, in_force_s: float) -> None:
+    def _close(self, ended: InForce, at: float) -> None:
+        """A record comes from the energy counter, which has no lag and no steps."""
+        stamp, in_force_s = ended.order.stamp, max(at - ended.since, 0.001)
+        mean_w = round((self.battery.energy_ws(at) - ended.counted_ws) / in_force_s)
         if self.counter_blips:
             mean_w, self.counter_blips = BLIP_W, False
         in_force_ms = round(in_force_s * self.ms_per_s)
-        self.records.append((self.stamp, nested(14, uint(1, self.stamp[0]) + uint(2, self.stamp[1]) + sint(3, mean_w)
-                                                + uint(4, in_force_ms) + uint(5, self.first_since_boot))))
+        self.records.append((stamp, nested(14, uint(1, stamp[0]) + uint(2, stamp[1]) + sint(3, mean_w)
+                                           + uint(4, in_force_ms) + uint(5, self.first_since_boot))))
         self.first_since_boot = False
-        self.history.deliveries.append(Delivery(self.pool, self.name, *self.stamp, mean_w, in_force_ms, now()))
+        self.history.deliveries.append(Delivery(self.pool, self.name, *stamp, mean_w, in_force_ms, now()))
