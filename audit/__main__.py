@@ -28,9 +28,10 @@ def parse() -> argparse.Namespace:
     rejoin = modes.add_parser("rejoin", help="the same, with quick failovers, and dead nodes that come back")
     steps = modes.add_parser("steps", help="the same, with a fault at each sharp step of the target")
     moves = modes.add_parser("moves", help="the same, with a fault at each stage of a split, a drain and a mending")
+    schedule = modes.add_parser("schedule", help="the same, with an energy schedule on top of the targets")
     upgrade = modes.add_parser("upgrade", help="start an earlier release, and upgrade it in turn under load")
     upgrade.add_argument("--earlier", type=Path, required=True, help="the launcher in a checkout of that release")
-    here = [local, staged, answers, rejoin, steps, moves, upgrade]
+    here = [local, staged, answers, rejoin, steps, moves, schedule, upgrade]
     remote = modes.add_parser("remote", help="use a running cluster, whose faults are yours to cause")
     again = modes.add_parser("judge", help="judge a saved history again")
     for mode in *here, remote:

@@ -4,12 +4,15 @@ import gzip
 import json
 import time
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple, get_args, get_type_hints
 
 SAMPLE_S = 0.1
 # What each sync takes on a slow disk.
 SLOW_SYNC_S = 1.5
+# Of each step in an energy schedule.
+RAMP_S = 12
 # In place of an HTTP status.
 NOT_SENT, NO_ANSWER = -1, -2
 OWNER_PREFIX = "owner-"
@@ -20,6 +23,10 @@ _ORIGIN_S = time.time() - time.monotonic()
 
 def now() -> float:
     return _ORIGIN_S + time.monotonic()
+
+
+def stamp(at: float) -> str:
+    return datetime.fromtimestamp(at, UTC).isoformat(timespec="seconds")
 
 
 def fields(text: str) -> dict[str, str]:
@@ -56,6 +63,21 @@ class Attempt(NamedTuple):
     epoch: int
     status: int
     reason: str
+    # That of its epoch, once it has been looked up in the record.
+    scheduled_kw: float = 0
+
+    @property
+    def sum_kw(self) -> float:
+        """What true power must reach, within the band of the target alone."""
+        return self.target_kw + self.scheduled_kw
+
+
+class Trade(NamedTuple):
+    """A change to the schedule of the quarter-hour in progress."""
+    pool: str
+    kw: float
+    asked: float
+    confirmed: float
 
 
 class Held(NamedTuple):
@@ -230,6 +252,8 @@ class Revision(NamedTuple):
     node: int
     proposed: float
     shard: int
+    scheduled_kw: float = 0
+    carried_on: bool = False
 
 
 class Row(NamedTuple):
@@ -266,6 +290,7 @@ class History:
     suspensions: list[Suspension] = field(default_factory=list)
     departures: list[Departure] = field(default_factory=list)
     handovers: list[Handover] = field(default_factory=list)
+    trades: list[Trade] = field(default_factory=list)
     setpoints: list[Setpoint] = field(default_factory=list)
     confirmations: list[Confirmation] = field(default_factory=list)
     probes: list[Probe] = field(default_factory=list)
@@ -290,7 +315,7 @@ class History:
     def load(folder: Path) -> "History":
         saved = json.loads(gzip.decompress((folder / "history.json.gz").read_bytes()))
         kinds = {name: get_args(hint)[0] for name, hint in get_type_hints(History).items()}
-        return History(**{name: [kind(*row) for row in saved[name]] for name, kind in kinds.items()})
+        return History(**{name: [kind(*row) for row in saved.get(name, [])] for name, kind in kinds.items()})
 
 
 def read_spans(path: Path) -> list[Span]:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from itertools import pairwise
 from typing import TypeVar
 
-from ..history import SAMPLE_S, Attempt, Command, Delivery, History, Receipt, Row
+from ..history import SAMPLE_S, Attempt, Command, Delivery, History, Receipt, Revision, Row
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -26,6 +26,13 @@ def grouped(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
 
 def accepted(history: History) -> list[Attempt]:
     return [attempt for attempt in history.attempts if attempt.answer == "accepted"]
+
+
+def firsts_of_targets(history: History) -> list[Revision]:
+    """Revision 0 of each epoch, but for those that a pool with a schedule makes by itself."""
+    scheduled = {each.pool for each in history.trades}
+    return [each for each in history.revisions
+            if each.revision == 0 and not (each.carried_on and each.pool in scheduled)]
 
 
 def address(item: Command | Delivery | Receipt | Row) -> tuple[str, str, int, int]:

@@ -3,7 +3,7 @@ from bisect import bisect_left, bisect_right
 from itertools import pairwise
 
 from ..history import Attempt, History, Notice, Revision, Sample, Span
-from .cases import KILLS, Cases, accepted, grouped, own_stall, same_kw, stopped
+from .cases import KILLS, Cases, accepted, firsts_of_targets, grouped, own_stall, same_kw, stopped
 
 DEADLINE_S = 4
 LAST_CALL_S = 0.35
@@ -20,7 +20,9 @@ def band_kw(history: History, pool: str, target_kw: float) -> float:
 def targets(history: History) -> list[Attempt]:
     """The first acceptance of each target."""
     by_epoch = grouped(accepted(history), lambda each: (each.pool, each.epoch))
-    return [min(attempts, key=lambda each: each.answered) for attempts in by_epoch.values()]
+    scheduled_kw = {(each.pool, each.epoch): each.scheduled_kw for each in history.revisions if each.revision == 0}
+    return [min(attempts, key=lambda each: each.answered)._replace(scheduled_kw=scheduled_kw.get(key, 0))
+            for key, attempts in by_epoch.items()]
 
 
 def samples_of(history: History, pool: str, start: float, end: float) -> list[Sample]:
@@ -36,7 +38,7 @@ def powers_kw(history: History, pool: str, start: float, end: float) -> list[flo
 def reached(history: History, target: Attempt) -> bool:
     powers = powers_kw(history, target.pool, target.due, target.due + DEADLINE_S)
     band = band_kw(history, target.pool, target.target_kw)
-    return bool(powers) and min(powers) <= target.target_kw + band and max(powers) >= target.target_kw - band
+    return bool(powers) and min(powers) <= target.sum_kw + band and max(powers) >= target.sum_kw - band
 
 
 def can_be_warned(history: History, target: Attempt) -> bool:
@@ -59,7 +61,7 @@ def can_be_warned(history: History, target: Attempt) -> bool:
 def allocated_short(history: History) -> list[Attempt]:
     """In a pool that had shards throughout, their first allocations must sum to the target too."""
     def outside(first: Revision, allocated_kw: float) -> bool:
-        return abs(allocated_kw - first.target_kw) > band_kw(history, first.pool, first.target_kw)
+        return abs(allocated_kw - first.target_kw - first.scheduled_kw) > band_kw(history, first.pool, first.target_kw)
 
     whole = {each.pool for each in history.commands if each.shard < 0}
     shares = grouped((each for each in history.shard_revisions if each.revision == 0), lambda each: each[:2])
@@ -89,7 +91,7 @@ def _warned(history: History, owed: list[Attempt], within_s: float) -> Cases:
 
 def revisions_add_up(history: History) -> Cases:
     for each in history.revisions:
-        gap_kw = each.allocated_kw + each.held_kw + each.short_kw - each.target_kw
+        gap_kw = each.allocated_kw + each.held_kw + each.short_kw - each.target_kw - each.scheduled_kw
         yield abs(gap_kw) <= band_kw(history, each.pool, each.target_kw), each
 
 
@@ -108,7 +110,7 @@ def excused_are_told_late(history: History) -> Cases:
 def held_targets_are_told_or_dropped(history: History) -> Cases:
     """No pause excuses these, since no node had them before it. One that took effect counts, whatever its answer."""
     attempts = grouped(history.attempts, lambda each: (each.pool, each.seq, each.target_kw))
-    firsts = {(each.pool, each.seq): each for each in history.revisions if each.revision == 0}
+    firsts = {(each.pool, each.seq): each for each in firsts_of_targets(history)}
     for held in history.held:
         attempt, first = attempts[held[:3]][0], firsts.get(held[:2])
         if first is None or not same_kw(first.target_kw, held.target_kw) or reached(history, attempt):

@@ -17,13 +17,17 @@ def _in_force(taken: list[Attempt], start: float, end: float) -> list[Attempt]:
 
 def outside_corridor(history: History, taken: list[Attempt], at: float, true_kw: float) -> bool:
     """The targets are one pool's, in their order."""
-    bounds = [each.target_kw + sign * band_kw(history, each.pool, each.target_kw)
+    bounds = [each.sum_kw + sign * band_kw(history, each.pool, each.target_kw)
               for each in _in_force(taken, at - DEADLINE_S, at) for sign in (-1, 1)]
     return not bounds or not min(bounds) <= true_kw <= max(bounds)
 
 
 def targets_by_pool(history: History) -> dict[str, list[Attempt]]:
-    return grouped(sorted(targets(history), key=lambda each: each.epoch), lambda each: each.pool)
+    """With the epochs that carry a target on while the schedule moves."""
+    carried = [Attempt(each.pool, each.seq, each.target_kw, each.proposed, each.proposed, each.proposed, each.node,
+                       "accepted", each.epoch, 200, "carried on", each.scheduled_kw)
+               for each in history.revisions if each.revision == 0 and each.carried_on]
+    return grouped(sorted(targets(history) + carried, key=lambda each: each.epoch), lambda each: each.pool)
 
 
 def _lapses(history: History, taken: list[Attempt]) -> Iterator[tuple[float, float]]:

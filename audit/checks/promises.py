@@ -4,7 +4,7 @@ from dataclasses import replace
 from typing import Any, NamedTuple
 
 from ..history import History, Revision
-from . import fence, notices, power, proofs, settlement, statements, targets, verdicts
+from . import fence, notices, power, proofs, schedule, settlement, statements, targets, verdicts
 from .cases import Cases, Check
 
 Doctor = Callable[[History], History]
@@ -156,6 +156,10 @@ PROMISES = [
             statements.statements_match, _one_watt_more),
     Promise("paid", "A pool is paid no more than it truly delivered, and little less",
             statements.paid_energy_is_true, _changed("figures", value=1e6)),
+    Promise("schedule", "Each epoch takes up the scheduled power of its moment, whatever one node's clock says",
+            schedule.epochs_take_up_what_was_traded, _changed("revisions", scheduled_kw=1e6)),
+    Promise("scheduled", "A statement gives the scheduled energy apart",
+            schedule.scheduled_energy_is_stated, _changed("figures", value=1e6)),
     Promise("signed", "An owner's proof is signed by the pool's key",
             proofs.proofs_are_signed, _forged("segments ", "segments 1")),
     Promise("hashes", "Its hashes lead to the checkpoint", proofs.proofs_lead_to_the_checkpoint,
@@ -194,6 +198,7 @@ PROMISES = [
     _probed("privacy", "The grid operator can read no owner's name"),
     _probed("status", "Condition, cover and the list of troubles are true"),
     _probed("awards", "An award is listed, shown, and kept to where that is set"),
+    _probed("traded", "A schedule goes on with no operator, through a failover and a restart"),
     _probed("rejoin", "Dispatch outlives a dead member, and takes it back with any disk"),
     _probed("upgrade", "What the earlier release stored opens whole, and its programs and commands work"),
     _probed("recovery", "Every node comes back, and every record gets its receipt"),

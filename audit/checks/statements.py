@@ -1,9 +1,11 @@
 """The statements, worked out again from what the audit's own units recorded."""
+from bisect import bisect
 from collections import defaultdict
 from itertools import pairwise
 
-from ..history import BLIP_W, History
+from ..history import BLIP_W, History, Sample
 from .cases import Cases, address
+from .schedule import dispatched
 
 QUARTER_S, DAY_S = 900, 86_400
 WATT_MS_IN_KWH = 3.6e9
@@ -12,7 +14,8 @@ ROUNDING = 1e-6
 # Less is paid where a unit that trips loses its open record.
 PAID_SHARES = 0.9, 1.005
 POOL_COLUMNS = ["metered_up_kwh", "metered_down_kwh", "commands", "without_record"]
-OWNER_COLUMNS = [*POOL_COLUMNS, "requested_up_kwh", "requested_down_kwh", "requested_s"]
+REQUESTED_COLUMNS = ["requested_up_kwh", "requested_down_kwh"]
+OWNER_COLUMNS = [*POOL_COLUMNS, *REQUESTED_COLUMNS, "requested_s"]
 
 
 def own_sums(history: History) -> dict[tuple[str, str, float, str], float]:
@@ -40,9 +43,15 @@ def own_sums(history: History) -> dict[tuple[str, str, float, str], float]:
     return sums
 
 
+def _less_the_schedule(history: History, pool: str) -> list[Sample]:
+    steps = [(0.0, 0.0), *dispatched(history, pool)]
+    return [each._replace(true_kw=each.true_kw - steps[bisect(steps, (each.at,)) - 1][1])
+            for each in history.samples if each.pool == pool]
+
+
 def paid_energy_is_true(history: History) -> Cases:
     for pool in history.pools:
-        samples = [each for each in history.samples if each.pool == pool.name]
+        samples = _less_the_schedule(history, pool.name)
         for way, sign in ("up", 1), ("down", -1):
             true_kwh = sum(max(0, sign * (earlier.true_kw + later.true_kw) / 2) * (later.at - earlier.at)
                            for earlier, later in pairwise(samples)) / 3600
@@ -56,6 +65,8 @@ def statements_match(history: History) -> Cases:
     stated = {(each.pool, each.owner, each.quarter, each.column): each.value for each in history.figures
               if each.column in (OWNER_COLUMNS if each.owner else POOL_COLUMNS)}
     days, own = {each.quarter // DAY_S for each in history.figures}, own_sums(history)
+    scheduled = {each.pool for each in history.trades}
     for key in sorted({key for key, value in [*stated.items(), *own.items()] if value}):
-        if key[2] // DAY_S in days:
+        # The docs do not give an owner's share of a schedule exactly enough to work it out again.
+        if key[2] // DAY_S in days and not (key[0] in scheduled and key[3] in REQUESTED_COLUMNS):
             yield abs(stated.get(key, 0) - own[key]) <= ROUNDING, (key, "stated", stated.get(key), "own", own[key])

@@ -4,7 +4,7 @@ from itertools import pairwise
 from math import inf
 
 from ..history import NOT_SENT, SLOW_SYNC_S, History, Span
-from .cases import KILLS, Cases, accepted, grouped, own_stall, same_kw, stopped
+from .cases import KILLS, Cases, accepted, firsts_of_targets, grouped, own_stall, same_kw, stopped
 
 ANSWERS = {200: "accepted", 409: "refused", 422: "refused", 503: "refused", 504: "unknown"}
 # A node's proposal times are on its own clock.
@@ -17,7 +17,7 @@ LISTING_S = 10
 
 
 def accepted_are_recorded(history: History) -> Cases:
-    firsts = grouped((each for each in history.revisions if each.revision == 0), lambda each: (each.pool, each.seq))
+    firsts = grouped(firsts_of_targets(history), lambda each: (each.pool, each.seq))
     for attempt in accepted(history):
         found = firsts.get((attempt.pool, attempt.seq), [])
         yield (len(found) == 1 and found[0].epoch == attempt.epoch and same_kw(found[0].target_kw, attempt.target_kw),
@@ -26,11 +26,10 @@ def accepted_are_recorded(history: History) -> Cases:
 
 def refused_are_not_recorded(history: History) -> Cases:
     attempts = grouped(history.attempts, lambda each: (each.pool, each.seq))
-    for first in history.revisions:
-        if first.revision == 0:
-            tried = attempts.get((first.pool, first.seq), [])
-            yield (any(each.answer != "refused" and same_kw(each.target_kw, first.target_kw) for each in tried),
-                   (first, tried))
+    for first in firsts_of_targets(history):
+        tried = attempts.get((first.pool, first.seq), [])
+        yield (any(each.answer != "refused" and same_kw(each.target_kw, first.target_kw) for each in tried),
+               (first, tried))
 
 
 def epochs_rise_with_seq(history: History) -> Cases:
@@ -39,7 +38,8 @@ def epochs_rise_with_seq(history: History) -> Cases:
             if later.epoch == earlier.epoch:
                 yield later.revision > earlier.revision and later.seq == earlier.seq, (earlier, later)
             else:
-                yield later.revision == 0 and later.seq > earlier.seq, (earlier, later)
+                in_order = later.seq == earlier.seq if later.carried_on else later.seq > earlier.seq
+                yield later.revision == 0 and in_order, (earlier, later)
 
 
 def repeats_are_not_conflicts(history: History) -> Cases:

@@ -33,12 +33,12 @@ def good_news_is_true(history: History) -> Cases:
             yield reached(history, target), (target, copies[0], [round(kw, 1) for kw in powers])
         elif target and kind == "restored":
             for verdict in copies:
-                recent_kw = [target.target_kw, *(each.target_kw for each in taken if each.pool == pool
-                                                 and -3 * DEADLINE_S < each.due - verdict.received < 0)]
-                low_kw, high_kw = min(recent_kw), max(recent_kw)
+                recent = [target, *(each for each in taken
+                                    if each.pool == pool and -3 * DEADLINE_S < each.due - verdict.received < 0)]
+                bounds_kw = [each.sum_kw + sign * band_kw(history, pool, each.target_kw)
+                             for each in recent for sign in (-1, 1)]
                 powers = powers_kw(history, pool, min(verdict.raised, verdict.received) - DEADLINE_S, verdict.received)
-                yield (max(powers) >= low_kw - band_kw(history, pool, low_kw)
-                       and min(powers) <= high_kw + band_kw(history, pool, high_kw)), (target, verdict, powers)
+                yield max(powers) >= min(bounds_kw) and min(powers) <= max(bounds_kw), (target, verdict, powers)
 
 
 def shortfalls_are_true(history: History) -> Cases:
@@ -49,7 +49,7 @@ def shortfalls_are_true(history: History) -> Cases:
             if first := min(heard.get((pool, target.epoch), []), key=lambda each: each.received, default=None):
                 samples = samples_of(history, pool, first.received - DEADLINE_S, first.received)
                 band = band_kw(history, pool, target.target_kw)
-                held_s = SAMPLE_S * sum(each.at >= target.due and abs(each.true_kw - target.target_kw) <= band
+                held_s = SAMPLE_S * sum(each.at >= target.due and abs(each.true_kw - target.sum_kw) <= band
                                         for each in samples)
                 yield (held_s < HELD_S or any(outside_corridor(history, taken, *each[1:]) for each in samples),
                        (target, first, f"in its band for {held_s:.1f} s"))

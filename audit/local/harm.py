@@ -1,7 +1,7 @@
 """The ways to hurt the audit's own nodes. Each lasts for a block, and is entered in the history."""
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 
 from ..history import Span, now
@@ -10,6 +10,8 @@ from .cluster import Cluster
 
 # What a relay has already passed on may still be on its way this long after a cut.
 IN_FLIGHT_S = 0.05
+
+NodeFault = Callable[[list[int]], AbstractContextManager[None]]
 
 
 class Harm:
@@ -51,6 +53,9 @@ class Harm:
         with self.span("one_way_partition" if one_way else "partition", [side, rest] if even else [side], cut):
             yield
         self.cluster.relays.cut(links, False)
+
+    def ways_to_lose(self) -> list[NodeFault]:
+        return [partial(self.killed, "kill"), self.paused, self.cut_off]
 
     @contextmanager
     def slow_links(self, round_trip_s: float) -> Iterator[None]:

@@ -11,7 +11,6 @@ from ..history import now
 from ..run import PATIENCE_S, say
 from .harm import Harm
 from .runbook import SOON_S, dispatches
-from .steps import NodeFault
 
 SHARDS = 3
 # From a parent's last command for a unit until it hands that unit over.
@@ -43,12 +42,13 @@ class Moves:
             return {each.shard for each in self.run.history.commands[-1000:] if each.pool == self.pool} - {-1}
 
         def stages() -> set[Hashable]:
-            """A shard is started, is about to get its units, and has sent its first command."""
-            for log in self._logs():
-                started.setdefault(log, now() + self.chance.uniform(0, 4))
-            return {*started, *commanding(), *((log, at) for log, at in started.items() if now() > at + HANDOVER_S)}
+            """The shards are started. In turn each has its units taken to zero, gets them, and commands them."""
+            if self._logs():
+                turns.setdefault(len(commanding()), now() + self.chance.uniform(0, 5))
+            return {*self._logs(), *commanding(), *((turn, after_s) for turn, began in turns.items()
+                                                    for after_s in (0, HANDOVER_S) if now() > began + after_s)}
 
-        started: dict[str, float] = {}
+        turns: dict[int, float] = {}
         say(f"splitting the pools into {SHARDS} shards")
         self.nodes.post("/v1/pools", "pool,shards\n" + "".join(f"{pool},{SHARDS}\n" for pool in self.run.fleet.pools))
         self.probe("every new shard commands its units", True,
@@ -79,14 +79,13 @@ class Moves:
 
     def _strike_at_each(self, stages: Callable[[], set[Hashable]], done: Callable[[], bool], *involved: int) -> bool:
         """Once for each stage, as soon as it shows. True if the job got done."""
-        faults: list[NodeFault] = [partial(self.harm.killed, "kill"), self.harm.paused, self.harm.cut_off]
         seen: set[Hashable] = set()
         deadline = now() + JOB_S
         while now() < deadline:
             if self._look() and (new := stages() - seen):
                 seen |= new
                 say(f"at {new}")
-                with self.chance.choice(faults)(self._victim(*involved)):
+                with self.chance.choice(self.harm.ways_to_lose())(self._victim(*involved)):
                     time.sleep(self.chance.uniform(0.5, 3))
             elif done():
                 return True

@@ -2,7 +2,7 @@
 import random
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -50,9 +50,7 @@ class Rejoining:
 
     def fail_over(self) -> None:
         """At any moment of the period, and with commands still on their way to the units."""
-        faults: list[Callable[[list[int]], AbstractContextManager[None]]] = [
-            partial(self.harm.killed, "kill"), self.harm.paused, self.harm.cut_off]
-        for fault in faults * FAILOVERS_OF_A_KIND:
+        for fault in self.harm.ways_to_lose() * FAILOVERS_OF_A_KIND:
             leader = self._whole()[:1]
             time.sleep(self.chance.uniform(0, 2))
             for line in self.run.fleet.downlinks(self.pool)[::3]:

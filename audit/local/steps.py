@@ -3,7 +3,6 @@ import itertools
 import random
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager
 from functools import partial
 
 from ..checks.notices import DEADLINE_S, LAST_CALL_S
@@ -12,9 +11,7 @@ from ..client.unit import Unit
 from ..history import now
 from ..run import say
 from ..threads import spawn
-from .harm import Harm
-
-NodeFault = Callable[[list[int]], AbstractContextManager[None]]
+from .harm import Harm, NodeFault
 
 LEAD_S = 10
 # Seconds from a step's due time: around its arrival, its commit, its first correction, and its last call.
@@ -40,8 +37,7 @@ class Steps:
         self.sign = 1
 
     def lose_coordinators(self) -> None:
-        faults: list[NodeFault] = [partial(self.harm.killed, "kill"), self.harm.paused, self.harm.cut_off]
-        trials = list(itertools.product(faults, MOMENTS_S))
+        trials = list(itertools.product(self.harm.ways_to_lose(), MOMENTS_S))
         self.chance.shuffle(trials)
         for fault, bounds_s in trials:
             victim = self.harm.coordinator_first()[:1]

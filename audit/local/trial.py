@@ -11,7 +11,7 @@ from ..history import History
 from ..launcher import Launcher
 from ..run import Run
 from ..threads import together
-from . import ambushes, moves, rejoining, runbook, steps, upkeep, wrong_answers
+from . import ambushes, moves, rejoining, runbook, steps, trading, upkeep, wrong_answers
 from .cluster import HOST, Cluster
 from .faults import Faults
 from .harm import Harm
@@ -74,6 +74,8 @@ def _trouble(cluster: Cluster, mode: str, seed: int, duration_s: float) -> Calla
         return partial(_stage, LiveDisks(cluster), seed)
     if mode == "answers":
         return partial(wrong_answers.provoke, WallClocks(cluster), seed)
+    if mode == "schedule":
+        return partial(trading.play, WallClocks(cluster))
     return partial(PLAYS[mode], seed) if mode in PLAYS else partial(_disturb, seed, duration_s)
 
 

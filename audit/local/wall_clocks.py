@@ -3,6 +3,8 @@ from pathlib import Path
 
 from .cluster import Cluster
 
+HOUR_S = 3600
+
 
 class WallClocks:
     """Must be made before the nodes start."""

@@ -1,6 +1,5 @@
 """What could draw a wrong notice, status or statement from a cluster that otherwise works."""
 import time
-from datetime import UTC, datetime
 from functools import partial
 from typing import Any
 
@@ -8,15 +7,14 @@ from ..checks.notices import band_kw, powers_kw
 from ..checks.statements import QUARTER_S
 from ..client.counting import Counter
 from ..client.web import Web, await_true, identity
-from ..history import BLIP_W, OWNER_PREFIX, Handover, now
+from ..history import BLIP_W, OWNER_PREFIX, Handover, now, stamp
 from ..run import Run, say
 from ..threads import together
 from .ambushes import Ambushes
 from .harm import Harm
 from .standing import Standing
-from .wall_clocks import WallClocks
+from .wall_clocks import HOUR_S, WallClocks
 
-HOUR_S = 3600
 WRONG_CLOCK_S = 8
 # The docs give no time for a status to follow the fleet.
 STATUS_S = 20
@@ -36,10 +34,6 @@ def provoke(clocks: WallClocks, seed: int, harm: Harm) -> None:
     standing.trip_units()
     standing.lose_units()
     _list_impossible(run)
-
-
-def _stamp(at: float) -> str:
-    return datetime.fromtimestamp(at, UTC).isoformat(timespec="seconds")
 
 
 def _view(run: Run, pool: str) -> dict[str, Any]:
@@ -116,7 +110,7 @@ def _change_owners(run: Run) -> None:
     run.nodes.post("/v1/units", f"unit,owner\n{first.name},{owner}\n")
     run.history.handovers.append(Handover(first.name, owner, asked, now()))
     later = round(now() + NOTICE_OF_HANDOVER_S)
-    run.nodes.post("/v1/units", f"unit,owner,owner_from\n{second.name},{owner},{_stamp(later)}\n")
+    run.nodes.post("/v1/units", f"unit,owner,owner_from\n{second.name},{owner},{stamp(later)}\n")
     run.history.handovers.append(Handover(second.name, owner, later, later))
     third.counter_blips = True
 
@@ -134,7 +128,7 @@ def _list_impossible(run: Run) -> None:
 def _keep_to_award(run: Run, standing: Standing) -> None:
     def award(up_kw: float, down_kw: float) -> int:
         table = ("pool,from,until,up_kw,down_kw\n"
-                 f"{pool.name},{_stamp(start)},{_stamp(start + HOUR_S)},{up_kw},{down_kw}\n")
+                 f"{pool.name},{stamp(start)},{stamp(start + HOUR_S)},{up_kw},{down_kw}\n")
         return run.nodes.insist(lambda address: run.nodes.admin.post(address, "/v1/schedule", table)).status
 
     pool, probe, start = standing.pool, partial(run.history.probe, "awards"), now() // QUARTER_S * QUARTER_S
