@@ -74,5 +74,6 @@ class Harm:
     def coordinator_first(self) -> list[int]:
         """The founders, led by the coordinator of the audit's first pool, once all are ready."""
         self.run.await_ready()
-        coordinator = self.run.nodes.coordinator(self.run.fleet.pools[0], self.cluster.founders[0])
+        named = (self.run.nodes.coordinator(self.run.fleet.pools[0], asked) for asked in self.cluster.founders)
+        coordinator = next((node for node in named if node is not None), None)
         return sorted(self.cluster.founders, key=lambda node: node != coordinator)
