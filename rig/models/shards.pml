@@ -5,6 +5,9 @@
  * drift is allowed for. So here a command is just that deadline, and clocks differ only in their origins. Anything may
  * pause between two steps, and a message stays readable, so it may be lost, late or repeated.
  *
+ * The successor waits until the old grants have run out, or a shard leader has closed them and its windows have passed.
+ * The answer to a close is taken at once, since a late one only lengthens the wait. A leader stands for one term.
+ *
  * Only the first shard is followed under the old token. The second stands for any other, which the successor may reach
  * sooner. Each NO_* flag takes out one safeguard.
  */
@@ -24,13 +27,14 @@ byte echo[2], echo_by[2];
 byte entry_echo, entry_by;
 bool proposed, received, committed;
 
-/* The successor: when the grants that it has received run out. */
+/* The successor: when the grants that it has received run out, and the latest leader that any is for. */
 bool elected;
-byte quiet_at;
+byte quiet_at, granted_to;
 
 /* A grant on its way down, and what each shard leader holds. */
 byte offer_echo[2], offer_by[2], offer_token[2];
 byte grant_end[LEADERS], grant_token[LEADERS];
+bool closed[LEADERS];
 
 /* Each shard leader's newest committed revision, and the second leader of shard 0. */
 byte deadline[LEADERS], token[LEADERS];
@@ -88,12 +92,41 @@ bool pool_fenced, shard_fenced;
 #define is_awaited true
 #endif
 
+#ifdef NO_CLOSED_STAYS
+#define is_open(leader) true
+#else
+#define is_open(leader) (!closed[leader] || offer_token[shard_of(leader)] == 2)
+#endif
+
+#ifdef NO_CLOSING_TERM
+#define may_close(leader) true
+#else
+#define may_close(leader) (leader >= granted_to)
+#endif
+
+#define later(one, other) (one > other -> one : other)
+#ifdef NO_OWN_WINDOWS
+#define windows_end(leader) (leader == 0 -> 0 : shard_quiet_at)
+#elif defined(NO_INHERITED_WINDOWS)
+#define windows_end(leader) deadline[leader]
+#else
+#define windows_end(leader) later(deadline[leader], (leader == 0 -> 0 : shard_quiet_at))
+#endif
+
+/* A deposed leader answers too, since it may not know. */
+#define close(leader) \
+    d_step { \
+        elected && !closed[leader] && now < quiet_at && (leader == 0 || replaced) -> \
+        closed[leader] = true; grant_end[leader] = (grant_token[leader] == 2 -> grant_end[leader] : 0); \
+        quiet_at = (may_close(leader) && windows_end(leader) < quiet_at -> windows_end(leader) : quiet_at) \
+    }
+
 #define send_echo(leader) \
     d_step { leads(leader) -> echo[shard_of(leader)] = clock_of(leader); echo_by[shard_of(leader)] = leader }
 
 #define take_grant(leader) \
     d_step { \
-        leads(leader) && offer_token[shard_of(leader)] != 0 && is_own(leader) -> \
+        leads(leader) && offer_token[shard_of(leader)] != 0 && is_own(leader) && is_open(leader) -> \
         grant_end[leader] = granted_until(leader); grant_token[leader] = offer_token[shard_of(leader)] \
     }
 
@@ -141,11 +174,16 @@ end:
             proposed = true; received = false; committed = false;
             entry_echo = echo[0]; entry_by = echo_by[0]; echo[0] = 0; echo_by[0] = 0
         }
-    :: d_step { proposed && !received && !elected -> received = true; quiet_at = (is_awaited -> now + GRANT : quiet_at) }
+    :: d_step {
+            proposed && !received && !elected ->
+            received = true; quiet_at = (is_awaited -> now + GRANT : quiet_at); granted_to = later(granted_to, entry_by)
+        }
     :: d_step { received -> committed = true }
     :: d_step { may_grant -> offer_echo[0] = entry_echo; offer_by[0] = entry_by; offer_token[0] = 1 }
 
     :: elected = true
+    :: close(0)
+    :: close(2)
     :: grant_new(0)
     :: grant_new(1)
 

@@ -4,7 +4,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.shares.PoolPlanner;
-import tidewell.dispatch.shares.ShardTable;
 import tidewell.dispatch.wire.Grant;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.planner.Plan;
@@ -201,12 +200,13 @@ final class Coordinator implements Leader {
             watch.close(last.getEpoch(), nowMillis);
         }
         var aim = new Aim(aimWatts, revision.getScheduledW());
-        boolean newAim = parts.target().aim(revision.getEpoch(), aim, dueMillis);
+        long aimDueMillis = dueMillis - TargetInForce.carriedMillis(pool, revision);
+        boolean newAim = parts.target().aim(revision.getEpoch(), aim, aimDueMillis);
         boolean atRest = !scheduled
                 && ageMillis > Pools.releasedAfterMillis(pool) + RELEASING_MILLIS
                 && (last.getKeptMs() == 0 || nowMillis - dueMillis > pool.getDeadlineMs() + RELEASING_MILLIS);
         if (ranOut && !newAim) {
-            parts.planner().aim(revision.getEpoch(), aim, dueMillis);
+            parts.planner().aim(revision.getEpoch(), aim, aimDueMillis);
         }
         Optional<Plan> plan = Optional.empty();
         if (newAim || reviser.fullPlanDue() || ranOut) {
@@ -306,9 +306,10 @@ final class Coordinator implements Leader {
                 .setToken(reviser.token())
                 .setRevision(
                         state.last().toBuilder().clearEchoes().setAgeMs(Math.clamp(ageMillis, 0, Integer.MAX_VALUE)))
-                .setGrantMs(Math.min(allocation.getFenceMs(), ShardTable.LONGEST_GRANT_MILLIS));
+                .setGrantMs(Math.min(
+                        allocation.getFenceMs(), allocation.getSetpoints().getFenceMs()));
         for (PoolPlanner.Grantee to : parts.planner().grantees()) {
-            grant.setShareW(to.shareWatts()).setEcho(to.echo());
+            grant.setShareW(to.shareWatts()).setEcho(to.echo()).setTerm(to.term());
             parts.groups().send(to.node(), to.shard(), GroupMessage.newBuilder().setGrant(grant));
         }
     }

@@ -1,6 +1,9 @@
 package tidewell.dispatch;
 
+import java.util.Map;
+import java.util.TreeMap;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Share;
 
 /**
  * The successor's half of the fence: when the last command of an earlier coordinator is sure to be dead.
@@ -9,6 +12,14 @@ import tidewell.protocol.log.Allocation;
  * before this replica received it. So does a grant, and with it every command that a shard has sent under it. Raft guarantees that a leader has received every entry that produced a command.
  */
 final class FenceWait {
+    /** The grants of one shard: the highest of its terms that any is for, and when all have run out. */
+    record Granted(long term, long endMillis) {
+        Granted with(Granted other) {
+            return new Granted(Math.max(term, other.term), Math.max(endMillis, other.endMillis));
+        }
+    }
+
+    private final Map<Integer, Granted> grantedByShard = new TreeMap<>();
     private long lastDeathMillis;
     private long blindUntilMillis;
 
@@ -18,9 +29,16 @@ final class FenceWait {
     }
 
     void received(Allocation allocation, long nowMillis) {
-        if (allocation.getSetpoints().getSlotsCount() > 0
-                || allocation.getSetpoints().getSharesCount() > 0) {
-            lastDeathMillis = Math.max(lastDeathMillis, nowMillis + stretched(allocation.getFenceMs()));
+        long deathMillis = nowMillis + stretched(allocation.getFenceMs());
+        if (allocation.getSetpoints().getSlotsCount() > 0) {
+            lastDeathMillis = Math.max(lastDeathMillis, deathMillis);
+        }
+        for (Share share : allocation.getSetpoints().getSharesList()) {
+            var grant = new Granted(share.getTerm() == 0 ? Long.MAX_VALUE : share.getTerm(), deathMillis);
+            grantedByShard.merge(
+                    share.getShard(),
+                    grant,
+                    (earlier, _) -> earlier.endMillis() < nowMillis ? grant : earlier.with(grant));
         }
     }
 
@@ -29,11 +47,16 @@ final class FenceWait {
         blindUntilMillis = nowMillis;
     }
 
+    Map<Integer, Granted> grants() {
+        return new TreeMap<>(grantedByShard);
+    }
+
+    /** For this log's own commands. {@link Succession} adds the grants. */
     long endMillis(int largestFenceMillis) {
         return Math.max(lastDeathMillis, blindUntilMillis + stretched(largestFenceMillis));
     }
 
-    private static long stretched(int fenceMillis) {
+    static long stretched(int fenceMillis) {
         return (long) Math.ceil(fenceMillis * (1 + ClockPairs.DRIFT)) + 1;
     }
 }

@@ -73,9 +73,10 @@ final class Forwarder {
         return forwarded.isEmpty();
     }
 
-    /** Gives up on targets whose answer is overdue. */
-    void expire() {
-        remove(waiting -> waiting.attempt().waitedTooLong(world.nowMillis())).forEach(Forwarder::giveUp);
+    /** Gives up on targets whose answer is overdue by more than this. */
+    void expire(int graceMillis) {
+        remove(waiting -> waiting.attempt().waitedTooLong(world.nowMillis() - graceMillis))
+                .forEach(Forwarder::giveUp);
     }
 
     void abandon() {

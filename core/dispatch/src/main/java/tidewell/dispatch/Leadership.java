@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.wire.ShardNews;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
@@ -10,7 +11,7 @@ import tidewell.protocol.unit.Report;
 
 /** Makes a leader and a clerk for each term in which this replica leads, and drops them when the term ends. */
 final class Leadership {
-    private record Term(Proposer proposer, Reviser reviser, Leader leader, Clerk clerk) {}
+    private record Term(Proposer proposer, Succession succession, Reviser reviser, Leader leader, Clerk clerk) {}
 
     private final Parts parts;
     private final FenceWait fence;
@@ -47,23 +48,39 @@ final class Leadership {
 
     private void takeOver() {
         long nowMillis = parts.world().nowMillis();
-        long fenceEndMillis = fence.endMillis(parts.state().largestFenceMillis());
+        var succession = new Succession(parts, fence);
         var proposer = new Proposer(parts.log());
-        var reviser = new Reviser(parts, proposer, fenceEndMillis);
+        var reviser = new Reviser(parts, proposer, succession);
         term = new Term(
                 proposer,
+                succession,
                 reviser,
                 parts.groups().isShard()
-                        ? new ShardLeader(parts, reviser, reporters.get())
+                        ? new ShardLeader(parts, reviser, reporters.get(), fence)
                         : new Coordinator(parts, reviser, watch),
                 new Clerk(parts, proposer, nowMillis));
         if (!parts.groups().isShard()) {
             watch.takeOver();
         }
-        parts.world().loop().schedule(this::fenceEnded, Math.max(0, fenceEndMillis - nowMillis) + 1);
+        succession.tick();
+        wakeAt(succession.endMillis());
     }
 
-    private void fenceEnded() {
+    private void wakeAt(long atMillis) {
+        parts.world()
+                .loop()
+                .schedule(this::wake, Math.max(0, atMillis - parts.world().nowMillis()) + 1);
+    }
+
+    /** @param newLeader it has no grant yet, and should not have to wait for the next renewal */
+    void heard(int node, ShardNews news, boolean newLeader) {
+        follow();
+        if (term != null && (term.succession().heard(node, news) || newLeader)) {
+            wakeAt(term.succession().endMillis());
+        }
+    }
+
+    private void wake() {
         follow();
         if (term != null) {
             term.leader().tick();
@@ -126,6 +143,7 @@ final class Leadership {
         if (ageMillis > 2L * state.settings().getPeriodMs()) {
             handOverIfAsked();
         }
+        leading.succession().tick();
         leading.leader().tick();
         parts.notices().retry(leading.clerk()::log);
         if (!leading.reviser().hushed(nowMillis)) {

@@ -314,7 +314,9 @@ public final class PoolReplica implements StateMachine {
             ticks.active();
         }
         switch (message.getKindCase()) {
-            case NEWS -> heard(node, message.getNews(), leadership.isHeld());
+            case NEWS -> heard(node, message.getNews(), leadership);
+            case CLOSE_BELOW ->
+                leadership.shardLeader().ifPresent(leader -> leader.closeBelow(message.getCloseBelow()));
             case GRANT -> leadership.shardLeader().ifPresent(leader -> leader.granted(message.getGrant()));
             case CLOCK ->
                 leadership.shardLeader().ifPresent(leader -> leader.reporter().heard(node, message.getClock()));
@@ -324,12 +326,12 @@ public final class PoolReplica implements StateMachine {
         }
     }
 
-    private void heard(int node, ShardNews news, boolean coordinating) {
-        planner.shards().heard(node, news, world.nowMillis());
+    private void heard(int node, ShardNews news, Leadership leadership) {
+        leadership.heard(node, news, planner.shards().heard(node, news, world.nowMillis()));
         if (news.hasStatus() || news.getEcho().getProcessId() != world.processId()) {
             groups.send(node, news.getShard(), GroupMessage.newBuilder().setClock(world.readClock()));
         }
-        acceptance.review(coordinating);
+        acceptance.review(leadership.isHeld());
     }
 
     // ---- From the log ----

@@ -17,7 +17,7 @@ final class Reviser {
     static final long NO_END = PeerClock.UNBOUNDED_MILLIS;
 
     /** A revision this close before the next target would only be in its way. */
-    private static final int HUSH_MILLIS = 80;
+    static final int HUSH_MILLIS = 80;
 
     /** The pool's own window has room for a round trip of this length. */
     private static final int NEAR_ROUND_TRIP_MILLIS = 20;
@@ -29,7 +29,7 @@ final class Reviser {
     private final Surroundings world;
     private final PoolState state;
     private final Proposer proposer;
-    private final long fenceEndMillis;
+    private final Succession succession;
 
     /** Nothing inherited is ever sent, and the units have waited out the fence, so the first plan is a full one. */
     private boolean fullPlanDue = true;
@@ -39,12 +39,12 @@ final class Reviser {
     /** That of the last revision, which is 0 outside a shard. There is none before the first. */
     private long poolToken = -1;
 
-    Reviser(Parts parts, Proposer proposer, long fenceEndMillis) {
+    Reviser(Parts parts, Proposer proposer, Succession succession) {
         this.parts = parts;
         this.world = parts.world();
         this.state = parts.state();
         this.proposer = proposer;
-        this.fenceEndMillis = fenceEndMillis;
+        this.succession = succession;
     }
 
     /** What units see of this term. */
@@ -53,11 +53,20 @@ final class Reviser {
     }
 
     boolean fenceHasEnded() {
-        return world.nowMillis() >= fenceEndMillis;
+        return world.nowMillis() >= succession.endMillis();
     }
 
     boolean mayPropose() {
-        return fenceHasEnded() && proposer.idle(Entry.KindCase.ALLOCATION);
+        return fenceHasEnded() && isIdle();
+    }
+
+    boolean isIdle() {
+        return proposer.idle(Entry.KindCase.ALLOCATION);
+    }
+
+    /** What a window needs beyond the pool's own. A follower's echo is half a round trip old at the proposal, and the commit takes another to come. */
+    int allowanceMillis() {
+        return Math.max(0, parts.peers().roundTripMillis() - NEAR_ROUND_TRIP_MILLIS) * 3 / 2;
     }
 
     boolean fullPlanDue() {
@@ -78,8 +87,7 @@ final class Reviser {
     boolean propose(Allocation.Builder allocation, Plan plan, long dueMillis, long givenUpWatts, long grantEndMillis) {
         requireSound(plan.setpoints());
         List<ClockEcho> echoes = parts.peers().echoes();
-        // A follower's echo is half a round trip old at the proposal, and the commit takes another to come.
-        int allowanceMillis = Math.max(0, parts.peers().roundTripMillis() - NEAR_ROUND_TRIP_MILLIS) * 3 / 2;
+        int allowanceMillis = allowanceMillis();
         int wantedMillis =
                 Math.max(state.settings().getFenceMs(), plan.setpoints().getFenceMs()) + allowanceMillis;
         // Every echo was read before now, so a window of what is left closes in time on any holder.

@@ -2,6 +2,8 @@ package tidewell.dispatch;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.shares.PoolPlanner;
+import tidewell.dispatch.shares.ShardTable;
 import tidewell.dispatch.wire.Grant;
 import tidewell.planner.Plan;
 import tidewell.protocol.Aim;
@@ -17,8 +19,17 @@ final class ShardLeader implements Leader {
     /** With less of its grant left, too many of a revision's commands would come late. */
     private static final int SHORTEST_WINDOW_MILLIS = 500;
 
-    /** A grant, with its end and its target's due time on this process's clock. */
-    private record Held(Grant grant, long endMillis, long dueMillis) {
+    /** What a grant should still leave of the pool's window when the next one comes. */
+    private static final int WANTED_WINDOW_MILLIS = 1_000;
+
+    /** A need for longer grants fades by this much with each grant that does not show it. */
+    private static final int NEED_FADES_MILLIS = 25;
+
+    /** About when a successor's close has come, if the coordinator stopped just as its target was due. */
+    private static final int AWAITING_TARGET_MILLIS = 700;
+
+    /** A grant, with its end and its target's due time on this process's clock, and that target's age when it left. */
+    private record Held(Grant grant, long endMillis, long dueMillis, long ageMillis) {
         long epoch() {
             return grant.getRevision().getEpoch();
         }
@@ -32,9 +43,15 @@ final class ShardLeader implements Leader {
     private final Surroundings world;
     private final Reviser reviser;
     private final ShardReporter reporter;
+    private final FenceWait fence;
     private @Nullable Held held;
+    private long lowestToken;
 
-    ShardLeader(Parts parts, Reviser reviser, ShardReporter reporter) {
+    /** How old a grant's echo has lately been when the next grant came. */
+    private long spentMillis;
+
+    ShardLeader(Parts parts, Reviser reviser, ShardReporter reporter, FenceWait fence) {
+        this.fence = fence;
         this.parts = parts;
         this.world = parts.world();
         this.reviser = reviser;
@@ -47,16 +64,48 @@ final class ShardLeader implements Leader {
 
     /** An echo of another process is on another clock. One pool's stamps rise across its coordinators. */
     void granted(Grant grant) {
-        long dueMillis = world.nowMillis() - grant.getRevision().getAgeMs();
-        var next = new Held(grant, grant.getEcho().getClockMs() + grant.getGrantMs(), dueMillis);
-        if (grant.getEcho().getProcessId() != world.processId() || (held != null && next.stamp() <= held.stamp())) {
+        long ageMillis = (long) grant.getRevision().getAgeMs()
+                + TargetInForce.carriedMillis(parts.state().settings(), grant.getRevision());
+        long dueMillis = world.nowMillis() - ageMillis;
+        var next = new Held(grant, grant.getEcho().getClockMs() + grant.getGrantMs(), dueMillis, ageMillis);
+        if (grant.getEcho().getProcessId() != world.processId()
+                || (grant.getTerm() != 0 && grant.getTerm() != parts.log().term())
+                || grant.getToken() < lowestToken
+                || (held != null && next.stamp() <= held.stamp())) {
             return;
         }
+        measure(grant);
         held = held != null && held.epoch() == next.epoch()
-                ? new Held(grant, next.endMillis(), Math.min(dueMillis, held.dueMillis()))
+                ? new Held(grant, next.endMillis(), Math.min(dueMillis, held.dueMillis()), ageMillis)
                 : next;
-        reporter.granted();
+        reporter.granted(next.epoch(), dueMillis + grant.getRevision().getDeadlineMs());
         steer(false);
+    }
+
+    /** Slow links use up a grant before it comes, and again before the next does. */
+    private void measure(Grant grant) {
+        long wayMillis = world.nowMillis() - grant.getEcho().getClockMs();
+        long untilNextMillis = Math.max(PoolPlanner.RENEWED_EVERY_MILLIS, wayMillis / 2);
+        spentMillis = Math.max(
+                spentMillis - NEED_FADES_MILLIS,
+                Math.min(ShardTable.LONGEST_GRANT_MILLIS, wayMillis + untilNextMillis));
+        reporter.wantGrantsOf((int) spentMillis + reviser.allowanceMillis() + WANTED_WINDOW_MILLIS);
+    }
+
+    /** A new coordinator has this token. */
+    void closeBelow(long token) {
+        lowestToken = Math.max(lowestToken, token);
+        if (held != null && held.grant().getToken() < lowestToken) {
+            held = null;
+        }
+        answerClose();
+    }
+
+    /** A revision that is in flight may not have reached the fence yet. */
+    private void answerClose() {
+        if (lowestToken > reporter.closedBelow() && reviser.isIdle()) {
+            reporter.closed(lowestToken, fence.endMillis(parts.state().largestFenceMillis()));
+        }
     }
 
     @Override
@@ -68,6 +117,7 @@ final class ShardLeader implements Leader {
     @Override
     public void committed(Allocation allocation) {
         reporter.committed(allocation);
+        answerClose();
         world.loop().execute(() -> steer(false));
     }
 
@@ -91,18 +141,30 @@ final class ShardLeader implements Leader {
         boolean newAim = parts.target().aim(share.epoch(), aim, share.dueMillis());
         // A share of zero stays as it is when the pool winds down, but the planner must still learn of that.
         int keepMillis = shard.getKeepTargetMs();
-        if (!newAim && share.grant().getRevision().getAgeMs() > keepMillis && last.getAgeMs() <= keepMillis) {
+        if (!newAim && share.ageMillis() > keepMillis && last.getAgeMs() <= keepMillis) {
             parts.planner().aim(share.epoch(), aim, share.dueMillis());
             newAim = true;
         }
         Optional<Plan> plan = Optional.empty();
         if (newEpoch || newAim || reviser.fullPlanDue()) {
             plan = Optional.of(parts.planner().plan(nowMillis));
-        } else if (correcting && !reviser.hushed(nowMillis)) {
+        } else if (correcting && !awaitsTarget(share, nowMillis)) {
             plan = parts.planner().revise(nowMillis);
         }
         Allocation.Builder revision = revisionOf(share.grant(), aim).setRevision(newEpoch ? 0 : last.getRevision() + 1);
         plan.ifPresent(split -> reviser.propose(revision, split, share.dueMillis(), 0, share.endMillis()));
+    }
+
+    /**
+     * The log is left free for the next share. If the coordinator has not been heard since that was due, it may be lost,
+     * and every window that is opened now would hold up its successor.
+     */
+    private boolean awaitsTarget(Held share, long nowMillis) {
+        int periodMillis = parts.state().settings().getPeriodMs();
+        long overdueMillis = nowMillis - share.dueMillis() - periodMillis;
+        return share.ageMillis() < periodMillis
+                && overdueMillis >= -Reviser.HUSH_MILLIS
+                && overdueMillis < AWAITING_TARGET_MILLIS + parts.peers().roundTripMillis();
     }
 
     private boolean mayFollow(Held share, long nowMillis) {

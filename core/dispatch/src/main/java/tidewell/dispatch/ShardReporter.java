@@ -3,7 +3,10 @@ package tidewell.dispatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import tidewell.dispatch.shares.Aggregates;
 import tidewell.dispatch.shares.RunDown;
@@ -11,7 +14,9 @@ import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.dispatch.wire.Start;
+import tidewell.dispatch.wire.Sums;
 import tidewell.planner.Planner;
+import tidewell.planner.Proof;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Allocation;
@@ -30,8 +35,16 @@ final class ShardReporter {
     /** Longer than the pool judges a target without renewing the grants. */
     private static final int PROVING_AFTER_GRANT_MILLIS = 20_000;
 
+    /** A proof reads every unit. Between deadlines it only has to keep the watch for lapses quiet. */
+    private static final int PROOF_AFTER_MILLIS = 950;
+
+    /** The last ticks whose proofs reach the pool before its verdict stops waiting for meters, and before its last call. */
+    private static final List<Integer> PROOFS_BEFORE_DEADLINE_MILLIS = List.of(480, 680);
+
     /** The targets of a deadline, at the shortest period. */
     private static final int STARTS_REPEATED = 8;
+
+    private static final int MAX_OPEN_TARGETS = 2_048;
 
     private record Echo(ClockEcho reading, long heardMillis) {}
 
@@ -45,6 +58,13 @@ final class ShardReporter {
     private long sumsDueMillis;
     private long statusDueMillis;
     private long provingUntilMillis;
+    private final NavigableSet<Long> proofsDueMillis = new TreeSet<>();
+    private Proof proof = Proof.NONE;
+    private long provedMillis = Long.MIN_VALUE / 2;
+    private long grantedEpoch;
+    private int wantedGrantMillis;
+    private long closedBelow;
+    private long closedEndMillis;
 
     ShardReporter(Parts parts, Planner planner, Supplier<ShardStatus> status) {
         this.parts = parts;
@@ -58,8 +78,29 @@ final class ShardReporter {
         echoByNode.put(node, new Echo(reading, world.nowMillis()));
     }
 
-    void granted() {
+    void granted(long epoch, long deadlineMillis) {
         provingUntilMillis = world.nowMillis() + PROVING_AFTER_GRANT_MILLIS;
+        if (epoch > grantedEpoch && proofsDueMillis.size() < 2 * MAX_OPEN_TARGETS) {
+            grantedEpoch = epoch;
+            // The deadline as it is known here is late by the grant's way, and the news has as far to go.
+            long lastMillis = deadlineMillis - parts.peers().roundTripMillis();
+            PROOFS_BEFORE_DEADLINE_MILLIS.forEach(leadMillis -> proofsDueMillis.add(lastMillis - leadMillis));
+        }
+    }
+
+    void wantGrantsOf(int millis) {
+        wantedGrantMillis = millis;
+    }
+
+    long closedBelow() {
+        return closedBelow;
+    }
+
+    /** A successor waits for this, so it is told at once. */
+    void closed(long belowToken, long endMillis) {
+        closedBelow = belowToken;
+        closedEndMillis = endMillis;
+        send(ShardNews.newBuilder());
     }
 
     /** The operator's answer waits for a revision 0, so that is told at once. */
@@ -80,15 +121,23 @@ final class ShardReporter {
     /** A shard that can commit nothing falls silent, so that the others cover for it. */
     void tick() {
         long nowMillis = world.nowMillis();
-        if (nowMillis < sumsDueMillis
+        boolean deadlineNear = proofsDueMillis.removeIf(dueMillis -> dueMillis <= nowMillis);
+        if ((nowMillis < sumsDueMillis && !deadlineNear)
                 || !parts.state().roster().defined()
                 || !parts.peers().majorityInReach()
                 || parts.ledger().refusal().isPresent()) {
             return;
         }
         sumsDueMillis = nowMillis + SUMS_AFTER_MILLIS;
+        if (nowMillis >= provingUntilMillis) {
+            proof = Proof.NONE;
+        } else if (deadlineNear || nowMillis >= provedMillis + PROOF_AFTER_MILLIS) {
+            proof = planner.proof(nowMillis);
+            provedMillis = nowMillis;
+        }
+        Sums.Builder sums = Aggregates.of(planner.aggregate(nowMillis), proof);
         var news = ShardNews.newBuilder()
-                .setSums(Aggregates.of(planner, nowMillis < provingUntilMillis, nowMillis)
+                .setSums(sums.setWantedFenceMs(Math.max(sums.getWantedFenceMs(), wantedGrantMillis))
                         .addAllRunDownW(runDown.watts(nowMillis)));
         if (nowMillis >= statusDueMillis) {
             statusDueMillis = nowMillis + STATUS_AFTER_MILLIS;
@@ -103,6 +152,9 @@ final class ShardReporter {
                 .setTerm(parts.log().term())
                 .setClock(clock)
                 .setAfterEpoch(parts.state().afterEpoch())
+                .setClosedBelow(closedBelow)
+                .setOpenMs(
+                        closedBelow == 0 ? 0 : Math.clamp(closedEndMillis - clock.getClockMs(), 0, Integer.MAX_VALUE))
                 .addAllStarts(starts);
         for (Layout.Holder replica : parts.groups().poolReplicas()) {
             Echo echo = echoByNode.get(replica.node());

@@ -7,6 +7,7 @@ import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.planner.Outlook;
 import tidewell.protocol.Aim;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.AllocationOrBuilder;
 import tidewell.protocol.log.PoolSettings;
 
 /** The newest accepted target: when it was due, how much of it is still followed, and where the planner is aimed. */
@@ -54,7 +55,10 @@ final class TargetInForce {
 
     private void follow(Due since) {
         if (since.isDated() && !newest.getOutdated()) {
-            aim(newest.getEpoch(), followed(state.settings(), newest), since.latestMillis());
+            aim(
+                    newest.getEpoch(),
+                    followed(state.settings(), newest),
+                    since.latestMillis() - carriedMillis(state.settings(), newest));
         }
     }
 
@@ -63,6 +67,16 @@ final class TargetInForce {
         double share = shareToFollow(pool, revision.getKeptMs());
         return new Aim(
                 Math.round((revision.getTargetW() - revision.getBeyondAwardW()) * share), revision.getScheduledW());
+    }
+
+    /**
+     * How much older than its epoch a planner must take a target to be, so that it winds down in time after the revisions of an
+     * epoch have run out. Under a schedule, and after one, each epoch is a new aim with a deadline of its own.
+     */
+    static int carriedMillis(PoolSettings pool, AllocationOrBuilder revision) {
+        return revision.getScheduledW() == 0 && shareToFollow(pool, revision.getKeptMs()) > 0
+                ? revision.getKeptMs()
+                : 0;
     }
 
     /** The earliest that the newest epoch can have been due. Empty for one that may be days old, which is not followed. */

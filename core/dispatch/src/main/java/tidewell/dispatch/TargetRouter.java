@@ -6,6 +6,9 @@ import tidewell.protocol.ReplicatedLog;
 final class TargetRouter {
     private static final int CHECKED_EVERY_MILLIS = 20;
 
+    /** An operator is still answered within its usual deadline. */
+    private static final int LONGEST_GRACE_MILLIS = 950;
+
     private final Parts parts;
     private final Forwarder forwarder;
     private final Leadership leadership;
@@ -36,7 +39,11 @@ final class TargetRouter {
 
     private void check() {
         checkPlanned = false;
-        forwarder.expire();
+        // The answer of a pool with shards also waits for the way to them, their commit, and the way back.
+        forwarder.expire(
+                parts.state().settings().getShardsCount() == 0
+                        ? 0
+                        : Math.min(2 * parts.peers().roundTripMillis(), LONGEST_GRACE_MILLIS));
         if (forwarder.isIdle()) {
             return;
         }

@@ -76,7 +76,7 @@ public interface Planner {
     /** Asked about once a second for as long as a target is in force, however old it is. */
     Standing standing(long nowMillis);
 
-    /** What the meters prove of the last 16 s. It may be a quarter of a second old. */
+    /** What the meters prove of the last 16 s. It may be an eighth of a second old. */
     Proof proof(long nowMillis);
 
     /** So many of the units that are suspect or silent, from a place in their list on. */

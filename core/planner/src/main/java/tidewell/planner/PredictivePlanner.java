@@ -270,7 +270,7 @@ final class PredictivePlanner implements Planner {
 
     @Override
     public Proof proof(long nowMillis) {
-        return proof(seconds(nowMillis), Proof.TICK_MILLIS / 1e3).shifted(originMillis, originMillis);
+        return proof(seconds(nowMillis), Proof.TICK_MILLIS / 2e3).shifted(originMillis, originMillis);
     }
 
     private Proof proof(double nowSeconds, double oldestSeconds) {

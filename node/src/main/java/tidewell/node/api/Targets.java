@@ -22,10 +22,11 @@ public final class Targets {
     public static final int PER_POOL_AND_SECOND = 50;
     public static final int BURST = 200;
 
-    /** A little longer than a replica may hold a target during a failover. */
-    private static final Duration REPLICA_PATIENCE = Duration.ofMillis(2_500);
+    /** A little longer than a replica may wait for its pool's shards on the slowest links. */
+    private static final Duration REPLICA_PATIENCE = Duration.ofMillis(3_400);
 
-    private static final Duration FORWARD_PATIENCE = REPLICA_PATIENCE.plusMillis(250);
+    /** A little longer than a replica may hold a target during a failover. */
+    private static final Duration FORWARD_PATIENCE = Duration.ofMillis(2_750);
 
     /** However long a target has waited, a healthy pool has time to accept it. */
     private static final long LEAST_PATIENCE_MILLIS = 200;

@@ -72,9 +72,15 @@ class EverySafeguardIsNeededTest {
                         Check.FENCED),
                 inShards(
                         "waiting out the grants",
-                        "dispatch.FenceWait",
-                        "getSharesCount() > 0",
-                        "getSharesCount() < 0",
+                        "dispatch.Succession",
+                        "openByShard = fence.grants();",
+                        "openByShard = fence.grants(); openByShard.clear();",
+                        Check.FENCED),
+                inShards(
+                        "waiting for a closed shard's windows",
+                        "dispatch.Succession",
+                        "stretched(news.getOpenMs())",
+                        "stretched(0)",
                         Check.FENCED),
                 inShards(
                         "waiting for the shards",

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tidewell.dispatch.wire.Sums;
 import tidewell.planner.Aggregate;
-import tidewell.planner.Planner;
 import tidewell.planner.Proof;
 
 /** A planner's sums on their way to the pool, and back. */
@@ -14,21 +13,16 @@ public final class Aggregates {
 
     private Aggregates() {}
 
-    /** @param proving false spares the planner a pass over its units, while there is no target to prove */
-    public static Sums.Builder of(Planner planner, boolean proving, long nowMillis) {
-        Aggregate aggregate = planner.aggregate(nowMillis);
+    public static Sums.Builder of(Aggregate aggregate, Proof proof) {
         var sums = Sums.newBuilder()
                 .setUp(of(aggregate.up()))
                 .setDown(of(aggregate.down()))
                 .setHeldW(aggregate.heldWatts())
                 .addAllForecastW(aggregate.forecastWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
-        if (proving) {
-            Proof proof = planner.proof(nowMillis);
-            sums.setProofFromMs(proof.startMillis());
-            for (float value : proof.toFloats()) {
-                sums.addProof(value);
-            }
+        sums.setProofFromMs(proof.startMillis());
+        for (float value : proof.toFloats()) {
+            sums.addProof(value);
         }
         return sums;
     }

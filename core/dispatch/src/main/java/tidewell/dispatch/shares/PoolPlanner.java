@@ -9,6 +9,7 @@ import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.planner.Proof;
 import tidewell.planner.Standing;
 import tidewell.planner.Verdicts;
 import tidewell.protocol.Aim;
@@ -26,12 +27,15 @@ import tidewell.protocol.log.Unit;
  */
 public final class PoolPlanner {
     /** Each revision renews the grants, and a shard's windows are only as long as what is left of its grant. */
-    private static final int RENEW_AFTER_MILLIS = 150;
+    public static final int RENEWED_EVERY_MILLIS = 200;
+
+    /** Half a tick less, so that jitter never skips one. */
+    private static final int RENEW_AFTER_MILLIS = RENEWED_EVERY_MILLIS - 50;
 
     private static final Plan NOTHING = new Plan(Setpoints.getDefaultInstance(), 0, 0, 0);
 
     /** Where a share of the newest plan is to go. The echo was read before that plan was proposed. */
-    public record Grantee(int shard, int node, ClockEcho echo, long shareWatts) {}
+    public record Grantee(int shard, int node, long term, ClockEcho echo, long shareWatts) {}
 
     private record Aimed(long epoch, Aim aim, long dueMillis) {}
 
@@ -73,7 +77,7 @@ public final class PoolPlanner {
     }
 
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
-        table.granted(setpoints.getSharesList(), nowMillis);
+        table.granted(setpoints.getSharesList(), setpoints.getFenceMs(), nowMillis);
         own.commanded(stamp, setpoints, nowMillis);
     }
 
@@ -108,7 +112,10 @@ public final class PoolPlanner {
         hearOwnLog(false, nowMillis);
         boolean changed = sharing.review(aimed.epoch(), aimed.aim().watts(), bandWatts(), nowMillis);
         Optional<Setpoints> commands = steerOwnUnits(false, nowMillis);
-        return changed || commands.isPresent() || nowMillis >= plannedMillis + RENEW_AFTER_MILLIS
+        return changed
+                        || grantees.stream().anyMatch(to -> to.term() < table.termOf(to.shard()))
+                        || commands.isPresent()
+                        || nowMillis >= plannedMillis + RENEW_AFTER_MILLIS
                 ? Optional.of(combined(commands, nowMillis))
                 : Optional.empty();
     }
@@ -146,9 +153,10 @@ public final class PoolPlanner {
                 long placedWatts = view.placeable(shareWatts) - view.sums().getHeldW();
                 setpoints.addShares(Share.newBuilder()
                         .setShard(view.number)
+                        .setTerm(view.term())
                         .setWatts(shareWatts)
                         .setAllocatedW(placedWatts));
-                addressed.add(new Grantee(view.number, view.leader(), view.echo(), shareWatts));
+                addressed.add(new Grantee(view.number, view.leader(), view.term(), view.echo(), shareWatts));
                 allocatedWatts += placedWatts;
                 heldWatts += view.sums().getHeldW();
             }
@@ -226,7 +234,7 @@ public final class PoolPlanner {
             var news = ShardNews.newBuilder()
                     .setClock(clock)
                     .setEcho(clock)
-                    .setSums(Aggregates.of(own, proving, nowMillis));
+                    .setSums(Aggregates.of(own.aggregate(nowMillis), proving ? own.proof(nowMillis) : Proof.NONE));
             view.heard(0, news.build(), processId, nowMillis);
         });
     }

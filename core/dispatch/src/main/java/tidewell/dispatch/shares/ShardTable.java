@@ -22,7 +22,7 @@ public final class ShardTable {
     public static final int LONGEST_GRANT_MILLIS = 3_000;
 
     /** A grant is up to half a second old by the time that it is renewed, and must still leave a window then. */
-    private static final int SHORTEST_GRANT_MILLIS = 1_500;
+    public static final int SHORTEST_GRANT_MILLIS = 1_500;
 
     private final long processId;
     private final Map<Integer, ShardView> views = new TreeMap<>();
@@ -68,16 +68,24 @@ public final class ShardTable {
                 .findAny();
     }
 
-    public void heard(int node, ShardNews news, long nowMillis) {
+    /** Says whether it is the first news of a term. */
+    public boolean heard(int node, ShardNews news, long nowMillis) {
         ShardView view = views.get(news.getShard());
-        if (view != null) {
-            view.heard(node, news, processId, nowMillis);
+        if (view == null) {
+            return false;
         }
+        long termBefore = view.term();
+        view.heard(node, news, processId, nowMillis);
+        return view.term() > termBefore;
     }
 
     /** The node that last spoke as the shard's leader. */
     public Optional<Integer> leaderOf(int shard) {
         return Optional.ofNullable(views.get(shard)).map(ShardView::leader);
+    }
+
+    long termOf(int shard) {
+        return Optional.ofNullable(views.get(shard)).map(ShardView::term).orElse(0L);
     }
 
     /** The window that the slowest shard's links need. */
@@ -91,17 +99,17 @@ public final class ShardTable {
 
     /** A silent shard may go on steering until its grant has run out, so only then may others take its share. */
     boolean isLost(ShardView view, long nowMillis) {
-        return view.silentMillis(nowMillis) > grantMillis();
+        return view.silentMillis(nowMillis) > Math.max(grantMillis(), view.lastGrantMillis());
     }
 
-    void granted(List<Share> shares, long nowMillis) {
-        shares.forEach(
-                share -> Optional.ofNullable(views.get(share.getShard())).ifPresent(view -> view.granted(nowMillis)));
+    void granted(List<Share> shares, int grantMillis, long nowMillis) {
+        shares.forEach(share -> Optional.ofNullable(views.get(share.getShard()))
+                .ifPresent(view -> view.granted(grantMillis, nowMillis)));
     }
 
     /** Revisions were committed whose shares are not known here. */
     void grantsMissed(long nowMillis) {
-        views.values().forEach(view -> view.granted(nowMillis));
+        views.values().forEach(view -> view.granted(view.lastGrantMillis(), nowMillis));
     }
 
     /** The sum of a shard's revision 0 of the epoch. Empty until it is known to be committed. */

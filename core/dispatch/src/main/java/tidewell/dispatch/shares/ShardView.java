@@ -50,6 +50,7 @@ final class ShardView {
     private long summedMillis = NEVER;
     private Optional<ShardStatus> status = Optional.empty();
     private long grantedMillis;
+    private int lastGrantMillis;
     private double upWeight;
     private double downWeight;
 
@@ -110,6 +111,10 @@ final class ShardView {
         return leader;
     }
 
+    long term() {
+        return newest.getTerm();
+    }
+
     ClockEcho echo() {
         return newest.getClock();
     }
@@ -154,7 +159,12 @@ final class ShardView {
         return Math.clamp(shareWatts, -Math.max(0, side(-1).getAvailableW()), Math.max(0, side(1).getAvailableW()));
     }
 
-    void granted(long nowMillis) {
+    int lastGrantMillis() {
+        return lastGrantMillis;
+    }
+
+    void granted(int grantMillis, long nowMillis) {
+        lastGrantMillis = grantMillis;
         grantedMillis = nowMillis;
     }
 

@@ -1,0 +1,64 @@
+package tidewell.dispatch;
+
+import java.util.Map;
+import tidewell.dispatch.FenceWait.Granted;
+import tidewell.dispatch.wire.GroupMessage;
+import tidewell.dispatch.wire.ShardNews;
+
+/**
+ * One new leader's wait for the fence. A coordinator need not wait out a shard's grants if that shard's leader closes
+ * them, and says when its last window ends.
+ *
+ * <p>A close needs no commit. A grant is for one of the shard's terms, and the log shows the highest that has one. A
+ * leader of that term or a later one has received every revision of earlier terms that can ever be committed.
+ */
+final class Succession {
+    private final Parts parts;
+    private final long token;
+    private final long ownEndMillis;
+    private final Map<Integer, Granted> openByShard;
+    private long closedEndMillis = Long.MIN_VALUE;
+
+    Succession(Parts parts, FenceWait fence) {
+        this.parts = parts;
+        token = parts.ledger().tokenBase() + parts.log().term();
+        ownEndMillis = fence.endMillis(parts.state().largestFenceMillis());
+        openByShard = fence.grants();
+    }
+
+    long endMillis() {
+        return openByShard.values().stream()
+                .mapToLong(Granted::endMillis)
+                .reduce(Math.max(ownEndMillis, closedEndMillis), Math::max);
+    }
+
+    /** Asks the shards whose grants are still open. */
+    void tick() {
+        openByShard
+                .values()
+                .removeIf(granted -> granted.endMillis() <= parts.world().nowMillis());
+        openByShard
+                .keySet()
+                .forEach(shard -> parts.planner().shards().leaderOf(shard).ifPresent(node -> ask(node, shard)));
+    }
+
+    /** Says whether the wait may have become shorter. */
+    boolean heard(int node, ShardNews news) {
+        Granted granted = openByShard.get(news.getShard());
+        if (granted == null || news.getTerm() < granted.term()) {
+            return false;
+        }
+        if (news.getClosedBelow() < token) {
+            ask(node, news.getShard());
+            return false;
+        }
+        long endMillis = parts.world().nowMillis() + FenceWait.stretched(news.getOpenMs());
+        closedEndMillis = Math.max(closedEndMillis, Math.min(granted.endMillis(), endMillis));
+        openByShard.remove(news.getShard());
+        return true;
+    }
+
+    private void ask(int node, int shard) {
+        parts.groups().send(node, shard, GroupMessage.newBuilder().setCloseBelow(token));
+    }
+}
