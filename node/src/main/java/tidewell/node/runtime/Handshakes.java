@@ -1,25 +1,41 @@
 package tidewell.node.runtime;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import tidewell.web.identity.Credentials;
 
 /**
  * Does the arithmetic of one port's TLS handshakes, so that newcomers hold up neither those connected nor another port.
  *
- * <p>Handshakes that have begun go first, and then the newest. Taken in turn, a storm would never end: each would begin
+ * <p>Handshakes that have begun go first, then makers' clouds, and then the newest. Taken in turn, a storm would never end: each would begin
  * just before its time ran out, and none would finish. A connection has one step waiting at most, so the port's limit
  * on connections bounds the queue.
  */
 final class Handshakes implements AutoCloseable {
     private static final long IDLE_THREAD_SECONDS = 10;
 
-    private record Step(boolean begun, long number, Runnable work) implements Runnable, Comparable<Step> {
+    private static final byte[] CLOUD = Credentials.CLOUD_PROTOCOL.getBytes(US_ASCII);
+
+    /** In the order of their turns. */
+    private enum Rank {
+        BEGUN,
+        CLOUD,
+        OTHER
+    }
+
+    private record Step(Rank rank, long number, Runnable work) implements Runnable, Comparable<Step> {
         @Override
         public void run() {
             work.run();
@@ -27,7 +43,7 @@ final class Handshakes implements AutoCloseable {
 
         @Override
         public int compareTo(Step other) {
-            return begun != other.begun ? Boolean.compare(other.begun, begun) : Long.compare(other.number, number);
+            return rank != other.rank ? rank.compareTo(other.rank) : Long.compare(other.number, number);
         }
     }
 
@@ -45,16 +61,44 @@ final class Handshakes implements AutoCloseable {
         threads.allowCoreThreadTimeOut(true);
     }
 
-    /** Takes the steps of one connection's handshake. One that still waits when it closes is dropped. */
+    /** Takes the steps of one connection's handshake. The handler of TLS must be added to its pipeline afterwards. */
     Executor of(Channel connection) {
-        var begun = new AtomicBoolean();
-        return work -> {
-            var step = new Step(begun.getAndSet(true), stepsTaken.getAndIncrement(), work);
+        var handshake = new Handshake(connection);
+        connection.pipeline().addLast(handshake);
+        return handshake;
+    }
+
+    /** Anyone may claim to be a cloud, which gains no more than being the newest does. */
+    private final class Handshake extends ChannelInboundHandlerAdapter implements Executor {
+        private final Channel connection;
+        private volatile Rank rank = Rank.OTHER;
+
+        Handshake(Channel connection) {
+            this.connection = connection;
+        }
+
+        /** The JDK reads a ClientHello only in the step that has to wait. */
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            if (rank == Rank.BEGUN) {
+                context.pipeline().remove(this);
+            } else if (message instanceof ByteBuf hello
+                    && ByteBufUtil.indexOf(Unpooled.wrappedBuffer(CLOUD), hello) >= 0) {
+                rank = Rank.CLOUD;
+            }
+            context.fireChannelRead(message);
+        }
+
+        /** A first step that still waits when its connection closes is dropped. */
+        @Override
+        public void execute(Runnable work) {
+            var step = new Step(rank, stepsTaken.getAndIncrement(), work);
+            rank = Rank.BEGUN;
             threads.execute(step);
-            if (!step.begun) {
+            if (step.rank != Rank.BEGUN) {
                 var _ = connection.closeFuture().addListener(_ -> threads.remove(step));
             }
-        };
+        }
     }
 
     @Override

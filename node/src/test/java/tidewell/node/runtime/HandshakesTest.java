@@ -1,7 +1,9 @@
 package tidewell.node.runtime;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class HandshakesTest {
     @Test
-    void inAStormThoseBegunGoFirstThenTheNewestAndThoseGoneCostNothing() throws Exception {
+    void inAStormThoseBegunGoFirstThenCloudsThenTheNewestAndThoseGoneCostNothing() throws Exception {
         List<String> done = new CopyOnWriteArrayList<>();
         var stormHasCome = new CompletableFuture<Boolean>();
         var oldestDone = new CompletableFuture<Boolean>();
@@ -21,6 +23,10 @@ class HandshakesTest {
             begun.execute(stormHasCome::join);
             handshakes.of(new EmbeddedChannel()).execute(() -> oldestDone.complete(done.add("oldest")));
             begun.execute(() -> done.add("begun"));
+            var cloud = new EmbeddedChannel();
+            Executor clouds = handshakes.of(cloud);
+            cloud.writeInbound(Unpooled.copiedBuffer("a ClientHello with tidewell-cloud in it", US_ASCII));
+            clouds.execute(() -> done.add("cloud"));
             var gone = new EmbeddedChannel();
             handshakes.of(gone).execute(() -> done.add("gone"));
             handshakes.of(new EmbeddedChannel()).execute(() -> done.add("newest"));
@@ -30,6 +36,6 @@ class HandshakesTest {
             oldestDone.get(10, TimeUnit.SECONDS);
         }
 
-        assertThat(done).containsExactly("begun", "newest", "oldest");
+        assertThat(done).containsExactly("begun", "cloud", "newest", "oldest");
     }
 }

@@ -28,6 +28,9 @@ import tidewell.input.InputException;
  * {@code crl.pem} of revoked certificates. The files can be replaced while it is in use.
  */
 public final class Credentials {
+    /** A maker's cloud offers this ALPN name, so that its handshake need not wait for those of single units. */
+    public static final String CLOUD_PROTOCOL = "tidewell-cloud";
+
     private final @Nullable Path folder;
     private final SSLContext context;
     private final Map<String, X509Certificate> lastShown = new ConcurrentHashMap<>();
@@ -161,6 +164,15 @@ public final class Credentials {
     public SSLEngine clientEngine() {
         SSLEngine engine = context.createSSLEngine();
         engine.setUseClientMode(true);
+        return engine;
+    }
+
+    /** Like {@link #clientEngine}, and offers {@link #CLOUD_PROTOCOL}. */
+    public SSLEngine cloudEngine() {
+        SSLEngine engine = clientEngine();
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setApplicationProtocols(new String[] {CLOUD_PROTOCOL});
+        engine.setSSLParameters(parameters);
         return engine;
     }
 

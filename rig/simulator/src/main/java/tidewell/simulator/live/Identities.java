@@ -34,7 +34,7 @@ record Identities(Map<Identity, Credentials> credentials) {
 
     Optional<SSLEngine> engineFor(Client client) {
         return Optional.ofNullable(credentials.get(identity(client.isCloud(), client.name())))
-                .map(Credentials::clientEngine);
+                .map(client.isCloud() ? Credentials::cloudEngine : Credentials::clientEngine);
     }
 
     private static Identity identity(boolean cloud, String name) {
