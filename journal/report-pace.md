@@ -13,3 +13,12 @@ The first looked nearly free. Eight more seeds of its worst families showed that
 
 Delivery comes first, so only idle units are slowed. The other is in 20e00865.
 A loaded unit on its own link therefore still reports twice a second.
+
+## Huge pools take the sample after all
+
+On full machines the price of quick reports was not a point or two of one family, but a third of all targets. So from 150,000 units a pool
+uses the first row. With the planner of today, eight families of faults and five seeds on 3,000 units, it delivers 96.89% against 97.07%, with no silent miss. The worst
+is still `stalls-down`, at 96.7% against 97.5%.
+
+Slowing down only when a node is behind would cost nothing on a machine with room. It was not built: a pace travels with a unit's next command, so it
+would take effect seconds after the first misses, and a leader does not see that a follower's machine is full.

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Optional;
 import tidewell.planner.Plan;
 import tidewell.planner.estimate.CommandDelays;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.PoolSettings;
 
 /** Turns a survey and a course into one revision: it steers the tiers, splits their moves, and accounts for the sum. */
 final class Allocator {
@@ -25,6 +27,7 @@ final class Allocator {
 
     private final boolean keepsReserve;
     private double soldWatts = 1;
+    private int shardsInPool = 1;
 
     Allocator(Survey survey, Targets targets, CommandDelays delays, boolean keepsReserve) {
         this.keepsReserve = keepsReserve;
@@ -36,8 +39,9 @@ final class Allocator {
         this.delays = delays;
     }
 
-    void sold(long watts) {
-        soldWatts = (double) Math.max(1, watts);
+    void settings(PoolSettings settings) {
+        soldWatts = (double) Math.max(1, settings.getSoldW());
+        shardsInPool = Shards.slotsOf(settings).getModulus();
     }
 
     /**
@@ -183,7 +187,7 @@ final class Allocator {
         // The three figures are rounded apart, and their sum must still be within the band.
         boolean placed = Math.abs(restWatts) + 2 < ALLOCATED_BAND_SHARE * target.bandWatts;
         return new Plan(
-                commands.take(delays.wantedFenceMillis(), survey.table),
+                commands.take(delays.wantedFenceMillis(), survey.table, shardsInPool),
                 Math.round(allocatedWatts),
                 Math.round(heldWatts),
                 placed ? 0 : Math.round(restWatts));

@@ -32,12 +32,14 @@ final class Commands {
     }
 
     /** Returns the commands, and starts afresh. */
-    Setpoints take(int fenceMillis, UnitTable table) {
+    Setpoints take(int fenceMillis, UnitTable table, int shardsInPool) {
+        long poolUnits = (long) table.rows() * shardsInPool;
         Setpoints.Builder setpoints = Setpoints.newBuilder().setFenceMs(fenceMillis);
         for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             setpoints.addSlots(slot).addWatts(watts[slot]).addHoldMs(holdMillis[slot]);
             if (table.rows() >= Pace.FEWEST_UNITS) {
-                setpoints.addPaceMs(Pace.millis(table, slot, watts[slot]));
+                setpoints.addPaceMs(
+                        Pace.millis(slot, table.value(slot, UnitTable.NAMEPLATE_WATTS), watts[slot], poolUnits));
             }
         }
         slots.clear();

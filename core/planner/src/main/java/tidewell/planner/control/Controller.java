@@ -51,7 +51,7 @@ public final class Controller {
 
     public void settings(PoolSettings settings) {
         this.settings = settings;
-        allocator.sold(settings.getSoldW());
+        allocator.settings(settings);
     }
 
     public void aimed(Aim aim) {

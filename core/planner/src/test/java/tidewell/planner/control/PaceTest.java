@@ -1,0 +1,22 @@
+package tidewell.planner.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+    @Test
+    void onlyAHugePoolSlowsLoadedHomesAndItKeepsASampleOfEachMakerQuick() {
+        assertThat(quickAmongAThousandOfOneMaker(5_000, 149_999)).isEqualTo(1_000);
+        assertThat(quickAmongAThousandOfOneMaker(5_000, 150_000)).isBetween(115L, 135L);
+        assertThat(quickAmongAThousandOfOneMaker(30_000, 150_000)).isEqualTo(1_000);
+    }
+
+    /** Of a fleet that is listed by eight makers in turn. */
+    private static long quickAmongAThousandOfOneMaker(double nameplateWatts, long poolUnits) {
+        return IntStream.range(0, 1_000)
+                .filter(unit -> Pace.millis(8 * unit, nameplateWatts, 2_000, poolUnits) == 0)
+                .count();
+    }
+}
