@@ -123,7 +123,6 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public Figures figures(long nowMillis) {
-        var none = new Figures.Direction(0, 0, 0, 0, 0, 0, 0, 0);
-        return new Figures(0, 0, 0, 0, 0, none, none, List.of());
+        return Figures.NONE;
     }
 }

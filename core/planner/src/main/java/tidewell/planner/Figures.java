@@ -20,6 +20,11 @@ public record Figures(
         List<Suspect> suspects,
         long uncoveredWatts) {
 
+    private static final Direction NO_POWER = new Direction(0, 0, 0, 0, 0, 0, 0, 0);
+
+    /** Of a planner that knows no unit. */
+    public static final Figures NONE = new Figures(0, 0, 0, 0, 0, NO_POWER, NO_POWER, List.of(), List.of(), 0);
+
     /** Cover must last this long: half an hour's notice to trade energy, and the quarter-hour in which it comes. */
     public static final int COVER_MINUTES = 45;
 

@@ -278,6 +278,6 @@ final class PlainPlanner implements Planner {
 
     @Override
     public Figures figures(long nowMillis) {
-        throw new UnsupportedOperationException("The lab scores true power, and asks no contender for figures.");
+        return Figures.NONE;
     }
 }
