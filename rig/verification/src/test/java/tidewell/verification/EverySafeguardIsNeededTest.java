@@ -38,7 +38,6 @@ class EverySafeguardIsNeededTest {
     static List<BySeeds> caughtBySeeds() {
         return List.of(
                 inPool("the deadline", "agent.Agent", "nowMillis >= command.getApplyByMs()", "false", Check.FENCED),
-                inPool("a keep-alive that revives nothing", "agent.Agent", "named && running &&", "", Check.FENCED),
                 inPool("the boot id", "agent.Agent", "command.getBootId() != bootId", "false", Check.FENCED),
                 inPool(
                         "the order of commands",

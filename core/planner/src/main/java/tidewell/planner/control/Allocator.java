@@ -111,12 +111,12 @@ final class Allocator {
         List<Tier> movable = Arrays.stream(survey.tiers)
                 .filter(tier -> tier.swingWatts() > 0)
                 .toList();
-        double lastingShare = targets.lastingWatts(survey.nowSeconds() - LASTING_SECONDS) / soldWatts;
+        double lastingWatts = targets.lastingWatts(survey.nowSeconds() - LASTING_SECONDS);
         return Lever.of(
                 movable,
                 course,
                 targets,
-                new Duties(movable, targets.newest().watts, lastingShare, keepsReserve),
+                new Duties(movable, targets.newest().watts, lastingWatts, soldWatts, keepsReserve),
                 first,
                 round);
     }

@@ -1,14 +1,13 @@
 package tidewell.planner.control;
 
 import static tidewell.planner.control.Tuning.COVERED_RANDOM_SHARE;
-import static tidewell.planner.control.Tuning.COVER_SECONDS;
 
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Whether the pool would ride out the loss of any one failure domain: a maker, or a share of units at random. What the
- * domain carries must fit into what the others can add before its holds have run out.
+ * domain carries must fit into what the others can add in time.
  */
 final class Cover {
 
@@ -16,11 +15,12 @@ final class Cover {
     private final int sign;
     private final double[] promptShares;
 
-    Cover(List<Tier> tiers, int sign) {
+    /** @param withinSeconds how soon after their commands leave the substitutes must deliver */
+    Cover(List<Tier> tiers, int sign, double withinSeconds) {
         this.tiers = tiers;
         this.sign = sign;
         promptShares = tiers.stream()
-                .mapToDouble(tier -> tier.kind == Tier.Kind.PROBATION ? 0 : tier.shareAfter(COVER_SECONDS))
+                .mapToDouble(tier -> tier.kind == Tier.Kind.PROBATION ? 0 : tier.shareAfter(withinSeconds))
                 .toArray();
     }
 

@@ -4,7 +4,6 @@ import static tidewell.planner.control.Tuning.DRIFT_AHEAD_BANDS;
 import static tidewell.planner.control.Tuning.DRIFT_SHARE;
 import static tidewell.planner.control.Tuning.DUTY_SLACK_SHARE;
 import static tidewell.planner.control.Tuning.LEAST_LAG_SECONDS;
-import static tidewell.planner.control.Tuning.RESERVE_HASTE;
 import static tidewell.planner.control.Tuning.SHEDDING_HASTE;
 import static tidewell.planner.control.Tuning.TAIL_BANDS;
 import static tidewell.planner.control.Tuning.TAIL_SECONDS;
@@ -41,8 +40,7 @@ final class Drift {
         for (int i = 0; i < away.length; i++) {
             Tier tier = tiers.get(i);
             double lagSeconds = LEAST_LAG_SECONDS + Math.max(0, tier.lagSeconds() - quickLagSeconds);
-            double haste =
-                    away[i] * tier.levelWatts < 0 ? SHEDDING_HASTE : duties.isBuildingReserve() ? RESERVE_HASTE : 1;
+            double haste = away[i] * tier.levelWatts < 0 ? SHEDDING_HASTE : duties.haste();
             double ahead = haste * DRIFT_AHEAD_BANDS + TRAILING_SECONDS * Math.abs(ramp) * share(away, i, ramp);
             double most = ahead / lagSeconds * Holds.ROUND_SECONDS;
             double drift = round ? Math.clamp(DRIFT_SHARE * away[i], -most, most) : 0;

@@ -2,7 +2,14 @@ package tidewell.planner.control;
 
 import static tidewell.planner.control.Tuning.BASE_FROM;
 import static tidewell.planner.control.Tuning.BASE_TO;
+import static tidewell.planner.control.Tuning.COVER_SECONDS;
 import static tidewell.planner.control.Tuning.FOLLOWING_LOAD;
+import static tidewell.planner.control.Tuning.RESERVE_ENERGY_FACTOR;
+import static tidewell.planner.control.Tuning.RESERVE_HASTE;
+import static tidewell.planner.control.Tuning.RESERVE_LOAD;
+import static tidewell.planner.control.Tuning.STEADY_RESERVE_HASTE;
+import static tidewell.planner.control.Tuning.STEADY_SHARE;
+import static tidewell.planner.control.Tuning.SUDDEN_COVER_SECONDS;
 import static tidewell.planner.control.Tuning.TRUSTED_LOAD;
 
 import java.util.Arrays;
@@ -20,18 +27,20 @@ final class Duties {
     private final int sign;
     private final double[] loadWatts;
     private final double reserveShare;
+    private final boolean steady;
 
-    /** {@code lastingShare} is the part of the sold power that has been asked without a break for a while. */
-    Duties(List<Tier> tiers, double targetWatts, double lastingShare, boolean keepsReserve) {
+    /** {@code lastingWatts} is the part of the target that has been asked without a break for a while. */
+    Duties(List<Tier> tiers, double targetWatts, double lastingWatts, double soldWatts, boolean keepsReserve) {
+        double lastingShare = lastingWatts / soldWatts;
         this.tiers = tiers;
         sign = targetWatts > 0 ? 1 : -1;
         double watts = Math.abs(targetWatts);
         double[] following = fill(watts, tier -> tiers.get(tier).pull(), FOLLOWING_LOAD);
         double[] even = fill(watts, tier -> side(tier).preferredWatts + 1, 1);
         double[] usual = blend(following, even, Math.clamp((lastingShare - BASE_FROM) / (BASE_TO - BASE_FROM), 0, 1));
-        var cover = new Cover(tiers, sign);
-        double[] safest =
-                fill(watts, tier -> side(tier).usableWatts * (Math.pow(1 - cover.promptShare(tier), 2) + 1e-3), 1);
+        steady = lastingWatts >= STEADY_SHARE * watts;
+        var cover = new Cover(tiers, sign, steady ? SUDDEN_COVER_SECONDS : COVER_SECONDS);
+        double[] safest = slowestFirst(watts, cover);
         reserveShare =
                 keepsReserve ? leastShareThatCovers(cover.uncoveredWatts(usual), cover.uncoveredWatts(safest)) : 0;
         loadWatts = blend(usual, safest, reserveShare);
@@ -59,10 +68,28 @@ final class Duties {
         leftWatts = pour(
                 leftWatts, loads, weight, tier -> Math.min(side(tier).preferredWatts, trustedWatts(tier) * firstShare));
         leftWatts = pour(leftWatts, loads, weight, tier -> trustedWatts(tier) * Math.min(firstShare, TRUSTED_LOAD));
-        leftWatts = pour(leftWatts, loads, weight, tier -> trustedWatts(tier) * TRUSTED_LOAD);
+        pourRest(leftWatts, loads, weight);
+        assert Arrays.stream(loads).sum() <= watts + 1;
+        return loads;
+    }
+
+    /** Units on probation get only what is too much for the others. */
+    private void pourRest(double watts, double[] loads, IntToDoubleFunction weight) {
+        double leftWatts = pour(watts, loads, weight, tier -> trustedWatts(tier) * TRUSTED_LOAD);
         leftWatts = pour(leftWatts, loads, weight, tier -> side(tier).usableWatts - trustedWatts(tier));
         pour(leftWatts, loads, weight, tier -> side(tier).usableWatts);
-        assert Arrays.stream(loads).sum() <= watts + 1;
+    }
+
+    /** The loads that leave most room on quick units. Even charge gives way to that, but no tier is run empty. */
+    private double[] slowestFirst(double watts, Cover cover) {
+        double[] loads = new double[tiers.size()];
+        IntToDoubleFunction weight = tier -> side(tier).usableWatts * (Math.pow(1 - cover.promptShare(tier), 4) + 1e-4);
+        double leftWatts = pour(
+                watts,
+                loads,
+                weight,
+                tier -> Math.min(trustedWatts(tier) * RESERVE_LOAD, side(tier).preferredWatts * RESERVE_ENERGY_FACTOR));
+        pourRest(leftWatts, loads, weight);
         return loads;
     }
 
@@ -96,6 +123,11 @@ final class Duties {
     /** By the tier's place in the list. */
     double restingWatts(int tier) {
         return sign * loadWatts[tier];
+    }
+
+    /** How much faster than usual a tier takes up load. */
+    double haste() {
+        return !isBuildingReserve() ? 1 : steady ? STEADY_RESERVE_HASTE : RESERVE_HASTE;
     }
 
     /** Whether load is being moved so that a failure domain's loss could be covered. */

@@ -139,7 +139,7 @@ public final class Survey {
     public double uncoveredWatts(double targetWatts) {
         List<Tier> movable =
                 Arrays.stream(tiers).filter(tier -> tier.swingWatts() > 0).toList();
-        return new Cover(movable, targetWatts > 0 ? 1 : -1).uncoveredNowWatts();
+        return new Cover(movable, targetWatts > 0 ? 1 : -1, Tuning.COVER_SECONDS).uncoveredNowWatts();
     }
 
     /** The least time between two surveys. */

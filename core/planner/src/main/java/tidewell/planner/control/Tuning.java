@@ -153,6 +153,18 @@ final class Tuning {
     /** Holds run out over about this long after a silence is noticed, and substitutes must keep up with that. */
     static final double COVER_SECONDS = 1.7;
 
+    /** A loss with no warning is noticed in 0.6 s. Made up within this much more, it costs one target and seldom two. */
+    static final double SUDDEN_COVER_SECONDS = 1.1;
+
+    /** A target is steady if this share of it has lasted. Slow units that carry it are then no drag on the next jump. */
+    static final double STEADY_SHARE = 0.75;
+
+    /** For the sake of the reserve a slow unit is loaded this far, and keeps the rest to follow its baseline. */
+    static final double RESERVE_LOAD = 0.97;
+
+    /** And with this many times the load that its energy favours, which still lasts half an hour. */
+    static final double RESERVE_ENERGY_FACTOR = 3;
+
     /** The share of units whose loss at random is covered. */
     static final double COVERED_RANDOM_SHARE = 0.15;
 
@@ -169,6 +181,9 @@ final class Tuning {
 
     /** Load is taken up this much faster while the reserve is being built. */
     static final double RESERVE_HASTE = 3;
+
+    /** And this much faster for a steady target. */
+    static final double STEADY_RESERVE_HASTE = 6;
 
     /** Power may trail a ramp by this long for the sake of the slow tiers, and still reach each target in time. */
     static final double TRAILING_SECONDS = 1.5;
