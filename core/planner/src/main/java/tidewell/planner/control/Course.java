@@ -9,6 +9,8 @@ import static tidewell.planner.control.Tuning.BAND_SHARE;
 import static tidewell.planner.control.Tuning.COMMITS_PER_MOVE;
 import static tidewell.planner.control.Tuning.CORRIDOR_WEIGHT;
 import static tidewell.planner.control.Tuning.EARLY_SECONDS;
+import static tidewell.planner.control.Tuning.HEDGED_BAND_SHARE;
+import static tidewell.planner.control.Tuning.HEDGED_DOUBT_BANDS;
 import static tidewell.planner.control.Tuning.HEDGE_AFTER_A_TRIP_BANDS;
 import static tidewell.planner.control.Tuning.HEDGE_BANDS;
 import static tidewell.planner.control.Tuning.LEAD_AFTER_SECONDS;
@@ -63,9 +65,11 @@ public final class Course {
         for (int step = 0; step <= STEPS; step++) {
             double atSeconds = survey.nowSeconds() + step * STEP_SECONDS + EARLY_SECONDS;
             free[step] = bands(survey.watts()[step] + correctionWatts);
-            aim[step] = Math.clamp(survey.doubtfulWatts()[step] / target.bandWatts / 2, -hedge, hedge);
-            low[step] = bands(targets.edgeWatts(-1, BAND_SHARE, atSeconds)) + Math.min(0, aim[step]);
-            high[step] = bands(targets.edgeWatts(1, BAND_SHARE, atSeconds)) + Math.max(0, aim[step]);
+            aim[step] = lean(survey.doubtfulWatts()[step] / target.bandWatts, hedge);
+            low[step] = bands(targets.edgeWatts(-1, BAND_SHARE, atSeconds))
+                    + Math.max(aim[step], BAND_SHARE - HEDGED_BAND_SHARE);
+            high[step] = bands(targets.edgeWatts(1, BAND_SHARE, atSeconds))
+                    + Math.min(aim[step], HEDGED_BAND_SHARE - BAND_SHARE);
             furthest = Math.max(furthest, step <= LAST_FIXED_STEP ? 0 : Math.abs(free[step]));
         }
         scale = furthest;
@@ -82,6 +86,12 @@ public final class Course {
             addReach(open, open.deadlineSeconds - EARLY_SECONDS - survey.nowSeconds(), REACH_WEIGHT);
             addReach(open, open.deadlineSeconds - PROOF_SECONDS - survey.nowSeconds(), PROOF_WEIGHT);
         }
+    }
+
+    /** Halfway between the power with and without what may have tripped, as long as that can keep both in the band. */
+    private static double lean(double doubtBands, double mostBands) {
+        double hopefulBands = Math.clamp(HEDGED_DOUBT_BANDS - Math.abs(doubtBands), 0, mostBands);
+        return Math.clamp(doubtBands / 2, -hopefulBands, hopefulBands);
     }
 
     /** Units take longer to start than is left until the next target, so they can set out for it before it has come. */
