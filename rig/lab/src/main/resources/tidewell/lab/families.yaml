@@ -228,6 +228,31 @@ real-trips:
     - {at_s: 105.5, do: trip, units: {share: 0.15, draw: 4}, for_s: 10}
     - {at_s: 130.2, do: trip, units: {share: 0.05, draw: 5}, for_s: 10}
     - {at_s: 155.7, do: trip, units: {share: 0.1, draw: 6}, for_s: 10}
+real-tight-outage:
+  hardware: real
+  duration_s: 150
+  nameplate_ratio: 1.35
+  activations: [{from_s: 20, to_s: 130, level: 1}]
+  events:
+    - {at_s: 31.3, do: silence, units: {maker: m1}, for_s: 25}
+    - {at_s: 80.7, do: silence, units: {maker: m2}, for_s: 25}
+real-failovers:
+  hardware: real
+  duration_s: 210
+  shape: sharp
+  events:
+    - {at_s: 19.95, do: kill, node: 0, for_s: 6}
+    - {at_s: 42.01, do: pause, node: 0, for_s: 6}
+    - {at_s: 63.6, do: partition, node: 0, for_s: 6}
+    - {at_s: 85.8, do: kill, node: 0, for_s: 6}
+    - {at_s: 108.3, do: pause, node: 0, for_s: 6}
+    - {at_s: 129.95, do: partition, node: 0, for_s: 6}
+    - {at_s: 152.01, do: kill, node: 0, for_s: 6}
+    - {at_s: 173.6, do: pause, node: 0, for_s: 6}
+    - {at_s: 195.8, do: partition, node: 0, for_s: 6}
+real-slow-commits:
+  hardware: real
+  events: [{at_s: 5, do: lag, node: [0, 1, 2], delay_ms: 100, for_s: 115}]
 polled-cloud:
   period_s: 4
   deadline_s: 30
