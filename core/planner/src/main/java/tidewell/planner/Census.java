@@ -54,10 +54,11 @@ final class Census {
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
             Response response = unit.response;
+            boolean reverses = sign * (unit.watts() + unit.charge.baselineWatts()) < -3 * response.noiseWatts();
             double movingSeconds = deadlineSeconds
                     - unit.link.latencySeconds()
                     - response.deadSeconds()
-                    - unit.wakeSeconds(nowSeconds);
+                    - Math.max(unit.wakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
             double timelyWatts = watts > 0 && movingSeconds > 0
                     ? Response.approach(0, watts, movingSeconds, response.tauSeconds(), response.rampWattsPerSecond())
                     : 0;

@@ -1,6 +1,5 @@
 package tidewell.planner;
 
-import java.nio.FloatBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import tidewell.planner.control.Survey;
 import tidewell.planner.control.Targets;
 import tidewell.planner.control.UnitTable;
 import tidewell.planner.estimate.CommandDelays;
+import tidewell.planner.estimate.Lessons;
 import tidewell.planner.estimate.Makers;
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.SuddenLoss;
@@ -144,6 +144,7 @@ final class PredictivePlanner implements Planner {
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
         batch.read();
         commandedSeconds = seconds(nowMillis);
+        judgeLoss(commandedSeconds);
         controller.committed(commandedSeconds);
         table.inUse(commandedSeconds < ledSeconds + LEADS_SECONDS);
         delays.sent(setpoints.getFenceMs(), commandedSeconds);
@@ -166,19 +167,14 @@ final class PredictivePlanner implements Planner {
 
     @Override
     public float[] lessons(int fromSlot, int toSlot) {
-        var lessons = FloatBuffer.allocate((toSlot - fromSlot) * Response.LESSON_VALUES);
-        units.subList(fromSlot, toSlot).forEach(unit -> unit.response.teach(lessons));
-        return lessons.array();
+        return Lessons.of(units.subList(fromSlot, toSlot));
     }
 
     @Override
     public void learn(int fromSlot, int toSlot, float[] lessons) {
-        if (lessons.length == (toSlot - fromSlot) * Response.LESSON_VALUES) {
-            var unread = FloatBuffer.wrap(lessons);
-            for (TrackedUnit unit : units.subList(fromSlot, toSlot)) {
-                unit.response.adoptIfSurer(unread);
-                table.outdate(unit.slot);
-            }
+        Lessons.learn(units.subList(fromSlot, toSlot), lessons);
+        for (int slot = fromSlot; slot < toSlot; slot++) {
+            table.outdate(slot);
         }
     }
 
@@ -333,7 +329,13 @@ final class PredictivePlanner implements Planner {
 
     private void catchUp(double nowSeconds) {
         makers.judge(listenedSeconds(nowSeconds));
+        judgeLoss(nowSeconds);
         table.bringUpToDate(nowSeconds);
+    }
+
+    /** Followers do this too, or a successor would load the units that the coordinator had given up. */
+    private void judgeLoss(double nowSeconds) {
+        suddenLoss.judge(units, makers.count(), listenedSeconds(nowSeconds), table::outdate);
     }
 
     private double listenedSeconds(double nowSeconds) {

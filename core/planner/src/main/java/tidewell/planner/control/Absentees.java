@@ -111,8 +111,7 @@ public final class Absentees {
         presumption.of(unit, nowSeconds);
         if (!atRest && !unit.presumedTripped) {
             boolean explained = answering || link.isClosed() || unit.maker.isCloudDown();
-            (explained ? certain : doubtful)
-                    .add(unit.response, presumption.trajectory, unit.watts(), link.reportSeconds());
+            (explained ? certain : doubtful).add(unit, presumption.trajectory, unit.watts(), link.reportSeconds());
             hold(unit.slot, presumption.heldWatts());
         }
         if (mayHear(unit.slot)) {

@@ -140,7 +140,7 @@ public final class Controller {
     }
 
     private Course course() {
-        return new Course(survey, targets, trim.watts(survey, targets) - suddenLoss.unseenWatts(survey.nowSeconds()));
+        return new Course(survey, targets, trim.watts(survey, targets) - suddenLoss.unseenWatts());
     }
 
     private Plan proposed(Plan plan, boolean round) {

@@ -140,6 +140,11 @@ public final class Course {
         return free;
     }
 
+    /** The move that would keep power in the present corridor. After a jump of the target it is none. */
+    double wantedWatts() {
+        return (Math.clamp(free[STEPS], low[0], high[0]) - free[STEPS]) * target.bandWatts;
+    }
+
     /** When the commands of each move leave, from now. */
     double[] moveSeconds() {
         return moveSeconds;

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.Schedule;
 import tidewell.planner.estimate.TauClass;
+import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
 
 /**
@@ -24,6 +25,7 @@ public final class Forecast {
     private final double[] jumps = new double[TauClass.COUNT * BINS];
     private final double[] bends = new double[TauClass.COUNT * BINS];
     private final boolean[] used = new boolean[TauClass.COUNT];
+    private final double[] swingingWatts = new double[STEPS + 1];
     private final Pen pen = new Pen();
     private double startSeconds;
     private double startWatts;
@@ -31,9 +33,36 @@ public final class Forecast {
     void clear(double nowSeconds) {
         startSeconds = nowSeconds - PAST_STEPS * STEP_SECONDS;
         startWatts = 0;
+        Arrays.fill(swingingWatts, 0);
         Arrays.fill(jumps, 0);
         Arrays.fill(bends, 0);
         Arrays.fill(used, false);
+    }
+
+    /** Whether a unit rings, and is on the move. No first-order filter can stand for that. */
+    static boolean isSwinging(TrackedUnit unit, Trajectory trajectory) {
+        if (!unit.kind.rings()) {
+            return false;
+        }
+        int last = trajectory.schedule.steps() - 1;
+        double wayWatts = Math.abs(trajectory.goalWatts(last, unit.response.gain()) - unit.watts());
+        return trajectory.schedule.stepAt(unit.link.reportSeconds() - unit.response.deadSeconds()) < last
+                || wayWatts + unit.response.coastWatts(unit.wattsPerSecond()) > 3 * unit.response.noiseWatts();
+    }
+
+    private void addSwinging(TrackedUnit unit, Trajectory trajectory) {
+        double watts = unit.watts();
+        double wattsPerSecond = unit.wattsPerSecond();
+        double fromSeconds = unit.link.reportSeconds();
+        for (int step = 0; step <= STEPS; step++) {
+            double toSeconds = Math.max(fromSeconds, startSeconds + (PAST_STEPS + step) * STEP_SECONDS);
+            trajectory.span(watts, fromSeconds, toSeconds);
+            trajectory.moving(wattsPerSecond);
+            watts = unit.response.follow(trajectory);
+            wattsPerSecond = trajectory.endWattsPerSecond();
+            fromSeconds = toSeconds;
+            swingingWatts[step] += watts;
+        }
     }
 
     /** Adds a unit whose row is enough: it has one change of setpoint at most. */
@@ -61,7 +90,15 @@ public final class Forecast {
     }
 
     /** Adds a unit that had this power at a time, and follows the trajectory's schedule and limits from then on. */
-    public void add(Response response, Trajectory trajectory, double fromWatts, double fromSeconds) {
+    public void add(TrackedUnit unit, Trajectory trajectory, double fromWatts, double fromSeconds) {
+        if (isSwinging(unit, trajectory)) {
+            addSwinging(unit, trajectory);
+        } else {
+            add(unit.response, trajectory, fromWatts, fromSeconds);
+        }
+    }
+
+    void add(Response response, Trajectory trajectory, double fromWatts, double fromSeconds) {
         Schedule schedule = trajectory.schedule;
         pen.begin(fromWatts, fromSeconds, response.tauClass(), response.tauSeconds(), response.rampWattsPerSecond());
         for (int step = schedule.stepAt(fromSeconds - response.deadSeconds()); step < schedule.steps(); step++) {
@@ -135,7 +172,7 @@ public final class Forecast {
     /** The summed power, from now on. */
     public double[] watts() {
         double[] watts = new double[STEPS + 1];
-        Arrays.fill(watts, startWatts);
+        Arrays.setAll(watts, step -> startWatts + swingingWatts[step]);
         for (int tauClass = 0; tauClass < TauClass.COUNT; tauClass++) {
             if (used[tauClass]) {
                 filter(tauClass, watts);

@@ -5,9 +5,6 @@ import static tidewell.planner.control.Tuning.MIN_MARGIN;
 import static tidewell.planner.control.Tuning.PRUDENT_MIN_SHARE;
 import static tidewell.planner.control.Tuning.PRUDENT_MIN_WATTS;
 import static tidewell.planner.control.Tuning.WAKING_WATTS;
-import static tidewell.planner.control.Tuning.WATCHED_SHARE;
-
-import tidewell.planner.estimate.Stagger;
 
 /**
  * Which setpoints one unit's hardware allows now. It may be asleep, face a long rest at zero, have changed too lately
@@ -41,19 +38,19 @@ final class Leeway {
         return table.value(slot, UnitTable.WAKE_SECONDS) > LONGEST_WAIT_SECONDS;
     }
 
-    /**
-     * It has a load that would come at a time that nobody knows well. A few keep theirs, since they show how long the wait is.
-     */
+    /** It has a large load that would come at a time that nobody knows well. */
     boolean waitsInVain(int slot) {
         double setpointWatts = table.value(slot, UnitTable.SETPOINT_WATTS);
         return isWaiting(slot)
-                && Stagger.phase(slot) > WATCHED_SHARE
                 && Math.abs(setpointWatts) > 2 * Math.abs(readyingWatts(slot, setpointWatts > 0 ? 1 : -1));
     }
 
-    /** The least goal that wakes a unit, and puts its total power on the side of the sign. */
+    /**
+     * The least goal that wakes a unit, and puts its total power on the side of the sign. Under a minimum it would doze
+     * off again, and no meter would show that it had woken.
+     */
     double readyingWatts(int slot, int sign) {
-        double totalWatts = Math.max(WAKING_WATTS, MIN_MARGIN * table.value(slot, UnitTable.MIN_WATTS));
+        double totalWatts = MIN_MARGIN * Math.max(prudentMinWatts(slot), table.value(slot, UnitTable.MIN_WATTS));
         return sign * Math.max(WAKING_WATTS, totalWatts - sign * table.value(slot, UnitTable.BASELINE_WATTS));
     }
 
@@ -65,8 +62,7 @@ final class Leeway {
     double nearestWatts(int slot, double wantedWatts, boolean prudent) {
         double leastWatts = MIN_MARGIN * table.value(slot, UnitTable.MIN_WATTS);
         if (prudent) {
-            double nameplateWatts = table.value(slot, UnitTable.NAMEPLATE_WATTS);
-            leastWatts = Math.max(leastWatts, Math.min(PRUDENT_MIN_WATTS, PRUDENT_MIN_SHARE * nameplateWatts));
+            leastWatts = Math.max(leastWatts, prudentMinWatts(slot));
         }
         if (wantedWatts == 0 || Math.abs(totalWatts(slot, wantedWatts)) >= leastWatts) {
             return wantedWatts;
@@ -77,6 +73,10 @@ final class Leeway {
         double aboveWatts = leastWatts - baselineWatts;
         boolean above = aboveWatts <= usableWatts(slot, sign) && 2 * Math.abs(wantedWatts) > belowWatts + aboveWatts;
         return sign * (above ? aboveWatts : belowWatts);
+    }
+
+    private double prudentMinWatts(int slot) {
+        return Math.min(PRUDENT_MIN_WATTS, PRUDENT_MIN_SHARE * table.value(slot, UnitTable.NAMEPLATE_WATTS));
     }
 
     private double totalWatts(int slot, double goalWatts) {

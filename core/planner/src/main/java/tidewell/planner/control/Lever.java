@@ -3,9 +3,12 @@ package tidewell.planner.control;
 import static tidewell.planner.control.Forecast.STEPS;
 import static tidewell.planner.control.Forecast.STEP_SECONDS;
 import static tidewell.planner.control.Tuning.EFFORT;
+import static tidewell.planner.control.Tuning.FULL_PRICE_EXPONENT;
+import static tidewell.planner.control.Tuning.ROOM_MARGIN;
 import static tidewell.planner.control.Tuning.SPREAD_SECONDS;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -54,7 +57,7 @@ final class Lever {
     static List<Lever> of(
             List<Tier> tiers, Course course, Targets targets, Duties duties, boolean first, boolean round) {
         double bandWatts = targets.newest().bandWatts;
-        double pull = tiers.stream().mapToDouble(Tier::pull).sum();
+        double pull = pullWithRoom(tiers, course.wantedWatts());
         double[] drifts = Drift.bands(tiers, targets, duties, first, round);
         return IntStream.range(0, drifts.length)
                 .mapToObj(i -> new Lever(
@@ -64,6 +67,29 @@ final class Lever {
                         EFFORT * pull / tiers.get(i).pull(),
                         drifts[i]))
                 .toList();
+    }
+
+    /**
+     * The claims of the tiers that would still have room once a move is shared out. Prices are set against these, so
+     * that slow tiers are called on in earnest when the quick ones are full.
+     */
+    private static double pullWithRoom(List<Tier> tiers, double moveWatts) {
+        int sign = moveWatts > 0 ? 1 : -1;
+        double all = tiers.stream().mapToDouble(Tier::pull).sum();
+        double pull = all;
+        double leftWatts = Math.abs(moveWatts) * ROOM_MARGIN;
+        List<Tier> soonestFull = tiers.stream()
+                .sorted(Comparator.comparingDouble(tier -> tier.side(sign).roomWatts / tier.pull()))
+                .toList();
+        for (Tier tier : soonestFull.subList(0, Math.max(0, tiers.size() - 1))) {
+            double roomWatts = Math.max(0, tier.side(sign).roomWatts);
+            if (roomWatts >= leftWatts * tier.pull() / pull) {
+                break;
+            }
+            leftWatts -= roomWatts;
+            pull -= tier.pull();
+        }
+        return all * Math.pow(Math.max(pull / all, 1e-4), FULL_PRICE_EXPONENT);
     }
 
     /** The same tier, if no move follows the first. */

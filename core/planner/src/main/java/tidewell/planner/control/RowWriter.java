@@ -40,7 +40,7 @@ final class RowWriter {
         double endSeconds = unit.commands.write(schedule, Double.POSITIVE_INFINITY, nowSeconds + wayThereSeconds);
         unit.limit(trajectory);
         int reported = schedule.stepAt(link.reportSeconds() - unit.response.deadSeconds());
-        boolean enough = writePath(unit, reported, nowSeconds);
+        boolean enough = writePath(unit, reported, nowSeconds) && !Forecast.isSwinging(unit, trajectory);
         writeHardware(unit, nowSeconds);
         writeAbilities(unit);
         writeLink(unit);

@@ -94,10 +94,7 @@ public final class Survey {
             TrackedUnit unit = table.unit(slot);
             Trajectory trajectory = table.write(unit, nowSeconds);
             certain.add(
-                    unit.response,
-                    trajectory,
-                    table.value(slot, UnitTable.START_WATTS),
-                    table.seconds(slot, UnitTable.START));
+                    unit, trajectory, table.value(slot, UnitTable.START_WATTS), table.seconds(slot, UnitTable.START));
         }
         double setpointWatts = table.value(slot, UnitTable.SETPOINT_WATTS);
         double slackSeconds = table.seconds(slot, UnitTable.RENEW_BY) - nowSeconds - commitTime.extraSeconds();

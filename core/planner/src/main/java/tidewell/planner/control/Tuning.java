@@ -113,6 +113,12 @@ final class Tuning {
     /** The price of moving the whole pool. A lower one overdrives more: less energy error, and more wear. */
     static final double EFFORT = 0.4;
 
+    /** A tier counts as full if it lacks the room for this many times its share of a move, since moves overdrive. */
+    static final double ROOM_MARGIN = 1.5;
+
+    /** At 1, the tiers that still have room would be as cheap as the whole pool is. Slow ones are worse predicted. */
+    static final double FULL_PRICE_EXPONENT = 0.8;
+
     /** The units of a tier start to move over about this long. */
     static final double SPREAD_SECONDS = 0.2;
 
@@ -243,17 +249,14 @@ final class Tuning {
     /** The baseline wanders under a setpoint, and must not take the total under the minimum. */
     static final double MIN_MARGIN = 1.1;
 
-    /** Enough to keep an inverter awake. */
+    /** The least setpoint that readies a unit, whatever its baseline. */
     static final double WAKING_WATTS = 60;
-
-    /** The share of waiting units that keep their load. */
-    static final double WATCHED_SHARE = 0.1;
 
     /** Ready units should have this many times the sold power. */
     static final double READY_SHARE_OF_SOLD = 1.3;
 
-    /** The most that the loads given in one round come to, as a share of the band. */
-    static final double READYING_BANDS = 1;
+    /** The most that the loads given in one round come to, as a share of the band. Nobody knows just when they come. */
+    static final double READYING_BANDS = 0.15;
 
     private Tuning() {}
 }

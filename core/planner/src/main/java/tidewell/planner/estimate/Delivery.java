@@ -1,14 +1,10 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.Tuning.CREST_SHARE;
-import static tidewell.planner.estimate.Tuning.LEAST_RINGING_SECONDS;
 import static tidewell.planner.estimate.Tuning.LONGEST_STILL_SECONDS;
 import static tidewell.planner.estimate.Tuning.NOISE_DEVIATIONS;
-import static tidewell.planner.estimate.Tuning.REBOUND_SHARE;
 import static tidewell.planner.estimate.Tuning.RINGING_LAGS;
 import static tidewell.planner.estimate.Tuning.STEADY_RUN_SECONDS;
 import static tidewell.planner.estimate.Tuning.SWING_SHARE;
-import static tidewell.planner.estimate.Tuning.TELLING_CREST_SHARE;
 
 import tidewell.protocol.unit.Report;
 
@@ -31,6 +27,7 @@ public final class Delivery {
     // At the anchor: the best guess, and the bounds that the meter can vouch for.
     private double seconds = Double.NEGATIVE_INFINITY;
     private float watts;
+    private float wattsPerSecond;
     private float leastWatts;
     private float mostWatts;
 
@@ -93,6 +90,7 @@ public final class Delivery {
         double noiseWatts = response.noiseWatts();
         boolean steady = Math.abs(reading - goalWatts) < NOISE_DEVIATIONS * noiseWatts
                 && (setpointWatts == 0 ? Math.abs(watts) < noiseWatts : response.hasSettled(watts, goalWatts))
+                && response.coastWatts(wattsPerSecond) < NOISE_DEVIATIONS * noiseWatts
                 && steadySeconds < STEADY_RUN_SECONDS
                 && leastWatts == mostWatts
                 && unit.isUnhindered(goalWatts, seconds);
@@ -126,6 +124,7 @@ public final class Delivery {
         double fromMostWatts = mostWatts;
         unit.writePast(trajectory);
         trajectory.span(fromWatts, fromSeconds, atSeconds);
+        trajectory.moving(wattsPerSecond);
         trajectory.average(unit.register.spanSeconds());
         fadeSwing(atSeconds - fromSeconds);
         double movedWatts = trajectory.movedWatts(unit.response.deadSeconds(), 0);
@@ -175,7 +174,7 @@ public final class Delivery {
     private void fadeSwing(double seconds) {
         if (swingWatts > 1) {
             double lagSeconds = unit.response.deadSeconds() + unit.response.tauSeconds();
-            double ringingSeconds = Math.max(showsRinging() ? LEAST_RINGING_SECONDS : 0, RINGING_LAGS * lagSeconds);
+            double ringingSeconds = RINGING_LAGS * lagSeconds;
             float share = (float) Decay.after(seconds / ringingSeconds);
             swingWatts *= share;
             sagWatts *= share;
@@ -208,7 +207,7 @@ public final class Delivery {
     private double take(int reading, Trajectory trajectory, Response.Prediction expected) {
         Response response = unit.response;
         double noiseWatts = response.noiseWatts();
-        boolean freed = unit.meter.breaksThrough(reading, noiseWatts, seconds);
+        boolean freed = unit.meter.breaksThrough(reading, noiseWatts, seconds, unit.staleSeconds());
         boolean stalled = unit.stalls.read(trajectory, response, unit.charge.baselineWatts(), reading, seconds);
         response.predict(trajectory, swingWatts, expected);
         int step = trajectory.schedule.stepAt(seconds - response.deadSeconds());
@@ -233,15 +232,10 @@ public final class Delivery {
                 NOISE_DEVIATIONS * noiseWatts + unit.register.stepWatts() + (capped ? 0 : SWING_SHARE * sagWatts);
         boolean below = unit.meter.looksShort(reading, expected.watts(), goalWatts)
                 && response.leastWatts(trajectory, sign) - sign * reading > doubtWatts;
-        watchForCrest(reading);
-        boolean swings = showsRinging()
-                && (below
-                        ? !capped && isRebounding(sign, reading, trajectory.startWatts(), expected.watts())
-                        : isCresting(sign, reading, expected.watts()));
         boolean still = standsStill(reading, goalWatts);
         if (!freed
                 && sign * trajectory.schedule.watts(step) > 0
-                && ((below && !swings) || (still && seconds > stillSeconds + LONGEST_STILL_SECONDS))) {
+                && (below || (still && seconds > stillSeconds + LONGEST_STILL_SECONDS))) {
             unit.meter.fellShort(sign, reading, unit.link.reportSeconds());
             lostWatts = Meter.mayCountKilowatts(reading, expected.watts()) ? 0 : -surpriseWatts;
             believe(reading);
@@ -250,13 +244,11 @@ public final class Delivery {
             return 0;
         }
         // A reading under a ceiling, or just through one, may show the ceiling and not the response.
-        if (!freed
-                && !swings
-                && !unit.meter.hasCeiling(sign)
-                && !(still && seconds > stillSeconds + LONGEST_STILL_SECONDS / 3)) {
+        if (!freed && !unit.meter.hasCeiling(sign) && !(still && seconds > stillSeconds + LONGEST_STILL_SECONDS / 3)) {
             response.learn(expected, reading);
         }
-        boolean atRest = Math.abs(expected.watts()) < noiseWatts && trajectory.schedule.watts(step) == 0;
+        boolean atRest = Math.abs(expected.watts()) + response.coastWatts(expected.wattsPerSecond()) < noiseWatts
+                && trajectory.schedule.watts(step) == 0;
         if (atRest && Math.abs(reading) < NOISE_DEVIATIONS * noiseWatts) {
             believe(0);
             return 0;
@@ -264,41 +256,14 @@ public final class Delivery {
         double spanSeconds = unit.register.spanSeconds();
         if (spanSeconds == 0 && seconds - trajectory.fromSeconds() <= STRAIGHT_SECONDS) {
             believe(reading);
+            wattsPerSecond = (float) expected.wattsPerSecond();
             return 0;
         }
         double offWatts = reading - response.follow(trajectory);
         // What was off in the middle of the span has partly settled by its end.
         believe(trajectory.endWatts() + offWatts * response.tauSeconds() / (response.tauSeconds() + spanSeconds / 2));
+        wattsPerSecond = (float) trajectory.endWattsPerSecond();
         return offWatts;
-    }
-
-    /** A slower meter smooths a swing away, and its next reading is too long to wait for. */
-    private boolean showsRinging() {
-        return unit.kind.overshoot.isSeen() && unit.isPrompt();
-    }
-
-    private void watchForCrest(int reading) {
-        if (!unit.kind.overshoot.isSeen() && unit.isPrompt()) {
-            int sign = reading > 0 ? 1 : -1;
-            double askedWatts = Math.max(sign * watts, unit.commands.furthestWatts(sign, Double.NEGATIVE_INFINITY));
-            double clearWatts = TELLING_CREST_SHARE * askedWatts + 2 * NOISE_DEVIATIONS * unit.response.noiseWatts();
-            if (askedWatts > 0 && sign * reading > askedWatts + clearWatts) {
-                unit.kind.overshoot.crested();
-            }
-        }
-    }
-
-    /** The top of a swing, which a first-order response could explain only by a gain that the unit does not have. */
-    private boolean isCresting(int sign, int reading, double expectedWatts) {
-        double askedWatts = unit.response.gain() * unit.commands.furthestWatts(sign, Double.NEGATIVE_INFINITY);
-        double beyondWatts = sign * reading - Math.max(askedWatts, sign * expectedWatts);
-        return beyondWatts > NOISE_DEVIATIONS * unit.response.noiseWatts() && beyondWatts < CREST_SHARE * swingWatts;
-    }
-
-    /** The way back from a swing looks like a failure. The next reading tells, since a unit that has failed stays down. */
-    private boolean isRebounding(int sign, int reading, double fromWatts, double expectedWatts) {
-        return sign * (fromWatts - reading) > NOISE_DEVIATIONS * unit.response.noiseWatts()
-                && sign * (expectedWatts - reading) < REBOUND_SHARE * swingWatts;
     }
 
     /** No mean of even an instant response shows nearly the whole of a move that came late in its span. */
@@ -351,6 +316,7 @@ public final class Delivery {
 
     private void believe(double deliveredWatts) {
         watts = leastWatts = mostWatts = (float) deliveredWatts;
+        wattsPerSecond = 0;
     }
 
     private void allow(double possibleWatts) {
@@ -370,6 +336,10 @@ public final class Delivery {
 
     public double watts() {
         return watts;
+    }
+
+    double wattsPerSecond() {
+        return wattsPerSecond;
     }
 
     public double leastWatts() {

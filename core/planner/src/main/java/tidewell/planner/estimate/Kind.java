@@ -1,5 +1,6 @@
 package tidewell.planner.estimate;
 
+import java.nio.FloatBuffer;
 import tidewell.protocol.log.Unit;
 
 /**
@@ -10,8 +11,11 @@ public final class Kind {
     /** A maker has no more kinds than this. */
     public static final int COUNT = 16;
 
+    static final int LESSON_VALUES = Shape.LESSON_VALUES + 6;
+
     private static final int COMMERCIAL_WATTS = 25_000;
     private static final int LAG_CLASS_MILLIS = 600;
+    private static final int LAG_CLASS_STEP = 4;
     private static final int MOST_SPARE_RETESTS = 32;
     private static final double TELLING_SOONER_SHARE = 0.12;
     private static final int TELLING_METERS = 3;
@@ -27,13 +31,14 @@ public final class Kind {
     final ResponsePrior response = new ResponsePrior();
     final Starts wakings = new Starts();
     final Starts reversals = new Starts();
-    final Overshoot overshoot = new Overshoot();
+    final KindFit fit;
     final Threshold minWatts = new Threshold(Stalls.MOST_MIN_WATTS, Stalls::likelyMinWatts, this::stallsChanged);
     final Threshold restSeconds =
             new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds, this::stallsChanged);
     final Threshold wakeSeconds =
             new Threshold(Stalls.LONGEST_PAUSE_SECONDS, Stalls::likelyPauseSeconds, this::stallsChanged);
 
+    private float taughtReadings;
     private int stallsVersion;
     private double bestGain = 1;
     private double soonerShare;
@@ -44,11 +49,13 @@ public final class Kind {
 
     Kind(int number) {
         this.number = number;
+        fit = new KindFit(number < LAG_CLASS_STEP ? Shape.QUICK : Shape.HOME);
+        response.fitted(fit.shape());
     }
 
     static int numberOf(Unit unit) {
         int lagClass = (int) Math.min(3, Math.ceilDiv(Integer.toUnsignedLong(unit.getMeterLagMs()), LAG_CLASS_MILLIS));
-        return 4 * lagClass
+        return LAG_CLASS_STEP * lagClass
                 + (unit.getCommandGapMs() == 0 ? 0 : 2)
                 + (Math.max(unit.getDischargeW(), unit.getChargeW()) < COMMERCIAL_WATTS ? 0 : 1);
     }
@@ -61,6 +68,46 @@ public final class Kind {
     /** The time over which its meters usually average. */
     double spanSeconds() {
         return spanSeconds;
+    }
+
+    /** Any report is an occasion for the next round of the fit. */
+    void improveFit(Trajectory scratch, double atSeconds) {
+        if (fit.improve(scratch, atSeconds)) {
+            response.fitted(fit.shape());
+            stallsChanged();
+        }
+    }
+
+    void teach(FloatBuffer lesson) {
+        lesson.put(Math.max(fit.readings(), taughtReadings));
+        response.mean().teach(lesson);
+        lesson.put((float) response.jitterSeconds()).put((float) roundingVariance);
+        lesson.put(minWatts.lesson()).put(restSeconds.lesson()).put(wakeSeconds.lesson());
+    }
+
+    /** Takes over what another replica has learned, if that rests on more readings. */
+    void learn(FloatBuffer lesson) {
+        int end = lesson.position() + LESSON_VALUES;
+        float readings = lesson.get();
+        if (readings > Math.max(fit.readings(), taughtReadings)) {
+            taughtReadings = readings;
+            fit.taught(Shape.taught(lesson));
+            response.taught(fit.shape(), lesson.get());
+            roundingVariance = lesson.get();
+            minWatts.learn(lesson.get());
+            restSeconds.learn(lesson.get());
+            wakeSeconds.learn(lesson.get());
+            stallsChanged();
+        }
+        lesson.position(end);
+    }
+
+    double damping() {
+        return response.mean().damping();
+    }
+
+    public boolean rings() {
+        return Damping.rings(damping());
     }
 
     private void stallsChanged() {
@@ -122,7 +169,7 @@ public final class Kind {
 
     /** The share of a step by which its inverters swing past a new setpoint. */
     public double overshootShare() {
-        return overshoot.share();
+        return Damping.overshootShare(damping());
     }
 
     /** A settled unit's reading was this much further from its goal, in square watts, than noise explains. */

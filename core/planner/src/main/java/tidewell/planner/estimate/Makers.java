@@ -32,6 +32,10 @@ public final class Makers {
         anyQuiet = byNumber.stream().anyMatch(Maker::isQuiet);
     }
 
+    public int count() {
+        return byNumber.size();
+    }
+
     public boolean isQuiet(int number) {
         return anyQuiet && byNumber.get(number).isQuiet();
     }

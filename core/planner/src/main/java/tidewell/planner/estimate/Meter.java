@@ -3,6 +3,7 @@ package tidewell.planner.estimate;
 import static tidewell.planner.estimate.Tuning.BREAKTHROUGH_SHARE;
 import static tidewell.planner.estimate.Tuning.FIRST_RETEST_SECONDS;
 import static tidewell.planner.estimate.Tuning.LONGEST_RETEST_SECONDS;
+import static tidewell.planner.estimate.Tuning.MOST_BREAKTHROUGH_FACTOR;
 import static tidewell.planner.estimate.Tuning.MOST_RETEST_SHARE;
 import static tidewell.planner.estimate.Tuning.RETEST_SHARE_PER_SECOND;
 import static tidewell.planner.estimate.Tuning.RETEST_SPREAD;
@@ -82,20 +83,25 @@ public final class Meter {
         }
     }
 
-    /** Lifts a ceiling that the reading has passed, and says whether there was one. */
-    boolean breaksThrough(double watts, double noiseWatts, double atSeconds) {
+    /** Lifts a ceiling that the reading has passed, and says whether there was one. A unit whose failure would show only seconds later is retested more slowly, and must pass by more. */
+    boolean breaksThrough(double watts, double noiseWatts, double atSeconds, double staleSeconds) {
         if (!hasCeiling()) {
             return false;
         }
         if (atSeconds < retestSeconds && atSeconds > failedSeconds + FIRST_RETEST_SECONDS && kind.takeSpareRetest()) {
             retestSeconds = atSeconds;
         }
-        double retestShare = Math.clamp((atSeconds - retestSeconds) * RETEST_SHARE_PER_SECOND, 0, MOST_RETEST_SHARE);
+        double retestShare = Math.clamp(
+                (atSeconds - retestSeconds) * RETEST_SHARE_PER_SECOND / Math.max(1, staleSeconds),
+                0,
+                MOST_RETEST_SHARE);
         retestWatts = (float) (retestShare * nameplateWatts);
         int sign = watts > 0 ? 1 : -1;
         double shownWatts = shownWatts(sign);
-        double clearWatts =
-                Math.min(BREAKTHROUGH_SHARE * nameplateWatts + noiseWatts, (nameplateWatts - shownWatts) / 2);
+        double clearWatts = Math.min(
+                BREAKTHROUGH_SHARE * Math.clamp(staleSeconds, 1, MOST_BREAKTHROUGH_FACTOR) * nameplateWatts
+                        + noiseWatts,
+                (nameplateWatts - shownWatts) / 2);
         if (shownWatts == NO_CEILING || sign * watts < shownWatts + clearWatts) {
             return false;
         }

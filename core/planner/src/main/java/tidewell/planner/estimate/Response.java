@@ -1,5 +1,7 @@
 package tidewell.planner.estimate;
 
+import static tidewell.planner.estimate.Tuning.RAMPING_MOVE;
+import static tidewell.planner.estimate.Tuning.RAMP_TIMING_SECONDS;
 import static tidewell.planner.estimate.Tuning.READINGS_PER_LESSON;
 import static tidewell.planner.estimate.Tuning.SLOW_DEVIATIONS;
 import static tidewell.planner.estimate.Tuning.SURPRISE;
@@ -19,11 +21,12 @@ public final class Response {
     static final double MOST_GAIN = 1.3;
     private static final double LEAST_GAIN = 0.3;
 
-    private static final double SHORTEST_TAU_SECONDS = 0.05;
-
     private static final int DEAD = 0;
     private static final int LOG_TAU = 1;
+
+    /** The log of ramp times tau, so that a longer tau slows the whole response and a wrong one can be unlearned. */
     private static final int LOG_RAMP = 2;
+
     private static final int GAIN = 3;
     static final int TERMS = 4;
 
@@ -46,10 +49,10 @@ public final class Response {
     private final double[] followed = new double[TERMS];
     private int followedVersion;
 
-    private float deadSeconds = 0.4f;
-    private float tauSeconds = 0.35f;
+    private float deadSeconds;
+    private float tauSeconds;
     private float rampWattsPerSecond;
-    private float gain = 0.99f;
+    private float gain;
     private byte movingReadings;
 
     // These follow from the rest, and are kept because a steady unit's reports read them far more often than they
@@ -68,6 +71,11 @@ public final class Response {
         private boolean teaches;
         private double variance;
         private double watts;
+        private double wattsPerSecond;
+
+        double wattsPerSecond() {
+            return wattsPerSecond;
+        }
 
         public double watts() {
             return watts;
@@ -81,13 +89,21 @@ public final class Response {
     Response(double nameplateWatts, Kind kind) {
         this.kind = kind;
         this.nameplateWatts = (float) nameplateWatts;
-        rampWattsPerSecond = 0.9f * this.nameplateWatts;
+        startFromKind();
+    }
+
+    private void startFromKind() {
+        Shape mean = kind.response.mean();
+        deadSeconds = (float) mean.deadSeconds();
+        tauSeconds = (float) mean.tauSeconds();
+        rampWattsPerSecond = (float) mean.rampWattsPerSecond(nameplateWatts);
+        gain = (float) mean.gain();
         for (int i = 0; i < TERMS; i++) {
             for (int j = 0; j < TERMS; j++) {
                 covariance[i * TERMS + j] = (float) ResponsePrior.spread(i, j);
             }
         }
-        derive(true);
+        caughtUpWithKind();
     }
 
     /** Where power is, this long after it set out for a goal. */
@@ -108,7 +124,12 @@ public final class Response {
 
     /** The power at the end of a trajectory of time. */
     public double follow(Trajectory trajectory) {
-        return trajectory.follow(deadSeconds, tauSeconds, rampWattsPerSecond, gain);
+        return trajectory.follow(deadSeconds, tauSeconds, rampWattsPerSecond, gain, kind.damping());
+    }
+
+    /** How far power would run on by itself from this speed. */
+    public double coastWatts(double wattsPerSecond) {
+        return Math.abs(wattsPerSecond) * tauSeconds;
     }
 
     /** The same, if the unit is as slow and weak as it may yet prove to be. */
@@ -118,7 +139,7 @@ public final class Response {
 
     /** The same, if power followed each setpoint at once. */
     double followAtOnce(Trajectory trajectory) {
-        return trajectory.follow(0, SHORTEST_TAU_SECONDS, Float.MAX_VALUE, gain);
+        return trajectory.follow(0, Shape.SHORTEST_TAU_SECONDS, Float.MAX_VALUE, gain, Damping.NONE);
     }
 
     /** The least in the direction of the sign, whether it proves slow on the way up or quick on the way down. */
@@ -130,12 +151,17 @@ public final class Response {
         return trajectory.follow(
                 deadSeconds + deviations * timingDoubtSeconds(),
                 tauSeconds * Math.exp(deviations * deviation(LOG_TAU)),
-                rampWattsPerSecond * Math.exp(-deviations * deviation(LOG_RAMP)),
-                gain - SLOW_DEVIATIONS * deviation(GAIN));
+                rampWattsPerSecond * Math.exp(-deviations * Math.hypot(deviation(LOG_RAMP), deviation(LOG_TAU))),
+                gain - SLOW_DEVIATIONS * deviation(GAIN),
+                kind.damping());
     }
 
     /** How long power takes to pass zero on its way to a goal. */
     double secondsToZero(double watts, double goalWatts) {
+        return secondsToZero(watts, goalWatts, tauSeconds, rampWattsPerSecond);
+    }
+
+    static double secondsToZero(double watts, double goalWatts, double tauSeconds, double rampWattsPerSecond) {
         if (watts * goalWatts >= 0) {
             return 0;
         }
@@ -145,9 +171,11 @@ public final class Response {
                 + tauSeconds * Math.log(settlingWatts / leftWatts);
     }
 
-    /** Moves with the kind's mean, as far as the unit's own readings leave room for that. */
-    void followKind() {
-        if (kind.response.version() != followedVersion) {
+    /** Moves with the kind's mean, as far as the unit's own readings leave room for that. Prompt ones stay valid. */
+    void followKind(boolean prompt) {
+        if (!prompt && kind.response.voids(followedVersion)) {
+            startFromKind();
+        } else if (kind.response.version() != followedVersion) {
             move(moved(DEAD), moved(LOG_TAU), moved(LOG_RAMP));
             gain = (float) Math.clamp(gain + moved(GAIN), LEAST_GAIN, MOST_GAIN);
             caughtUpWithKind();
@@ -171,10 +199,14 @@ public final class Response {
     }
 
     private void move(double dead, double logTau, double logRamp) {
-        deadSeconds = (float) Math.clamp(deadSeconds + dead, 0, 4);
-        tauSeconds = (float) Math.clamp(tauSeconds * Math.exp(logTau), SHORTEST_TAU_SECONDS, 8);
-        rampWattsPerSecond =
-                (float) Math.clamp(rampWattsPerSecond * Math.exp(logRamp), 0.02 * nameplateWatts, 6 * nameplateWatts);
+        double linearShare = Math.clamp(
+                rampWattsPerSecond * tauSeconds / nameplateWatts * Math.exp(logRamp),
+                Shape.LEAST_LINEAR_SHARE,
+                Shape.MOST_LINEAR_SHARE);
+        deadSeconds = (float) Math.clamp(deadSeconds + dead, 0, Shape.LONGEST_DEAD_SECONDS);
+        tauSeconds = (float)
+                Math.clamp(tauSeconds * Math.exp(logTau), Shape.SHORTEST_TAU_SECONDS, Shape.LONGEST_TAU_SECONDS);
+        rampWattsPerSecond = (float) (linearShare * nameplateWatts / tauSeconds);
     }
 
     /** Whether power is so near its goal that the rest of the way would teach only the gain. */
@@ -184,14 +216,15 @@ public final class Response {
 
     /** Slopes are secants over one deviation either way, since a tangent is flat wherever the guess has settled. */
     void predict(Trajectory trajectory, double swingWatts, Prediction out) {
-        followKind();
         out.watts = follow(trajectory);
+        out.wattsPerSecond = trajectory.endWattsPerSecond();
         double noiseWatts = noiseWatts();
         out.timed = false;
         double movedWatts = 0.02 * (out.watts - trajectory.startWatts());
         double misfitWatts = swingWatts * kind.response.misfitShare();
         out.variance = 1.5 * noiseWatts * noiseWatts + movedWatts * movedWatts + misfitWatts * misfitWatts;
-        out.moving = trajectory.moves(deadSeconds, deadDoubtSeconds, gain, TELLING_MOVE * nameplateWatts);
+        out.moving = trajectory.moves(deadSeconds, deadDoubtSeconds, gain, TELLING_MOVE * nameplateWatts)
+                || coastWatts(trajectory.startWattsPerSecond()) > TELLING_MOVE * nameplateWatts;
         out.teaches =
                 !out.moving || deadDoubtSeconds > WELL_TIMED_SECONDS || ++movingReadings % READINGS_PER_LESSON == 0;
         if (!out.teaches) {
@@ -212,6 +245,10 @@ public final class Response {
             out.slope[term] = (above - below) / (2 * step);
             out.variance += bendWatts * bendWatts / 2;
         }
+        if (!showsRamp(trajectory)) {
+            out.variance += Math.pow(out.slope[LOG_RAMP] * deviation(LOG_RAMP), 2);
+            out.slope[LOG_RAMP] = 0;
+        }
         double jitterWatts = out.slope[DEAD] * kind.response.jitterSeconds();
         out.timed = Math.abs(out.slope[DEAD]) > TELLING_MOVE * nameplateWatts * 4;
         out.variance += jitterWatts * jitterWatts;
@@ -224,9 +261,16 @@ public final class Response {
         }
     }
 
+    private boolean showsRamp(Trajectory trajectory) {
+        return (trajectory.isInstant() || deviation(DEAD) < RAMP_TIMING_SECONDS)
+                && trajectory.wayWatts(deadSeconds, gain) > RAMPING_MOVE * nameplateWatts;
+    }
+
     private void weighGain(Trajectory trajectory, Prediction out) {
         double step = deviation(GAIN);
-        double slope = (trajectory.follow(deadSeconds, tauSeconds, rampWattsPerSecond, gain + step) - out.watts) / step;
+        double slope = (trajectory.follow(deadSeconds, tauSeconds, rampWattsPerSecond, gain + step, kind.damping())
+                        - out.watts)
+                / step;
         for (int i = 0; i < TERMS; i++) {
             out.pull[i] = covariance[i * TERMS + GAIN] * slope;
         }
@@ -237,8 +281,11 @@ public final class Response {
         return trajectory.follow(
                 term == DEAD ? deadSeconds + shift : deadSeconds,
                 term == LOG_TAU ? tauSeconds * Math.exp(shift) : tauSeconds,
-                term == LOG_RAMP ? rampWattsPerSecond * Math.exp(shift) : rampWattsPerSecond,
-                term == GAIN ? gain + shift : gain);
+                term == LOG_RAMP || term == LOG_TAU
+                        ? rampWattsPerSecond * Math.exp(term == LOG_TAU ? -shift : shift)
+                        : rampWattsPerSecond,
+                term == GAIN ? gain + shift : gain,
+                kind.damping());
     }
 
     void learn(Prediction prediction, double meteredWatts) {
@@ -262,7 +309,6 @@ public final class Response {
         if (prediction.timed) {
             kind.response.mistimed(errorWatts * errorWatts / prediction.variance);
         }
-        kind.response.learn(pull, errorWatts, variance);
         boolean surprised = variance > prediction.variance;
         for (int i = 0; i < TERMS; i++) {
             for (int j = 0; j < TERMS; j++) {

@@ -4,39 +4,36 @@ import static tidewell.planner.estimate.Response.TERMS;
 import static tidewell.planner.estimate.Tuning.JITTER_LEARNING;
 import static tidewell.planner.estimate.Tuning.MISFIT_PER_JITTER_SECOND;
 import static tidewell.planner.estimate.Tuning.NEWS_DEVIATIONS;
-import static tidewell.planner.estimate.Tuning.WANDER_SHARE;
+import static tidewell.planner.estimate.Tuning.VOIDING_DEVIATIONS;
 
 /**
- * The mean response of a kind, from which each unit's own filter starts. It is the upper level of a hierarchical Kalman
- * filter: a reading moves it as far as that unit's estimate still leans on it.
+ * The mean response of a kind, from which each unit's own filter starts. A unit follows a new mean as far as its own readings
+ * leave room for that.
  */
 final class ResponsePrior {
     /** How units differ from their kind. Wide enough for every home system measured in laboratories. */
-    static final double[] DEVIATION = {0.45, 0.8, 0.8, 0.06};
+    static final double[] DEVIATION = {0.45, 0.8, 0.55, 0.06};
 
-    /** A unit that is slow in one way tends to be in all. */
-    private static final double[] SLOWNESS = {0.65, 0.65, -0.65, 0};
+    /** A unit that starts late tends to settle slowly. */
+    private static final double[] SLOWNESS = {0.6, 0.6, 0, 0};
+
+    // Units do not differ in these, but a change of so much upsets a lesson like one deviation of the above.
+    private static final double DAMPING_DEVIATION = 0.25;
+    private static final double REST_DEVIATION_SECONDS = 1.25;
 
     private static final double MOST_MISFIT_SHARE = 0.25;
     private static final double LEAST_JITTER_SECONDS = 0.01;
     private static final double MOST_JITTER_SECONDS = 1.5;
 
-    private final double[] covariance = new double[TERMS * TERMS];
-    private final double[] unpublished = new double[TERMS];
-    private final double[] slope = new double[TERMS];
-    private final double[] pull = new double[TERMS];
+    private Shape mean = Shape.QUICK;
+    private Shape judgedBy = mean;
+    private int voidingVersion;
     private double jitterSeconds = 0.25;
 
     /** How far the kind's mean is from the first guess, divided by the covariance of units about that mean. */
     private final double[] shift = new double[TERMS];
 
     private int version;
-
-    ResponsePrior() {
-        for (int i = 0; i < TERMS * TERMS; i++) {
-            covariance[i] = spread(i / TERMS, i % TERMS);
-        }
-    }
 
     /** The covariance of units about their kind's mean. */
     static double spread(int i, int j) {
@@ -58,43 +55,56 @@ final class ResponsePrior {
         }
     }
 
-    /** Takes a unit's covariance with one reading, and that reading's error and variance. */
-    void learn(double[] unitPull, double errorWatts, double unitVariance) {
-        divideBySpread(unitPull, slope);
-        double variance = unitVariance;
-        double unexplainedWatts = errorWatts;
-        for (int i = 0; i < TERMS; i++) {
-            pull[i] = 0;
-            for (int j = 0; j < TERMS; j++) {
-                pull[i] += covariance[i * TERMS + j] * slope[j];
+    /** The kind's mean response has been fitted anew. */
+    void fitted(Shape fitted) {
+        if (distance(fitted, mean) > NEWS_DEVIATIONS) {
+            publish(fitted);
+            if (distance(mean, judgedBy) > VOIDING_DEVIATIONS) {
+                judgedBy = mean;
+                voidingVersion = version;
             }
-            variance += slope[i] * pull[i];
-            unexplainedWatts -= slope[i] * unpublished[i];
-        }
-        double precision = 1 / variance;
-        boolean news = false;
-        for (int i = 0; i < TERMS; i++) {
-            unpublished[i] += pull[i] * unexplainedWatts * precision;
-            news |= Math.abs(unpublished[i]) > NEWS_DEVIATIONS * DEVIATION[i];
-            for (int j = 0; j < TERMS; j++) {
-                covariance[i * TERMS + j] -= pull[i] * pull[j] * precision;
-            }
-            // In proportion to what the reading taught, so that a term about which nothing is heard stays put.
-            covariance[i * TERMS + i] += WANDER_SHARE * WANDER_SHARE * unitPull[i] * unitPull[i] / unitVariance;
-        }
-        if (news) {
-            publish();
         }
     }
 
-    private void publish() {
-        double[] step = new double[TERMS];
-        divideBySpread(unpublished, step);
-        for (int i = 0; i < TERMS; i++) {
-            shift[i] += step[i];
-            unpublished[i] = 0;
-        }
+    void taught(Shape taught, double taughtJitterSeconds) {
+        publish(taught);
+        judgedBy = taught;
+        jitterSeconds = taughtJitterSeconds;
+    }
+
+    private void publish(Shape next) {
+        mean = next;
+        divideBySpread(difference(mean, Shape.QUICK), shift);
         version++;
+    }
+
+    private static double[] difference(Shape to, Shape from) {
+        return new double[] {
+            to.deadSeconds() - from.deadSeconds(),
+            Math.log(to.tauSeconds() / from.tauSeconds()),
+            Math.log(to.linearShare() / from.linearShare()),
+            to.gain() - from.gain()
+        };
+    }
+
+    private static double distance(Shape to, Shape from) {
+        double[] difference = difference(to, from);
+        double deviations = Math.max(
+                Math.abs(to.damping() - from.damping()) / DAMPING_DEVIATION,
+                Math.abs(to.restSeconds() - from.restSeconds()) / REST_DEVIATION_SECONDS);
+        for (int term = 0; term < TERMS; term++) {
+            deviations = Math.max(deviations, Math.abs(difference[term]) / DEVIATION[term]);
+        }
+        return deviations;
+    }
+
+    Shape mean() {
+        return mean;
+    }
+
+    /** Whether the mean has since moved so far that lessons which were judged by this version are misleading. */
+    boolean voids(int oldVersion) {
+        return oldVersion < voidingVersion;
     }
 
     double shift(int term) {

@@ -1,5 +1,8 @@
 package tidewell.planner.estimate;
 
+import static tidewell.planner.estimate.Tuning.LATEST_START_SECONDS;
+import static tidewell.planner.estimate.Tuning.LIKELY_MIN_WATTS;
+import static tidewell.planner.estimate.Tuning.SHORTEST_REST_SECONDS;
 import static tidewell.planner.estimate.Tuning.UNANSWERED_SECONDS;
 import static tidewell.planner.estimate.Tuning.UNSEEN_REST_SECONDS;
 
@@ -16,7 +19,7 @@ final class Stalls {
     /** An inverter may fall asleep after so long under so little power. */
     private static final double SLEEP_SECONDS = 60;
 
-    private static final double IDLE_WATTS = 20;
+    static final double IDLE_WATTS = 20;
 
     /** A meter shows a start about this much after it. */
     private static final double SHOWS_SECONDS = 0.3;
@@ -86,7 +89,10 @@ final class Stalls {
 
     private void takeValues() {
         minWatts = (float) Math.min(minimum.value(), MOST_MIN_WATTS);
-        restSeconds = (float) rest.value();
+        // The fit times a short rest far better than votes can, and knows nothing of a long one.
+        double fittedSeconds = kind.response.mean().restSeconds();
+        boolean isShort = fittedSeconds > SHORTEST_REST_SECONDS && rest.value() < 2 * Shape.LONGEST_DEAD_SECONDS;
+        restSeconds = (float) (isShort ? fittedSeconds : rest.value());
         wakeSeconds = (float) wake.value();
     }
 
@@ -230,11 +236,14 @@ final class Stalls {
         }
         watchSide(watts + baselineWatts, baselineWatts + setpointWatts, nearWatts, onScheduleSeconds);
         boolean mayRest = pause == Pause.REVERSING && onScheduleSeconds < originSeconds + UNSEEN_REST_SECONDS;
-        if (setpointWatts != 0 && !mayRest && askedWatts < MOST_MIN_WATTS && askedWatts > 2 * nearWatts) {
+        boolean unresolved = pause != Pause.NONE && onScheduleSeconds < overSeconds;
+        boolean mayPause = unresolved && (length().value() > UNSEEN_REST_SECONDS || askedWatts > LIKELY_MIN_WATTS);
+        if (setpointWatts != 0 && !mayRest && !mayPause && askedWatts < MOST_MIN_WATTS && askedWatts > 2 * nearWatts) {
             stalled = readMinimum(trajectory, response, baselineWatts, watts, askedWatts);
         }
         if (!stalled && pause != Pause.NONE && onScheduleSeconds > fromSeconds) {
-            stalled = readPause(trajectory, response, baselineWatts, watts, onScheduleSeconds);
+            stalled = readPause(
+                    trajectory, response, baselineWatts, watts, onScheduleSeconds, setpointWatts == 0 ? 0 : askedWatts);
         }
         shape(trajectory, baselineWatts);
         return stalled;
@@ -283,7 +292,12 @@ final class Stalls {
     }
 
     private boolean readPause(
-            Trajectory trajectory, Response response, double baselineWatts, double watts, double onScheduleSeconds) {
+            Trajectory trajectory,
+            Response response,
+            double baselineWatts,
+            double watts,
+            double onScheduleSeconds,
+            double askedWatts) {
         double pausedSeconds = onScheduleSeconds - originSeconds - SHOWS_SECONDS;
         if (onScheduleSeconds > overSeconds) {
             if (pause != Pause.NONE && onScheduleSeconds > untilSeconds() + SHOWS_SECONDS) {
@@ -303,10 +317,15 @@ final class Stalls {
         if (Math.abs(watts - pausedWatts) > nearWatts || length().rulesOut(pausedSeconds - 2)) {
             return false;
         }
+        double movingSeconds = onScheduleSeconds - fromSeconds - trajectory.meanSeconds() / 2 - LATEST_START_SECONDS;
+        double tauSeconds = 2 * Math.max(1, kind.response.mean().tauSeconds());
+        boolean neverStarted = Math.abs(watts + baselineWatts) < 3 * response.noiseWatts()
+                && askedWatts * -Math.expm1(-movingSeconds / tauSeconds) > 4 * response.noiseWatts();
         // Is there any doubt that it would have got going by now, had it not paused?
         trajectory.pause(fromSeconds, fromSeconds);
         boolean known = length().value() > 0 && Math.abs(watts + baselineWatts) < nearWatts;
         boolean stalled = side * (response.followSlowly(trajectory) - pausedWatts) > 2 * nearWatts
+                || neverStarted
                 || (known
                         && side * (response.followAtOnce(trajectory) + baselineWatts) > 2 * nearWatts
                         && onScheduleSeconds > untilSeconds() + 1);

@@ -1,85 +1,104 @@
 package tidewell.planner.estimate;
 
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Estimates a sudden loss of power before every unit has reported it. Units report at evenly spread moments, so those
- * that have reported since the loss began are a fair sample of the rest.
+ * Notices that many units have lost power at one moment, from the first reports that show it. The {@link Incident} then
+ * tells what the others have lost.
  */
 public final class SuddenLoss {
     private static final double BIN_SECONDS = 0.025;
-    private static final int BINS = 64;
-    private static final int PERIOD_BINS = (int) Math.round(UnitLink.REPORT_PERIOD_SECONDS / BIN_SECONDS);
+    private static final int BINS = 32;
 
-    /** A loss that began longer ago than this has been reported by nearly all. */
-    private static final int ONSET_BINS = PERIOD_BINS * 3 / 2;
+    /** A loss that began longer ago than this has been reported by nearly all prompt units. */
+    private static final int ONSET_BINS = 30;
 
-    /** The sample's loss is taken less this many deviations, so that a few units' own troubles count for nothing. */
-    private static final double DEVIATIONS = 1;
+    /** Fewer units than this, or a smaller share of those that reported, may have troubles of their own. */
+    private static final int FEWEST_UNITS = 3;
 
-    /** A sample of less than this share of the load is taken to be this large. */
-    private static final double LEAST_SAMPLE = 0.1;
+    private static final double LEAST_SHARE = 0.01;
 
     // By when the reports were made.
-    private final double[] loadWatts = new double[BINS];
+    private final int[] reports = new int[BINS];
+    private final int[] losses = new int[BINS];
+    private final int[] statedLosses = new int[BINS];
+    private final double[] keptShares = new double[BINS];
     private final double[] lostWatts = new double[BINS];
-    private final double[] lostSquares = new double[BINS];
     private long newestBin = Long.MIN_VALUE / 2;
+    private double unseenWatts;
+    private @Nullable Incident incident;
 
-    /** A unit that carried this load has reported, and has lost this much of it all at once. */
-    public void add(double reportSeconds, double watts, double unitLostWatts) {
-        long bin = bin(reportSeconds);
-        advanceTo(bin);
+    /** A unit has reported, with or without a loss. */
+    void reported(double reportSeconds) {
+        long bin = advanceTo(reportSeconds);
+        reports[index(bin)] += bin > newestBin - BINS ? 1 : 0;
+    }
+
+    /**
+     * That report showed a loss.
+     *
+     * @param keptShare what the unit still delivers, of its nameplate
+     * @param stated whether it was by a lower limit, and not only by the meter
+     */
+    void lost(double reportSeconds, double watts, double keptShare, boolean stated) {
+        long bin = advanceTo(reportSeconds);
         if (bin > newestBin - BINS) {
-            loadWatts[index(bin)] += Math.abs(watts);
-            lostWatts[index(bin)] += unitLostWatts;
-            lostSquares[index(bin)] += unitLostWatts * unitLostWatts;
+            losses[index(bin)]++;
+            statedLosses[index(bin)] += stated ? 1 : 0;
+            keptShares[index(bin)] += keptShare;
+            lostWatts[index(bin)] += watts;
+            lookForOnset();
         }
     }
 
-    /** What the units that have yet to report have most likely lost. */
-    public double unseenWatts(double nowSeconds) {
-        advanceTo(bin(nowSeconds));
-        long onset = likeliestOnset();
-        long end = Math.min(onset + PERIOD_BINS, newestBin + 1);
-        double seenWatts = sum(lostWatts, onset, end);
-        double sureWatts = Math.max(0, Math.abs(seenWatts) - DEVIATIONS * Math.sqrt(sum(lostSquares, onset, end)));
-        double sample = sum(loadWatts, onset, end) / Math.max(1, sum(loadWatts, onset - PERIOD_BINS, onset));
-        return Math.copySign(sureWatts, seenWatts) * Math.max(0, 1 - sample) / Math.max(LEAST_SAMPLE, sample);
+    /** What the units that have yet to show a loss have most likely lost. */
+    public double unseenWatts() {
+        return unseenWatts;
     }
 
-    /** The start of the span in which losses stand out most against the load that was reported. */
-    private long likeliestOnset() {
-        long onset = newestBin;
+    /** Brings that up to date, and tells the slot of each unit that gets a ceiling by it. */
+    public void judge(List<TrackedUnit> units, int makers, double nowSeconds, IntConsumer capped) {
+        unseenWatts =
+                incident == null || incident.isOver(nowSeconds) ? 0 : incident.judge(units, makers, nowSeconds, capped);
+    }
+
+    /** It is the start of the span in which losses stand out most against the reports. */
+    private void lookForOnset() {
+        Incident likeliest = null;
         double best = 0;
-        double lost = 0;
-        double load = 1;
+        int lost = 0;
+        int stated = 0;
+        double reported = 1;
+        double kept = 0;
+        double watts = 0;
         for (long bin = newestBin; bin > newestBin - ONSET_BINS; bin--) {
-            lost += lostWatts[index(bin)];
-            load += loadWatts[index(bin)];
-            if (lost * lost / load > best) {
-                best = lost * lost / load;
-                onset = bin;
+            lost += losses[index(bin)];
+            stated += statedLosses[index(bin)];
+            reported += reports[index(bin)];
+            kept += keptShares[index(bin)];
+            watts += lostWatts[index(bin)];
+            // Reports are dated a little apart, and the first to show a loss must not be left before its onset.
+            double standsOut = (double) lost * lost / Math.sqrt(reported);
+            if (standsOut > best && lost >= Math.max(FEWEST_UNITS, LEAST_SHARE * reported)) {
+                best = standsOut;
+                likeliest = new Incident(bin * BIN_SECONDS, lost, watts > 0 ? 1 : -1, kept / lost, 2 * stated > lost);
             }
         }
-        return onset;
+        if (likeliest != null && (incident == null || likeliest.replaces(incident))) {
+            incident = likeliest;
+        }
     }
 
-    private void advanceTo(long bin) {
+    private long advanceTo(double seconds) {
+        long bin = (long) Math.floor(seconds * (1 / BIN_SECONDS));
         for (long fresh = Math.max(newestBin, bin - BINS) + 1; fresh <= bin; fresh++) {
-            loadWatts[index(fresh)] = lostWatts[index(fresh)] = lostSquares[index(fresh)] = 0;
+            reports[index(fresh)] = losses[index(fresh)] = statedLosses[index(fresh)] = 0;
+            keptShares[index(fresh)] = lostWatts[index(fresh)] = 0;
             newestBin = fresh;
         }
-    }
-
-    private static double sum(double[] bins, long from, long to) {
-        double sum = 0;
-        for (long bin = from; bin < to; bin++) {
-            sum += bins[index(bin)];
-        }
-        return sum;
-    }
-
-    private static long bin(double seconds) {
-        return (long) Math.floor(seconds * (1 / BIN_SECONDS));
+        return bin;
     }
 
     private static int index(long bin) {

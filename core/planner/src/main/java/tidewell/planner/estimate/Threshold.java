@@ -1,5 +1,7 @@
 package tidewell.planner.estimate;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 
 /**
@@ -17,6 +19,7 @@ final class Threshold {
     private final DoubleUnaryOperator reach;
     private final int[] above = new int[BINS];
     private final int[] below = new int[BINS];
+    private final List<Bounds> teachers = new ArrayList<>();
     private double value;
     private boolean bounded;
     private double commonMost = Double.POSITIVE_INFINITY;
@@ -91,6 +94,19 @@ final class Threshold {
         private boolean isBounded() {
             return most < Float.POSITIVE_INFINITY;
         }
+    }
+
+    /** The value, if it is known from both sides. Otherwise 0. */
+    float lesson() {
+        return bounded ? (float) value : 0;
+    }
+
+    /** What another replica has found counts as the votes of a quorum, so that the units can still overrule it. */
+    void learn(double lesson) {
+        while (lesson > 0 && teachers.size() < QUORUM) {
+            teachers.add(new Bounds());
+        }
+        teachers.forEach(teacher -> teacher.set(Math.max(0, lesson - binSize), lesson + binSize));
     }
 
     private int bin(double bound) {

@@ -1,5 +1,6 @@
 package tidewell.planner.estimate;
 
+import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
@@ -14,7 +15,8 @@ public final class TrackedUnit {
     /** No data sheet makes a meter later than this. */
     private static final double LONGEST_LAG_SECONDS = 10;
 
-    private static final int REPORTS_PER_FOLLOWING = 4;
+    /** A limit that tapers, or a baseline that wanders, takes less than this share of nameplate between two reports. */
+    private static final double SUDDEN_SHARE = 0.04;
 
     public final int slot;
     public final Maker maker;
@@ -29,20 +31,22 @@ public final class TrackedUnit {
     final Register register;
     final Stalls stalls;
     public final Identity identity;
-    private final Overshoot.Step step;
+    private @Nullable Episode episode;
 
     private Unit enrolled;
     private Unit.Standing standing;
     private boolean withdrawn;
     private boolean readingLate;
     private float meterError;
-    private byte reports;
     private boolean shared;
 
     /** Delivery at the newest report, and what a limit that fell with that report took off it. */
     private float watts;
 
+    private float wattsPerSecond;
     private float cutWatts;
+
+    private double lostSeconds = Double.NEGATIVE_INFINITY;
 
     /** While the unit is silent: the last moment at which a command is thought to have reached it. */
     public double cutSeconds;
@@ -68,7 +72,6 @@ public final class TrackedUnit {
                 Response.METER_NOISE * nameplateWatts);
         stalls = new Stalls(kind);
         identity = new Identity();
-        step = kind.overshoot.new Step();
     }
 
     /** Takes a change that leaves the battery as it was. Otherwise what was learned is void, and this says false. */
@@ -89,8 +92,13 @@ public final class TrackedUnit {
     /** A command is leaving. */
     public void commanded(long stamp, int setpointWatts, double holdSeconds, double atSeconds) {
         link.commandSent(atSeconds);
+        if (episode == null
+                && kind.fit.wants(Math.abs(setpointWatts - watts) / nameplateWatts, atSeconds)
+                && Episode.mayBegin(this, atSeconds)) {
+            var next = new Episode(Episode.Start.of(this, atSeconds), setpointWatts, atSeconds);
+            episode = kind.fit.admits(next, isPrompt()) ? next : null;
+        }
         if (commands.sent(stamp, setpointWatts, holdSeconds, atSeconds, link.latencySeconds())) {
-            step.asked(setpointWatts, atSeconds + link.latencySeconds());
             double baselineWatts = charge.baselineWatts();
             stalls.asked(
                     baselineWatts + response.gain() * setpointWatts,
@@ -126,10 +134,7 @@ public final class TrackedUnit {
         }
         maker.unitHeard(link);
         stalls.followKind(kind);
-        // The mean of a kind moves often at first, and following it touches memory that most reports leave alone.
-        if (++reports % REPORTS_PER_FOLLOWING == 0 || link.periodSeconds() > 1) {
-            response.followKind();
-        }
+        response.followKind(isPrompt());
         Register.News news = register.read(report, link, kind);
         readingLate = news == Register.News.LATE;
         boolean unbroken = delivery.isUnbroken();
@@ -157,15 +162,44 @@ public final class TrackedUnit {
                 lostWatts += delivery.lostWatts();
                 surprisedWatts += delivery.surpriseWatts();
             }
-            if (news == Register.News.FRESH && isPrompt() && meter.health() == Meter.Health.SOUND) {
-                step.read(report.getDeliveredW(), readingSeconds, response);
+        }
+        if (episode != null) {
+            continueEpisode(episode, report, isRead && news == Register.News.FRESH, trajectory.schedule);
+        }
+        kind.improveFit(trajectory, heardSeconds);
+        carryOn(trajectory);
+        if (unbroken) {
+            suddenLoss.reported(link.reportSeconds());
+            if (Math.abs(lostWatts) > SUDDEN_SHARE * nameplateWatts) {
+                noteLoss(lostWatts, suddenLoss);
             }
         }
-        if (unbroken && link.periodSeconds() < 1.5 * UnitLink.REPORT_PERIOD_SECONDS) {
-            suddenLoss.add(link.reportSeconds(), watts, lostWatts);
-        }
-        carryOn(trajectory);
         return surprisedWatts;
+    }
+
+    private void continueEpisode(Episode open, Report report, boolean isFresh, Schedule scratch) {
+        if (!Episode.isFree(this, report.getSetpointW())) {
+            open.close();
+        } else if (isFresh) {
+            commands.write(scratch, link.reportSeconds(), Double.POSITIVE_INFINITY);
+            open.read(scratch, report.getDeliveredW(), register.readingSeconds(), register.spanSeconds());
+            kind.fit.read();
+        }
+        if (!open.isOpen(link.reportSeconds())) {
+            episode = null;
+        }
+    }
+
+    private void noteLoss(double lostWatts, SuddenLoss suddenLoss) {
+        lostSeconds = link.reportSeconds();
+        boolean stated = Math.abs(cutWatts) > Math.abs(lostWatts) / 2;
+        if (stated || isPrompt()) {
+            suddenLoss.lost(
+                    lostSeconds,
+                    lostWatts,
+                    Math.signum(lostWatts) * (watts + charge.baselineWatts()) / nameplateWatts,
+                    stated);
+        }
     }
 
     /** Takes all that a report says but its meter reading. */
@@ -191,12 +225,15 @@ public final class TrackedUnit {
     private void carryOn(Trajectory trajectory) {
         double fromSeconds = delivery.seconds();
         watts = (float) delivery.watts();
+        wattsPerSecond = (float) delivery.wattsPerSecond();
         if (fromSeconds > Double.NEGATIVE_INFINITY
                 && fromSeconds < link.reportSeconds()
                 && !isSteady(link.reportSeconds())) {
             writePast(trajectory);
             trajectory.span(watts, fromSeconds, link.reportSeconds());
+            trajectory.moving(wattsPerSecond);
             watts = (float) response.follow(trajectory);
+            wattsPerSecond = (float) trajectory.endWattsPerSecond();
         }
         // At rest the baseline is all there is. Otherwise the meter's noise must not pass for a sign of life.
         double totalWatts = Math.abs(delivery.watts() + charge.baselineWatts());
@@ -210,7 +247,8 @@ public final class TrackedUnit {
         double goalWatts = response.gain()
                 * commands.steadyWatts(
                         delivery.seconds() - response.deadSeconds() - response.deadDoubtSeconds(), toSeconds);
-        return Math.abs(goalWatts - delivery.watts()) <= 3 * response.noiseWatts()
+        return Math.abs(goalWatts - delivery.watts()) + response.coastWatts(delivery.wattsPerSecond())
+                        <= 3 * response.noiseWatts()
                 && isUnhindered(goalWatts, delivery.seconds());
     }
 
@@ -326,9 +364,33 @@ public final class TrackedUnit {
         return watts;
     }
 
+    /** How fast that was changing, if the unit rings. */
+    public double wattsPerSecond() {
+        return wattsPerSecond;
+    }
+
     /** What a limit that fell with the newest report took off delivery. */
     public double cutWatts() {
         return cutWatts;
+    }
+
+    /** What it would still deliver in the direction of the sign, if its total power were held to a share of nameplate. */
+    double keptWatts(int sign, double keptShare) {
+        return Math.max(0, keptShare * nameplateWatts - sign * charge.baselineWatts());
+    }
+
+    /** Its like have all been held to this since a time. It is asked for no more, which makes that true of it too. */
+    void presumeCeiling(int sign, double ceilingWatts, double sinceSeconds) {
+        meter.fellShort(sign, (int) (sign * ceilingWatts), link.reportSeconds());
+        watts = (float) Math.clamp(watts, -limitWatts(-1), limitWatts(1));
+        if (delivery.seconds() - register.spanSeconds() < sinceSeconds) {
+            delivery.broke(sinceSeconds);
+        }
+    }
+
+    /** When it last reported having lost power all at once. */
+    double lostSeconds() {
+        return lostSeconds;
     }
 
     /** Whether it reports an instant reading as often as any unit may. */

@@ -19,10 +19,13 @@ final class Tuning {
     /** Such a unit still follows a change in its response within a few moves. */
     static final int READINGS_PER_LESSON = 4;
 
-    // Learning from a kind.
+    /** The ramp limit is learned only from moves of this share of nameplate. In smaller ones it would soak up any misfit. */
+    static final double RAMPING_MOVE = 0.3;
 
-    /** Early readings are judged by a guess that may be far off, so the filter must be able to leave them behind. */
-    static final double WANDER_SHARE = 0.05;
+    /** Through a late meter, the dead time must first be known this well. */
+    static final double RAMP_TIMING_SECONDS = 0.3;
+
+    // Learning from a kind.
 
     /** Units follow the mean only once it has moved by this many deviations, which spares them most of the work. */
     static final double NEWS_DEVIATIONS = 0.06;
@@ -33,28 +36,66 @@ final class Tuning {
     /** Readings cannot tell timing from ringing, so one figure is learned, and this gives the other. */
     static final double MISFIT_PER_JITTER_SECOND = 0.3;
 
-    // Learning a kind's overshoot.
+    // Fitting a kind's response.
 
-    /** A kind rings once so many readings have been clearly beyond all that was asked. */
-    static final int TELLING_CRESTS = 3;
+    /** Each episode is timed only to within an inverter's cycle, and so many bring that down to 40 ms. */
+    static final int EPISODES = 64;
 
-    /** That is by this share, and by twice the usual allowance for noise. */
-    static final double TELLING_CREST_SHARE = 0.03;
+    /** Units with prompt meters soon learn their own responses, and need only a rough start. */
+    static final int PROMPT_EPISODES = 16;
 
-    /** A step shows its overshoot if it is this many deviations of the meter's noise. */
-    static final double TELLING_STEP_DEVIATIONS = 15;
+    /** Long enough for the slowest unit to settle, and for one that rings to swing back. */
+    static final double EPISODE_SECONDS = 10;
 
-    /** A change of less than this share of a step, while that still rings, is taken as part of it. */
-    static final double SAME_STEP_SHARE = 0.1;
+    /** A smaller move than this share of nameplate is lost in the steps of meters and inverters. */
+    static final double LEAST_EPISODE_SHARE = 0.05;
 
-    /** Each point of a kind's step response starts from so many readings of zero. */
-    static final int OVERSHOOT_PRIOR_READINGS = 4;
+    /** An episode gives way to one of a third of its size after this long. */
+    static final double EPISODE_WORTH_SECONDS = 300;
 
-    /** It rests on about this many at most, so that it follows a change of firmware. */
-    static final int OVERSHOOT_READINGS = 100;
+    /** A new episode must be this many times as large as the one that it replaces, so that a settled fit costs nothing. */
+    static final double WORTH_REPLACING = 1.2;
 
-    /** Noise and wrong gains make kinds that do not ring seem to overshoot by up to this share of a step. */
-    static final double LEAST_OVERSHOOT = 0.03;
+    /** A unit is off its kind's response by about this share of a move. */
+    static final double EPISODE_MISFIT_SHARE = 0.1;
+
+    /** Beyond this sum of squared deviations, an episode counts for less and less. */
+    static final double OUTLYING_MISFIT = 20;
+
+    /** Rounds of the search are this far apart, so that no batch of reports waits for more than one. */
+    static final double FIT_ROUND_SECONDS = 0.1;
+
+    /** The search starts again when the readings have grown by this share, or by one for each episode. */
+    static final double NEW_READINGS_SHARE = 0.125;
+
+    /** So many take the strides from their longest to their shortest. */
+    static final int ROUNDS_PER_FIT = 4;
+
+    /** How far a kind may be from the first guess, as standard deviations. Only large steps show the ramp, and seldom. */
+    static final double GUESSED_DEAD_SECONDS = 0.8;
+
+    static final double GUESSED_LOG_TAU = 0.7;
+    static final double GUESSED_LOG_LINEAR_SHARE = 0.3;
+
+    /** It is held close, or ringing and rests would pass for gain. Each unit learns its own in seconds. */
+    static final double GUESSED_GAIN = 0.01;
+
+    /** What starts late tends to settle slowly, which is all that the first readings of a step have to go by. */
+    static final double SLOWER_PER_SECOND_LATER = 0.8;
+
+    /** The ramp limits of slow units are lower, but not in proportion. */
+    static final double WIDER_WITH_TAU = 0.3;
+
+    /** Most kinds neither ring nor rest. An overshoot of 10% must explain 4 squared deviations, and a rest of 1 s three. */
+    static final double DAMPING_PRICE = 15;
+
+    static final double REST_PRICE = 3;
+
+    /** A fit that another replica made counts as this many first guesses. */
+    static final double TAUGHT_WEIGHT = 10;
+
+    /** What a late meter taught is void once the guess that it was judged by has moved so many deviations. */
+    static final double VOIDING_DEVIATIONS = 0.8;
 
     // Judging a reading.
 
@@ -69,15 +110,6 @@ final class Tuning {
 
     /** Ringing dies away in about so many times the unit's lag. */
     static final double RINGING_LAGS = 3;
-
-    /** It takes at least this long, since a first-order fit to prompt readings of a swing shows hardly any lag. */
-    static final double LEAST_RINGING_SECONDS = 3;
-
-    /** A reading beyond its goal by up to this share of the last move may be the top of a swing. */
-    static final double CREST_SHARE = 0.5;
-
-    /** A reading that falls short by up to this share of the last move, and is still falling, may be the way back. */
-    static final double REBOUND_SHARE = 1;
 
     /** No response is so slow that nothing happens for this long. A slow one could otherwise explain any failure. */
     static final double LONGEST_STILL_SECONDS = 3.5;
@@ -105,6 +137,9 @@ final class Tuning {
     /** A unit that delivers this share of nameplate more than its ceiling has none. */
     static final double BREAKTHROUGH_SHARE = 0.04;
 
+    /** The margin grows with the seconds that a meter takes to show a failure, up to this many times. */
+    static final double MOST_BREAKTHROUGH_FACTOR = 3;
+
     // Frozen meters.
 
     /** Noise repeats a value about one time in 50, and so three times running hardly ever. */
@@ -117,6 +152,15 @@ final class Tuning {
 
     /** A shorter stall is put down to a slow unit. */
     static final double UNANSWERED_SECONDS = 3;
+
+    /** Any unit that is free to has started this long after its kind's dead time. */
+    static final double LATEST_START_SECONDS = 1.5;
+
+    /** No inverter that is sold has a minimum above this. A stall there is a pause, if there is an occasion for one. */
+    static final double LIKELY_MIN_WATTS = 540;
+
+    /** A fitted rest that is shorter than this is only an error in timing. */
+    static final double SHORTEST_REST_SECONDS = 0.4;
 
     /** A rest of up to this long may be too short for a meter to have shown it, and is no sign of a minimum. */
     static final double UNSEEN_REST_SECONDS = 3;

@@ -35,7 +35,7 @@ class ResponseTest {
         double meteredWatts = 0;
         for (int reading = 0; reading < 170; reading++) {
             trajectory.span(trueWatts, reading / 2.0, (reading + 1) / 2.0);
-            trueWatts = trajectory.follow(deadSeconds, tauSeconds, rampPerSecond * NAMEPLATE_WATTS, gain);
+            trueWatts = trajectory.follow(deadSeconds, tauSeconds, rampPerSecond * NAMEPLATE_WATTS, gain, Damping.NONE);
             trajectory.span(meteredWatts, reading / 2.0, (reading + 1) / 2.0);
             meteredWatts = trueWatts + Response.METER_NOISE * NAMEPLATE_WATTS * random.nextGaussian();
             response.predict(trajectory, 0, expected);

@@ -3,45 +3,102 @@ package tidewell.planner.estimate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
 
 class SuddenLossTest {
     private static final int UNITS = 5_000;
-    private static final double LOSS_SECONDS = 2;
+    private static final int MAKERS = 4;
+    private static final double LOSS_SECONDS = 3;
+    private static final int LAG_MILLIS = 1_000;
 
     private final SuddenLoss suddenLoss = new SuddenLoss();
+    private final List<TrackedUnit> units = new ArrayList<>();
+    private final List<Integer> capped = new ArrayList<>();
 
     @ParameterizedTest
-    @ValueSource(doubles = {4_000, -4_000})
-    void theFirstReportsOfALossTellOfTheRest(double unitWatts) {
-        reportUntil(LOSS_SECONDS + 0.15, unitWatts, unit -> unit % 5 == 0);
+    @ValueSource(ints = {4_000, -4_000})
+    void theFirstReportsOfALossTellOfTheRest(int unitWatts) {
+        reportUntil(LOSS_SECONDS + 0.15, unitWatts, unit -> unit % 5 == 0, _ -> false);
 
         double unreportedWatts = 0.7 * UNITS / 5 * unitWatts;
-        assertThat(suddenLoss.unseenWatts(LOSS_SECONDS + 0.2) / unreportedWatts).isBetween(0.9, 1.0);
+        assertThat(suddenLoss.unseenWatts() / unreportedWatts).isBetween(0.9, 1.0);
     }
 
     @Test
     void nothingIsLeftToGuessOnceAllHaveReported() {
-        reportUntil(LOSS_SECONDS + 0.5, 4_000, unit -> unit % 5 == 0);
+        reportUntil(LOSS_SECONDS + 0.5, 4_000, unit -> unit % 5 == 0, _ -> false);
 
-        assertThat(suddenLoss.unseenWatts(LOSS_SECONDS + 0.55)).isCloseTo(0, within(4_000.0));
+        assertThat(suddenLoss.unseenWatts()).isCloseTo(0, within(4_000.0));
     }
 
     @Test
     void oneUnitsTroubleSaysNothingOfTheOthers() {
-        reportUntil(LOSS_SECONDS + 0.15, 4_000, unit -> unit == 700);
+        reportUntil(LOSS_SECONDS + 0.15, 4_000, unit -> unit == 700, _ -> false);
 
-        assertThat(suddenLoss.unseenWatts(LOSS_SECONDS + 0.2)).isZero();
+        assertThat(suddenLoss.unseenWatts()).isZero();
     }
 
-    private void reportUntil(double endSeconds, double unitWatts, IntPredicate hit) {
-        double gapSeconds = UnitLink.REPORT_PERIOD_SECONDS / UNITS;
-        for (int report = 0; report * gapSeconds < endSeconds; report++) {
-            double seconds = report * gapSeconds;
-            suddenLoss.add(seconds, unitWatts, seconds >= LOSS_SECONDS && hit.test(report % UNITS) ? unitWatts : 0);
+    @Test
+    void promptMetersTellWhatLateOnesHaveYetToShow() {
+        reportUntil(LOSS_SECONDS + 0.5, 4_000, unit -> unit % 5 == 0, unit -> unit % 7 > 0);
+
+        assertThat(suddenLoss.unseenWatts() / (6.0 / 7 * UNITS / 5 * 4_000)).isBetween(0.9, 1.0);
+        assertThat(capped).isEmpty();
+    }
+
+    @Test
+    void aMakerWhosePromptUnitsAllFailIsGivenUpWhole() {
+        reportUntil(LOSS_SECONDS + 0.5, 4_000, unit -> unit % MAKERS == 1, unit -> unit % 7 > 0);
+
+        assertThat(units).allMatch(unit -> (unit.usableWatts(1) == 0) == (unit.slot % MAKERS == 1));
+        assertThat(capped).isNotEmpty().allMatch(slot -> slot % MAKERS == 1);
+        assertThat(suddenLoss.unseenWatts()).isZero();
+    }
+
+    /** The limits that units report never change, so only their meters can show the loss. */
+    private void reportUntil(double endSeconds, int unitWatts, IntPredicate hit, IntPredicate late) {
+        var makers = new Makers();
+        var delays = new CommandDelays();
+        for (int slot = 0; slot < UNITS; slot++) {
+            Unit unit = Unit.newBuilder()
+                    .setSlot(slot)
+                    .setDischargeW(5_000)
+                    .setChargeW(5_000)
+                    .setCapacityWh(10_000)
+                    .setMeterLagMs(late.test(slot) ? LAG_MILLIS : 0)
+                    .build();
+            units.add(new TrackedUnit(unit, makers.enrolled("m" + slot % MAKERS), delays));
         }
+        var trajectory = new Trajectory();
+        var prediction = new Response.Prediction();
+        double gapSeconds = UnitLink.REPORT_PERIOD_SECONDS / UNITS;
+        for (int turn = 0; turn * gapSeconds < endSeconds; turn++) {
+            int slot = turn % UNITS;
+            double seconds = turn * gapSeconds;
+            boolean shows = hit.test(slot) && seconds >= LOSS_SECONDS + (late.test(slot) ? LAG_MILLIS / 1e3 : 0);
+            Report report = Report.newBuilder()
+                    .setBootId(1)
+                    .setClockMs(Math.round(1e3 * seconds) + 60_000)
+                    .setEpoch(1)
+                    .setSetpointW(unitWatts)
+                    .setAppliedAgeMs(30_000)
+                    .setHoldLeftMs(10_000)
+                    .setChargePct(50)
+                    .setDischargeLimitW(5_000)
+                    .setChargeLimitW(5_000)
+                    .setMeterAgeMs(0)
+                    .setMeterSpanMs(0)
+                    .setDeliveredW((shows ? 0 : unitWatts) + 10 * (turn / UNITS % 2) - 10)
+                    .build();
+            units.get(slot).heard(report, seconds, trajectory, prediction, Evidence.NONE, suddenLoss);
+        }
+        suddenLoss.judge(units, MAKERS, endSeconds, capped::add);
     }
 }

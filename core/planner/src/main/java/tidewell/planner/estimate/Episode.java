@@ -1,0 +1,179 @@
+package tidewell.planner.estimate;
+
+import static tidewell.planner.estimate.Tuning.EPISODE_MISFIT_SHARE;
+import static tidewell.planner.estimate.Tuning.EPISODE_SECONDS;
+import static tidewell.planner.estimate.Tuning.NOISE_DEVIATIONS;
+
+/**
+ * What one unit was asked, and what it metered, in the seconds after it was moved from rest. It holds no belief about the
+ * unit, so it can be explained anew as often as the guess at a response changes.
+ */
+final class Episode {
+    private static final int MOST_STEPS = 12;
+    private static final int MOST_READINGS = 12;
+
+    private final double beganSeconds;
+    private final Start start;
+
+    // Times count from the beginning.
+    private final float[] stepSeconds = new float[MOST_STEPS];
+    private final float[] stepWatts = new float[MOST_STEPS];
+    private final float[] readingSeconds = new float[MOST_READINGS];
+    private final float[] readingWatts = new float[MOST_READINGS];
+    private double spanSeconds;
+    private int steps;
+    private int readings;
+    private double furthestWatts;
+
+    /** The step that takes total power across zero, or -1. */
+    private int reversal = -1;
+
+    private int side;
+    private boolean open = true;
+
+    /** Where the unit stood. */
+    record Start(double nameplateWatts, double noiseWatts, double baselineWatts, double watts, double setpointWatts) {
+        static Start of(TrackedUnit unit, double atSeconds) {
+            return new Start(
+                    unit.nameplateWatts,
+                    unit.response.noiseWatts(),
+                    unit.charge.baselineWatts(),
+                    unit.watts(),
+                    unit.commands.newestWatts(atSeconds));
+        }
+    }
+
+    Episode(Start start, double askedWatts, double atSeconds) {
+        this.start = start;
+        beganSeconds = atSeconds;
+        furthestWatts = Math.abs(askedWatts - start.setpointWatts);
+        side = sideOf(start.watts);
+    }
+
+    /** Whether a unit stands still, with nothing known that would hold it back. */
+    static boolean mayBegin(TrackedUnit unit, double atSeconds) {
+        return unit.link.answering(atSeconds)
+                && unit.isSteady(atSeconds + unit.link.latencySeconds())
+                && isFree(unit, 0)
+                && unit.wakeSeconds(atSeconds) == 0;
+    }
+
+    /** Whether only its response stands between a unit and this setpoint, as far as its reports show. */
+    static boolean isFree(TrackedUnit unit, double setpointWatts) {
+        return unit.delivery.isUnbroken()
+                && !unit.isSetAside()
+                && !unit.meter.hasCeiling()
+                && unit.charge.allows(0.97 * setpointWatts)
+                && (setpointWatts == 0 || Math.abs(setpointWatts + unit.charge.baselineWatts()) >= unit.minWatts());
+    }
+
+    private int sideOf(double watts) {
+        return Math.abs(watts + start.baselineWatts) < Stalls.IDLE_WATTS ? 0 : watts + start.baselineWatts > 0 ? 1 : -1;
+    }
+
+    /** Takes a reading that describes a span up to a time, and the commands that were applied before it. */
+    void read(Schedule past, double watts, double atSeconds, double span) {
+        double ageSeconds = atSeconds - beganSeconds;
+        copySteps(past, ageSeconds);
+        if (!open || ageSeconds <= 0) {
+            return;
+        }
+        double nearWatts = NOISE_DEVIATIONS * start.noiseWatts;
+        boolean stalled = steps > 0
+                && ageSeconds - span > stepSeconds[0] + Shape.LONGEST_DEAD_SECONDS
+                && Math.abs(watts + start.baselineWatts) < nearWatts
+                && Math.abs(stepWatts[0] + start.baselineWatts) > nearWatts;
+        if (stalled) {
+            // It sleeps, rests or is under its minimum, and has shown nothing of its response.
+            readings = 0;
+            furthestWatts = 0;
+            open = false;
+            return;
+        }
+        spanSeconds = span;
+        readingSeconds[readings] = (float) ageSeconds;
+        readingWatts[readings++] = (float) watts;
+        open = readings < MOST_READINGS && ageSeconds < EPISODE_SECONDS;
+    }
+
+    private void copySteps(Schedule schedule, double ageSeconds) {
+        for (int step = 1; step < schedule.steps() && open; step++) {
+            double seconds = schedule.untilSeconds(step - 1) - beganSeconds;
+            double watts = schedule.watts(step);
+            boolean isNew = steps == 0
+                    ? watts != start.setpointWatts && seconds > -UnitLink.REPORT_PERIOD_SECONDS
+                    : watts != stepWatts[steps - 1] && seconds >= stepSeconds[steps - 1];
+            if (isNew && seconds < ageSeconds) {
+                boolean reverses = side * sideOf(watts) < 0;
+                open = steps < MOST_STEPS && !(reverses && reversal >= 0);
+                if (open) {
+                    reversal = reverses ? steps : reversal;
+                    side = sideOf(watts) == 0 ? side : sideOf(watts);
+                    furthestWatts = Math.max(furthestWatts, Math.abs(watts - start.setpointWatts));
+                    stepSeconds[steps] = (float) seconds;
+                    stepWatts[steps++] = (float) watts;
+                }
+            }
+        }
+    }
+
+    void close() {
+        open = false;
+    }
+
+    boolean isOpen(double nowSeconds) {
+        return open && nowSeconds < beganSeconds + 2 * EPISODE_SECONDS;
+    }
+
+    double beganSeconds() {
+        return beganSeconds;
+    }
+
+    /** The furthest that the unit was moved, as a share of its nameplate. */
+    double size() {
+        return furthestWatts / start.nameplateWatts;
+    }
+
+    private void writeSchedule(Shape shape, Trajectory trajectory) {
+        trajectory.schedule.clear();
+        trajectory.schedule.step(Double.NEGATIVE_INFINITY, start.setpointWatts);
+        for (int step = 0; step < steps; step++) {
+            trajectory.schedule.step(stepSeconds[step], stepWatts[step]);
+        }
+        trajectory.limit(Double.MAX_VALUE, Double.MAX_VALUE);
+        trajectory.minimum(start.baselineWatts, 0);
+        if (reversal >= 0 && shape.restSeconds() > 0) {
+            double fromWatts = reversal == 0 ? start.watts : stepWatts[reversal - 1];
+            double zeroSeconds = stepSeconds[reversal]
+                    + Response.secondsToZero(
+                            fromWatts + start.baselineWatts,
+                            stepWatts[reversal] + start.baselineWatts,
+                            shape.tauSeconds(),
+                            shape.rampWattsPerSecond(start.nameplateWatts));
+            trajectory.pause(zeroSeconds, zeroSeconds + shape.restSeconds());
+        }
+    }
+
+    /** The sum of the squared errors, in deviations, with which a response explains the readings. */
+    double misfit(Shape shape, Trajectory trajectory) {
+        double rampWattsPerSecond = shape.rampWattsPerSecond(start.nameplateWatts);
+        writeSchedule(shape, trajectory);
+        double watts = shape.gain() * start.setpointWatts;
+        double wattsPerSecond = 0;
+        double fromSeconds = -spanSeconds;
+        double squares = 0;
+        for (int reading = 0; reading < readings; reading++) {
+            trajectory.span(watts, fromSeconds, readingSeconds[reading]);
+            trajectory.moving(wattsPerSecond);
+            trajectory.average(spanSeconds);
+            double errorWatts = readingWatts[reading]
+                    - trajectory.follow(
+                            shape.deadSeconds(), shape.tauSeconds(), rampWattsPerSecond, shape.gain(), shape.damping());
+            squares += errorWatts * errorWatts;
+            watts = trajectory.endWatts();
+            wattsPerSecond = trajectory.endWattsPerSecond();
+            fromSeconds = readingSeconds[reading];
+        }
+        return squares / (start.noiseWatts * start.noiseWatts + Math.pow(EPISODE_MISFIT_SHARE * furthestWatts, 2));
+    }
+}

@@ -1,0 +1,152 @@
+package tidewell.planner.estimate;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * A moment at which many units lost power. Faults strike makers, or units at random, whatever their meters. So the units
+ * that have shown how they fared are a sample of those whose reports or meters are seconds behind.
+ *
+ * @param units how many prompt reports showed it
+ * @param sign the direction of the power that was lost
+ * @param keptShare what a unit that was struck still delivers, of its nameplate
+ * @param stated whether reports say so by their limits. Otherwise only a meter can tell.
+ */
+record Incident(double onsetSeconds, int units, int sign, double keptShare, boolean stated) {
+    /** By then the slowest reports and meters have shown it. */
+    private static final double LASTS_SECONDS = 12;
+
+    /** The first reports of one incident are this far apart at most. */
+    private static final double SAME_SECONDS = 0.75;
+
+    /** A unit shows that it was spared only by delivering this share of nameplate more than the struck ones do. */
+    private static final double TELLING_SHARE = 0.05;
+
+    /** A maker has a fault of its own if the others' rate of failure leaves its own less likely than this. */
+    private static final double BY_CHANCE = 0.01;
+
+    /** A maker with this share of its sample struck is taken to be struck whole. */
+    private static final double WHOLE_SHARE = 0.65;
+
+    /** With so many struck, that needs no comparison with other makers, of which there may be none. */
+    private static final int MANY_UNITS = 9;
+
+    /** The units of one maker, or of many. */
+    private static final class Sample {
+        int struck;
+        int seen;
+
+        /** What the units that are yet to be seen would lose. */
+        double atStakeWatts;
+
+        /** What struck units have surely lost, beyond the part that their meters have shown. */
+        double unshownWatts;
+
+        void add(Sample other) {
+            struck += other.struck;
+            seen += other.seen;
+            atStakeWatts += other.atStakeWatts;
+            unshownWatts += other.unshownWatts;
+        }
+
+        /** Less a deviation, so that a few units' own troubles count for little. */
+        double share() {
+            return seen == 0 ? 0 : (struck - Math.sqrt(struck * (1 - struck / (seen + 1.0)))) / seen;
+        }
+
+        double unseenWatts() {
+            return share() * atStakeWatts + unshownWatts;
+        }
+
+        /** By Chernoff's bound. */
+        boolean standsOutFrom(Sample whole) {
+            double rate = (whole.struck - struck + 1.0) / (whole.seen - seen + 2);
+            double own = struck / (double) Math.max(1, seen);
+            double spared = own < 1 ? (seen - struck) * Math.log((1 - own) / (1 - rate)) : 0;
+            return own > rate && struck * Math.log(own / rate) + spared > -Math.log(BY_CHANCE);
+        }
+    }
+
+    boolean isOver(double nowSeconds) {
+        return nowSeconds > onsetSeconds + LASTS_SECONDS;
+    }
+
+    /** It is the same one with more reports, or a new one that is not dwarfed by the old. */
+    boolean replaces(Incident known) {
+        return Math.abs(onsetSeconds - known.onsetSeconds) < SAME_SECONDS
+                ? units >= known.units
+                : known.isOver(onsetSeconds) || 2 * units >= known.units;
+    }
+
+    /**
+     * Returns what the units that have yet to show a loss have most likely lost. Those of a maker that was struck whole
+     * get a ceiling instead, since they must not be called on as substitutes either.
+     *
+     * @param capped is told the slot of each such unit
+     */
+    double judge(List<TrackedUnit> all, int makers, double nowSeconds, IntConsumer capped) {
+        var samples = new Sample[makers];
+        Arrays.setAll(samples, _ -> new Sample());
+        for (TrackedUnit unit : all) {
+            if (unit.isAnswering(nowSeconds)) {
+                add(unit, samples[unit.maker.number]);
+            }
+        }
+        var whole = new Sample();
+        Arrays.stream(samples).forEach(whole::add);
+        var rest = new Sample();
+        var struckWhole = new BitSet();
+        double watts = 0;
+        for (int maker = 0; maker < makers; maker++) {
+            Sample sample = samples[maker];
+            boolean standsOut = sample.standsOutFrom(whole);
+            if (!stated && sample.share() > WHOLE_SHARE && (standsOut || sample.struck >= MANY_UNITS)) {
+                struckWhole.set(maker);
+            } else if (standsOut) {
+                watts += sample.unseenWatts();
+            } else {
+                rest.add(sample);
+            }
+        }
+        for (int slot = 0; slot < all.size() && !struckWhole.isEmpty(); slot++) {
+            TrackedUnit unit = all.get(slot);
+            if (struckWhole.get(unit.maker.number) && isInDoubt(unit, nowSeconds)) {
+                unit.presumeCeiling(sign, unit.keptWatts(sign, keptShare), onsetSeconds);
+                capped.accept(slot);
+            }
+        }
+        return sign * (watts + rest.unseenWatts());
+    }
+
+    private void add(TrackedUnit unit, Sample sample) {
+        double atStakeWatts = Math.max(0, sign * unit.watts() - unit.keptWatts(sign, keptShare));
+        boolean struck = unit.lostSeconds() >= onsetSeconds - UnitLink.REPORT_PERIOD_SECONDS / 2;
+        double before = stated ? (unit.link.reportSeconds() < onsetSeconds ? 1 : 0) : shareBefore(unit);
+        boolean spared = before == 0 && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
+        if ((stated || unit.isPrompt()) && (struck || spared)) {
+            sample.seen++;
+            sample.struck += struck ? 1 : 0;
+        } else if (struck) {
+            sample.unshownWatts += before > 0 ? atStakeWatts : 0;
+        } else {
+            // A mean that is mostly from before would hardly have shown a loss.
+            sample.atStakeWatts += Math.min(1, 2 * before) * atStakeWatts;
+        }
+    }
+
+    /** It has no such ceiling yet, and has not delivered more since. One with a newer reading is capped only at first. */
+    private boolean isInDoubt(TrackedUnit unit, double nowSeconds) {
+        double tellingWatts = unit.keptWatts(sign, keptShare) + TELLING_SHARE * unit.nameplateWatts;
+        return unit.meter.shownWatts(sign) > tellingWatts
+                && (shareBefore(unit) > 0
+                        || (sign * unit.delivery.watts() < tellingWatts && nowSeconds < onsetSeconds + 1));
+    }
+
+    /** How much of the time that the unit's newest reading describes lies before the onset. */
+    private double shareBefore(TrackedUnit unit) {
+        double spanSeconds = unit.register.spanSeconds();
+        return Math.clamp((onsetSeconds - unit.delivery.seconds() + spanSeconds) / Math.max(spanSeconds, 1e-3), 0, 1);
+    }
+}

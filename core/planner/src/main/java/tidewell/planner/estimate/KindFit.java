@@ -1,0 +1,207 @@
+package tidewell.planner.estimate;
+
+import static tidewell.planner.estimate.Tuning.DAMPING_PRICE;
+import static tidewell.planner.estimate.Tuning.EPISODES;
+import static tidewell.planner.estimate.Tuning.EPISODE_WORTH_SECONDS;
+import static tidewell.planner.estimate.Tuning.FIT_ROUND_SECONDS;
+import static tidewell.planner.estimate.Tuning.GUESSED_DEAD_SECONDS;
+import static tidewell.planner.estimate.Tuning.GUESSED_GAIN;
+import static tidewell.planner.estimate.Tuning.GUESSED_LOG_LINEAR_SHARE;
+import static tidewell.planner.estimate.Tuning.GUESSED_LOG_TAU;
+import static tidewell.planner.estimate.Tuning.LEAST_EPISODE_SHARE;
+import static tidewell.planner.estimate.Tuning.NEW_READINGS_SHARE;
+import static tidewell.planner.estimate.Tuning.OUTLYING_MISFIT;
+import static tidewell.planner.estimate.Tuning.PROMPT_EPISODES;
+import static tidewell.planner.estimate.Tuning.REST_PRICE;
+import static tidewell.planner.estimate.Tuning.ROUNDS_PER_FIT;
+import static tidewell.planner.estimate.Tuning.SLOWER_PER_SECOND_LATER;
+import static tidewell.planner.estimate.Tuning.TAUGHT_WEIGHT;
+import static tidewell.planner.estimate.Tuning.WIDER_WITH_TAU;
+import static tidewell.planner.estimate.Tuning.WORTH_REPLACING;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds the response that best explains a few dozen {@link Episode}s of a kind's units. Every guess is tried against the
+ * raw readings, so an early mistake leaves no trace, as it would in a filter. The search takes one round at a time, and
+ * rests when it has converged and little is new.
+ */
+final class KindFit {
+    /** The directions of the search, which are chosen to be nearly independent. */
+    private enum Axis {
+        DELAY(0.02, 0.4),
+        SETTLING(0.04, 0.5),
+        DAMPING(0.02, 0.15),
+        REST(0.1, 1),
+        RAMP(0.1, 0.5),
+        GAIN(0.005, 0.02);
+
+        final double leastStride;
+        final double mostStride;
+
+        Axis(double leastStride, double mostStride) {
+            this.leastStride = leastStride;
+            this.mostStride = mostStride;
+        }
+
+        Shape move(Shape from, double by) {
+            double tau = this == SETTLING
+                    ? Math.clamp(
+                            from.tauSeconds() * Math.exp(by), Shape.SHORTEST_TAU_SECONDS, Shape.LONGEST_TAU_SECONDS)
+                    : from.tauSeconds();
+            // With another settling time, the unit is still half way at about the same moment.
+            double dead = from.deadSeconds() + along(DELAY, by) + 0.6 * (from.tauSeconds() - tau);
+            double linearShare = from.linearShare() * Math.exp(along(RAMP, by));
+            return new Shape(
+                    Math.clamp(dead, 0, Shape.LONGEST_DEAD_SECONDS),
+                    tau,
+                    Math.clamp(linearShare, Shape.LEAST_LINEAR_SHARE, Shape.MOST_LINEAR_SHARE),
+                    from.gain() + along(GAIN, by),
+                    Math.clamp(from.damping() + along(DAMPING, by), Damping.LEAST, Damping.NONE),
+                    Math.clamp(from.restSeconds() + along(REST, by), 0, Shape.LONGEST_DEAD_SECONDS));
+        }
+
+        private double along(Axis axis, double by) {
+            return this == axis ? by : 0;
+        }
+    }
+
+    private final List<Episode> episodes = new ArrayList<>();
+    private final double[] strides = new double[Axis.values().length];
+    private Shape shape;
+
+    // What is believed without the episodes, and how firmly.
+    private Shape guess;
+    private double guessWeight = 1;
+
+    private int readings;
+    private int fittedReadings;
+    private int roundsLeft;
+    private double roundSeconds = Double.NEGATIVE_INFINITY;
+
+    /** While all places are taken, a smaller move than this is not worth a look until the time below. */
+    private double leastSize;
+
+    private double lookSeconds;
+
+    KindFit(Shape guess) {
+        this.guess = shape = guess;
+    }
+
+    /** Another replica has fitted this, from more readings. */
+    void taught(Shape taught) {
+        guess = shape = taught;
+        guessWeight = TAUGHT_WEIGHT;
+        episodes.forEach(Episode::close);
+        episodes.clear();
+        readings = fittedReadings = roundsLeft = 0;
+        leastSize = 0;
+    }
+
+    /** How many readings the fit rests on, or has lately had. */
+    int readings() {
+        return readings;
+    }
+
+    /** Says whether the episode gets a place. */
+    boolean admits(Episode next, boolean promptMeter) {
+        double nowSeconds = next.beganSeconds();
+        if (episodes.size() >= (promptMeter ? PROMPT_EPISODES : EPISODES)) {
+            Optional<Episode> spare = episodes.stream()
+                    .filter(episode -> !episode.isOpen(nowSeconds))
+                    .min(Comparator.comparingDouble(episode -> worth(episode, nowSeconds)));
+            leastSize = spare.map(episode -> worth(episode, nowSeconds)).orElse(Double.POSITIVE_INFINITY);
+            lookSeconds = nowSeconds + 1;
+            if (next.size() <= leastSize) {
+                return false;
+            }
+            spare.ifPresent(episodes::remove);
+        }
+        return episodes.add(next);
+    }
+
+    /** Whether a move of this share of nameplate may get a place. */
+    boolean wants(double size, double atSeconds) {
+        return size > LEAST_EPISODE_SHARE && (size > leastSize || atSeconds > lookSeconds);
+    }
+
+    /** Large moves tell most, and old ones give way so that a change of firmware is followed. */
+    private static double worth(Episode episode, double nowSeconds) {
+        return WORTH_REPLACING
+                * episode.size()
+                * Decay.after((nowSeconds - episode.beganSeconds()) / EPISODE_WORTH_SECONDS);
+    }
+
+    /** An episode has a new reading. */
+    void read() {
+        readings = Math.min(readings + 1, Integer.MAX_VALUE - 1);
+    }
+
+    /** Takes a round of the search if one is due, and says whether that changed the shape. */
+    boolean improve(Trajectory scratch, double nowSeconds) {
+        if (readings - fittedReadings > Math.min(NEW_READINGS_SHARE * fittedReadings, episodes.size())) {
+            fittedReadings = readings;
+            roundsLeft = ROUNDS_PER_FIT;
+            for (Axis axis : Axis.values()) {
+                double stride = strides[axis.ordinal()];
+                strides[axis.ordinal()] = Math.copySign(Math.max(Math.abs(stride), axis.mostStride / 2), stride);
+            }
+        }
+        if (roundsLeft == 0 || nowSeconds < roundSeconds + FIT_ROUND_SECONDS) {
+            return false;
+        }
+        roundsLeft--;
+        roundSeconds = nowSeconds;
+        Shape before = shape;
+        double cost = cost(shape, scratch);
+        for (Axis axis : Axis.values()) {
+            cost = search(axis, cost, scratch);
+        }
+        return !shape.equals(before);
+    }
+
+    /** Tries a stride either way. The next is longer after a success, and shorter after a failure. */
+    private double search(Axis axis, double cost, Trajectory scratch) {
+        double stride = strides[axis.ordinal()];
+        for (double by : new double[] {stride, -stride}) {
+            Shape trial = axis.move(shape, by);
+            double trialCost = trial.equals(shape) ? cost : cost(trial, scratch);
+            if (trialCost < cost) {
+                shape = trial;
+                strides[axis.ordinal()] = Math.clamp(1.5 * by, -axis.mostStride, axis.mostStride);
+                return trialCost;
+            }
+        }
+        strides[axis.ordinal()] = Math.copySign(Math.max(axis.leastStride, Math.abs(stride) / 2.5), stride);
+        return cost;
+    }
+
+    /** Twice the negative log of the posterior. Its tails are heavy, since some units are unlike their kind, or broken. */
+    private double cost(Shape trial, Trajectory scratch) {
+        double laterSeconds = trial.deadSeconds() - guess.deadSeconds();
+        double slower = Math.log(trial.tauSeconds() / guess.tauSeconds());
+        double wider = Math.log(trial.linearShare() / guess.linearShare());
+        double cost = guessWeight
+                * (square(laterSeconds / GUESSED_DEAD_SECONDS)
+                        + square((slower - SLOWER_PER_SECOND_LATER * Math.min(laterSeconds, 1.5)) / GUESSED_LOG_TAU)
+                        + square((wider - WIDER_WITH_TAU * slower) / GUESSED_LOG_LINEAR_SHARE)
+                        + square((trial.gain() - guess.gain()) / GUESSED_GAIN)
+                        + DAMPING_PRICE * Math.abs(trial.damping() - guess.damping())
+                        + REST_PRICE * Math.abs(trial.restSeconds() - guess.restSeconds()));
+        for (Episode episode : episodes) {
+            cost += OUTLYING_MISFIT * Math.log1p(episode.misfit(trial, scratch) / OUTLYING_MISFIT);
+        }
+        return cost;
+    }
+
+    private static double square(double value) {
+        return value * value;
+    }
+
+    Shape shape() {
+        return shape;
+    }
+}
