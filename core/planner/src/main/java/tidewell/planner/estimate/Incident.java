@@ -124,8 +124,10 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
         double atStakeWatts = Math.max(0, sign * unit.watts() - unit.keptWatts(sign, keptShare));
         boolean struck = unit.lostSeconds() >= onsetSeconds - UnitLink.REPORT_PERIOD_SECONDS / 2;
         double before = stated ? (unit.link.reportSeconds() < onsetSeconds ? 1 : 0) : shareBefore(unit);
-        boolean spared = before == 0 && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
-        if ((stated || unit.isPrompt()) && (struck || spared)) {
+        // A follower that skims is told at once of a unit that fails, and only seconds later of one that does not.
+        boolean skimmed = unit.link.isSlowedDown() && !unit.register.isLate();
+        boolean spared = (before == 0 || skimmed) && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
+        if ((stated || skimmed || unit.isPrompt()) && (struck || spared)) {
             sample.seen++;
             sample.struck += struck ? 1 : 0;
         } else if (struck) {

@@ -59,6 +59,7 @@ public final class UnitLink {
     /** The quickest round trip of this boot. No report is older than it looks by more than this. */
     private float quickestSeconds = Float.POSITIVE_INFINITY;
 
+    private boolean statedQuickest;
     private boolean closed;
     private boolean deaf;
     private float probationSeconds;
@@ -120,6 +121,7 @@ public final class UnitLink {
         if (report.getPeriodMs() != 0 || report.getLeastPeriodMs() != 0) {
             double statedSeconds = Integer.toUnsignedLong(report.getPeriodMs()) * 1e-3;
             periodSeconds = (float) Math.clamp(statedSeconds, REPORT_PERIOD_SECONDS, LONGEST_PERIOD_SECONDS);
+            statedQuickest |= periodSeconds == REPORT_PERIOD_SECONDS;
             return false;
         }
         if (gapSeconds > LONGEST_PERIOD_SECONDS) {
@@ -246,6 +248,11 @@ public final class UnitLink {
     /** The time from the newest report to the next. */
     public double periodSeconds() {
         return periodSeconds;
+    }
+
+    /** It has reported at the quickest pace before, and now is paced or skimmed. */
+    boolean isSlowedDown() {
+        return statedQuickest && periodSeconds > REPORT_PERIOD_SECONDS;
     }
 
     /** When the next report will be made. */
