@@ -20,7 +20,7 @@ public final class Kind {
     private static final double TELLING_SOONER_SHARE = 0.12;
     private static final int TELLING_METERS = 3;
     private static final double SMOOTHING = 0.02;
-    private static final double GAIN_STEP = 0.001;
+    private static final double GAIN_SMOOTHING = 0.1;
 
     /** No working meter shows less of the truth than this, so a unit that seems weaker is. */
     private static final double LEAST_METER_GAIN = 0.94;
@@ -150,10 +150,10 @@ public final class Kind {
         return noisyMeters >= TELLING_METERS;
     }
 
-    /** A loaded unit meters this share of its setpoint. The best of the last ten or so is kept. */
+    /** A loaded unit meters this share of its setpoint. Of the last ten or so, the better ones count twice. */
     public void gainShown(double gain) {
         if (gain > LEAST_METER_GAIN) {
-            bestGain = Math.max(gain, bestGain - GAIN_STEP);
+            bestGain += (gain > bestGain ? 2 : 1) * GAIN_SMOOTHING * (gain - bestGain);
         }
     }
 

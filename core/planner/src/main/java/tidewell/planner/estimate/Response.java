@@ -174,7 +174,15 @@ public final class Response {
     /** Moves with the kind's mean, as far as the unit's own readings leave room for that. Prompt ones stay valid. */
     void followKind(boolean prompt) {
         if (!prompt && kind.response.voids(followedVersion)) {
+            float ownGain = gain;
+            float gainVariance = covariance[GAIN * TERMS + GAIN];
             startFromKind();
+            // So sure a gain comes from settled readings, which no error in timing has touched.
+            if (gainVariance < TELLING_MOVE * TELLING_MOVE) {
+                gain = ownGain;
+                covariance[GAIN * TERMS + GAIN] = gainVariance;
+                derive(false);
+            }
         } else if (kind.response.version() != followedVersion) {
             move(moved(DEAD), moved(LOG_TAU), moved(LOG_RAMP));
             gain = (float) Math.clamp(gain + moved(GAIN), LEAST_GAIN, MOST_GAIN);
