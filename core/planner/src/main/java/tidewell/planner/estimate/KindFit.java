@@ -21,7 +21,9 @@ import static tidewell.planner.estimate.Tuning.WORTH_REPLACING;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -70,7 +72,7 @@ final class KindFit {
     }
 
     private final List<Episode> episodes = new ArrayList<>();
-    private final double[] strides = new double[Axis.values().length];
+    private final Map<Axis, Double> strides = new EnumMap<>(Axis.class);
     private Shape shape;
 
     // What is believed without the episodes, and how firmly.
@@ -146,8 +148,8 @@ final class KindFit {
             fittedReadings = readings;
             roundsLeft = ROUNDS_PER_FIT;
             for (Axis axis : Axis.values()) {
-                double stride = strides[axis.ordinal()];
-                strides[axis.ordinal()] = Math.copySign(Math.max(Math.abs(stride), axis.mostStride / 2), stride);
+                double stride = strides.getOrDefault(axis, 0.0);
+                strides.put(axis, Math.copySign(Math.max(Math.abs(stride), axis.mostStride / 2), stride));
             }
         }
         if (roundsLeft == 0 || nowSeconds < roundSeconds + FIT_ROUND_SECONDS) {
@@ -165,17 +167,17 @@ final class KindFit {
 
     /** Tries a stride either way. The next is longer after a success, and shorter after a failure. */
     private double search(Axis axis, double cost, Trajectory scratch) {
-        double stride = strides[axis.ordinal()];
+        double stride = strides.getOrDefault(axis, 0.0);
         for (double by : new double[] {stride, -stride}) {
             Shape trial = axis.move(shape, by);
             double trialCost = trial.equals(shape) ? cost : cost(trial, scratch);
             if (trialCost < cost) {
                 shape = trial;
-                strides[axis.ordinal()] = Math.clamp(1.5 * by, -axis.mostStride, axis.mostStride);
+                strides.put(axis, Math.clamp(1.5 * by, -axis.mostStride, axis.mostStride));
                 return trialCost;
             }
         }
-        strides[axis.ordinal()] = Math.copySign(Math.max(axis.leastStride, Math.abs(stride) / 2.5), stride);
+        strides.put(axis, Math.copySign(Math.max(axis.leastStride, Math.abs(stride) / 2.5), stride));
         return cost;
     }
 
