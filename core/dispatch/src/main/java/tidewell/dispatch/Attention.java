@@ -5,6 +5,12 @@ final class Attention {
     /** No later than an election begins, so that a successor has caught up long before its fence wait is over. */
     private static final int FALTERING_MILLIS = 280;
 
+    /**
+     * A shard's follower judges nothing, so it can wait for the election. On a full machine every leader falters, and
+     * followers that then read all reports would keep it full.
+     */
+    private static final int SHARD_FALTERING_MILLIS = 1_500;
+
     /** The leader's last tick has been heard of. */
     private static final int PROMPT_MILLIS = 150;
 
@@ -31,8 +37,9 @@ final class Attention {
         int leader = parts.log().leader();
         Peers peers = parts.peers();
         boolean steady = leader != parts.world().node()
-                && peers.heardWithin(leader, FALTERING_MILLIS)
-                && (parts.groups().isShard() || peers.roundTripMillis(leader) <= NEAR_MILLIS);
+                && (parts.groups().isShard()
+                        ? peers.heardWithin(leader, SHARD_FALTERING_MILLIS)
+                        : peers.heardWithin(leader, FALTERING_MILLIS) && peers.roundTripMillis(leader) <= NEAR_MILLIS);
         if (!steady) {
             disturb();
         }
