@@ -18,10 +18,17 @@ record Jvms(Sizing sizing) {
     /** With no core to spare, the optimising compiler and G1's threads cost more during a drill than they save. */
     private static final List<String> WITHOUT_BACKGROUND_WORK = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
+    /** Real batteries do not slow down when a node is busy, so it is the nodes that must bear a full machine. */
+    private static final List<String> BEHIND_SIMULATORS = List.of("nice", "-n", "10");
+
     /** A node may hold up to twice its even share, since pools differ in size. */
     ProcessBuilder node(List<String> arguments) {
         long held = Math.min(sizing.units(), 2L * sizing.units() * sizing.replicas() / sizing.nodes());
-        return java(held * NODE_HEAP_KIB_PER_UNIT, List.of(), "TIDEWELL_NODE_JAVA_OPTS", arguments);
+        ProcessBuilder node = java(held * NODE_HEAP_KIB_PER_UNIT, List.of(), "TIDEWELL_NODE_JAVA_OPTS", arguments);
+        if (sizing.mayStarveSimulators()) {
+            node.command().addAll(0, BEHIND_SIMULATORS);
+        }
+        return node;
     }
 
     ProcessBuilder simulator(List<String> arguments) {

@@ -78,6 +78,11 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
         return Math.max(bySize, byFiles);
     }
 
+    /** Cores are shared out by thread, and the nodes of a large fleet have ten times as many as its simulators. */
+    boolean mayStarveSimulators() {
+        return units > MAX_UNITS_PER_SIMULATOR;
+    }
+
     /** In each process. Cores bound the count, since the nodes need them too. */
     int simulatorThreads() {
         int inAll = Math.min(Math.ceilDiv(units, UNITS_PER_THREAD), machine.cores / 2);
