@@ -46,7 +46,19 @@ The same fleet for 200 s, with three pauses, a kill and a partition that cuts th
 
 We expected the nodes' CPU to fall with half the sockets' reads gone. At this size it did not (1,522 and 1,533 units for each core), since the fixed cost of six pools hides it.
 
-## The aim is missed
+## Fewer reports
 
-1 GB is 386 bytes a second, and commands alone take 240. The rest allows a report every 1.5 s or slower. A unit that keeps such a period, or is asked for that pace, gets there.
-One that reports twice a second does not.
+1 GB is 386 bytes a second, and commands alone take 240. The rest allows a report every 1.5 s or slower. [Slowing all loaded units](report-pace.md) had cost up to 2.5 points of delivery.
+But direct units are usually a twentieth of a pool, so late news of them hardly moves it. A direct home is therefore asked to report every 2 s, unless over a tenth of its pool is direct.
+
+The 111 direct units of a pool of 2,600, on a minute of RegD, counted as above:
+
+| | reports a second | messages to it a second | bytes a second | GB a month |
+| --- | --- | --- | --- | --- |
+| twice a second while loaded | 2.33 | 1.41 | 765 | 1.98 |
+| every 2 s | 0.74 | 1.57 | 464 | 1.20 |
+
+Five families of the lab, with three seeds of 3,000 units each, delivered 97.8% before and 98.1% after, which is noise. The worst overshoot with stalled commands rose from 4.3 to 6.6%.
+
+**The aim is still missed.** What is left is mostly each command's copy on the second link, and its acknowledgement. Sending keep-alives on the first link alone should reach it, but a paused holder would then let
+leases run out, which is a hole in the pool's power for the sake of 0.2 GB.

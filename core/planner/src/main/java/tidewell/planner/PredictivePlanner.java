@@ -103,7 +103,7 @@ final class PredictivePlanner implements Planner {
             }
             table.outdate(unit.getSlot());
         }
-        table.enrolled(settings.getSoldW());
+        table.enrolled(settings.getSoldW(), changed);
     }
 
     private TrackedUnit track(Unit unit) {

@@ -38,8 +38,12 @@ final class Commands {
         for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             setpoints.addSlots(slot).addWatts(watts[slot]).addHoldMs(holdMillis[slot]);
             if (table.rows() >= Pace.FEWEST_UNITS) {
-                setpoints.addPaceMs(
-                        Pace.millis(slot, table.value(slot, UnitTable.NAMEPLATE_WATTS), watts[slot], poolUnits));
+                setpoints.addPaceMs(Pace.millis(
+                        slot,
+                        table.value(slot, UnitTable.NAMEPLATE_WATTS),
+                        table.isAmongFewDirect(slot),
+                        watts[slot],
+                        poolUnits));
             }
         }
         slots.clear();

@@ -6,7 +6,7 @@ import tidewell.planner.estimate.Stagger;
  * How often units are asked to report. An idle one need not do so twice a second, since it acknowledges a new setpoint at
  * once anyway. A loaded one should, or lost commands and sudden losses are covered later. But reports are half of what a
  * huge pool costs, and a full machine misses far more targets than that does. So there only a sample stays quick, which
- * shows a common failure just as soon.
+ * shows a common failure just as soon. A home on a link of its own pays for each report, and is spared while few are such.
  */
 final class Pace {
     /** As often as the unit can. */
@@ -28,11 +28,11 @@ final class Pace {
 
     private Pace() {}
 
-    static int millis(int slot, double nameplateWatts, int setpointWatts, long poolUnits) {
+    static int millis(int slot, double nameplateWatts, boolean amongFewDirect, int setpointWatts, long poolUnits) {
         if (nameplateWatts >= LARGE_WATTS) {
             return QUICKEST_MILLIS;
         }
-        if (setpointWatts == 0) {
+        if (setpointWatts == 0 || amongFewDirect) {
             return IDLE_MILLIS;
         }
         return poolUnits < FEWEST_UNITS_TO_SAMPLE || Stagger.phase(slot) < SAMPLE_SHARE

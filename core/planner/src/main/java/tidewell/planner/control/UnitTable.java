@@ -6,6 +6,7 @@ import java.util.List;
 import tidewell.planner.estimate.Makers;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
+import tidewell.protocol.log.Unit;
 
 /**
  * A short row for each unit, with what a survey needs of it. A row is written when the unit reports or is commanded,
@@ -89,10 +90,14 @@ public final class UnitTable {
     /** Rows from this slot on are never put off, which bounds the work that a new coordinator finds waiting. */
     private static final int MOST_PUT_OFF = 60_000;
 
+    private static final double FEW_DIRECT_SHARE = 0.1;
+
     private final List<TrackedUnit> units;
     private final Makers makers;
     private final RowWriter writer = new RowWriter(this);
     private final BitSet outdated = new BitSet();
+    private final BitSet direct = new BitSet();
+    private int directUnits;
     private float[] values = {};
     private double[] times = {};
     private boolean inUse;
@@ -103,7 +108,9 @@ public final class UnitTable {
     }
 
     /** Makes room for all the units. */
-    public void enrolled(long soldWatts) {
+    public void enrolled(long soldWatts, List<Unit> changed) {
+        changed.forEach(unit -> direct.set(unit.getSlot(), unit.getDirect()));
+        directUnits = direct.cardinality();
         writer.sold(soldWatts);
         int room = times.length / TIMES;
         if (room < units.size()) {
@@ -111,6 +118,11 @@ public final class UnitTable {
             values = Arrays.copyOf(values, room * VALUES);
             times = Arrays.copyOf(times, room * TIMES);
         }
+    }
+
+    /** Whether the unit has a link of its own, and so few have that they carry little of the pool's load. */
+    boolean isAmongFewDirect(int slot) {
+        return direct.get(slot) && directUnits <= FEW_DIRECT_SHARE * rows();
     }
 
     public int rows() {

@@ -13,10 +13,16 @@ class PaceTest {
         assertThat(quickAmongAThousandOfOneMaker(30_000, 150_000)).isEqualTo(1_000);
     }
 
+    @Test
+    void aLoadedHomeOnItsOwnLinkIsSparedButALargeUnitIsNot() {
+        assertThat(Pace.millis(0, 5_000, true, 2_000, 5_000)).isEqualTo(2_000);
+        assertThat(Pace.millis(0, 30_000, true, 2_000, 5_000)).isZero();
+    }
+
     /** Of a fleet that is listed by eight makers in turn. */
     private static long quickAmongAThousandOfOneMaker(double nameplateWatts, long poolUnits) {
         return IntStream.range(0, 1_000)
-                .filter(unit -> Pace.millis(8 * unit, nameplateWatts, 2_000, poolUnits) == 0)
+                .filter(unit -> Pace.millis(8 * unit, nameplateWatts, false, 2_000, poolUnits) == 0)
                 .count();
     }
 }
