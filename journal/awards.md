@@ -28,7 +28,4 @@ of a table compares equal.
   allows a band below it, which is more than a band below the target.
 - **The band stays with `sold_kw`.** An award of zero would give a band of zero.
 
-## Not built
-
-The energy schedule fits the same steps, but not the same dispatch: it must be delivered when no target is in force, so it needs epochs that
-no operator made, and the planner must take the band from the target and not from the sum.
+The [energy schedule](energy-schedule.md) is a third such function.

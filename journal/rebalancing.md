@@ -11,3 +11,4 @@ whole there were three ways. The figures are arithmetic, for a pool with 2.4 tim
 
 The first cannot even make up the losses, and the second is not the dispatcher's to decide. So the status has `rebalance_kw` (8c67e9e).
 Nothing acts on it, and a pool on a one-sided signal runs empty, with `short` notices, unless its operator does.
+The trade itself came later, as the [energy schedule](energy-schedule.md).

@@ -5,6 +5,7 @@ import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.planner.Outlook;
 import tidewell.planner.Standing;
 import tidewell.protocol.Aim;
+import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
 
 /**
@@ -84,12 +85,28 @@ final class LapseWatch {
         if (lastCall || (role == Role.COORDINATOR && nowMillis - askedMillis >= PROVED_EVERY_MILLIS)) {
             askedMillis = nowMillis;
             Outlook otherwise = ask(nowMillis, role);
-            if (lastCall && leftMillis(nowMillis) <= lastCallMillis) {
+            if (lastCall && isNegligible(otherwise, nowMillis)) {
+                watchingSinceMillis = nowMillis;
+                notices.targetRanOut();
+            } else if (lastCall && leftMillis(nowMillis) <= lastCallMillis) {
                 long epoch = state.last().getEpoch();
                 notices.raise(
                         Watch.warning(notices, state.last(), otherwise, role).setRepeat(notices.nextRepeat(epoch)));
             }
         }
+    }
+
+    /** With no target, no operator is owed the narrow band of zero. A schedule that runs alone has a band of its own size. */
+    private boolean isNegligible(Outlook outlook, long nowMillis) {
+        long offWatts = switch (outlook) {
+            case Outlook.Shortfall lack -> lack.missingWatts();
+            case Outlook.Unconfirmed doubt -> doubt.doubtfulWatts();
+            case Outlook.Open _, Outlook.Met _ -> 0;
+        };
+        return target.hasRunOut(nowMillis)
+                && Math.abs(offWatts)
+                        <= Math.ceil(
+                                Pools.bandWatts(state.settings(), state.last().getScheduledW()));
     }
 
     private long leftMillis(long nowMillis) {

@@ -100,11 +100,13 @@ class EnergyScheduleTest {
     }
 
     @Test
-    void aShortfallIsToldWhileOnlyTheScheduleRuns() {
+    void whileOnlyTheScheduleRunsAShortfallIsToldIfItIsOutsideTheSchedulesOwnBand() {
         Bench bench = new Bench(bought(0, 600, 0).build());
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(-800, "too full"));
         bench.run(20_000);
+        assertThat(bench.node(1).notices).isEmpty();
 
-        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(-9_000, "too full"));
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(-1_000, "too full"));
         bench.run(4_000);
 
         assertThat(bench.node(1).notices).extracting(Notice::getKind).contains(SHORT);

@@ -8,6 +8,7 @@ import tidewell.planner.Figures;
 /**
  * What the operator is shown of a pool. Powers are positive for upward regulation.
  *
+ * @param epoch 0 until the operator's first target
  * @param shortWatts what is missing while the pool is short
  */
 public record Feed(
@@ -16,7 +17,7 @@ public record Feed(
     public static Feed of(PoolStatus status) {
         return new Feed(
                 status.ready(),
-                status.epoch(),
+                status.hadTarget() ? status.epoch() : 0,
                 status.targetWatts(),
                 status.conditions(),
                 status.shortWatts(),
