@@ -52,6 +52,7 @@ import tidewell.input.Table;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.SimUnit;
+import tidewell.settlement.Leap;
 import tidewell.settlement.cli.BackupCommand;
 import tidewell.settlement.cli.RestoreCommand;
 import tidewell.settlement.cli.VerifyCommand;
@@ -70,6 +71,7 @@ class RestoreTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int NEWCOMERS = 10;
     private static final int SHARDS = 4;
+    private static final long FEW_TERMS = 20;
 
     /** Some of its units are enrolled after the backup. */
     private static final String GROWN = "p01";
@@ -186,6 +188,20 @@ class RestoreTest {
         }
     }
 
+    /** Layouts count from the same base as tokens. A unit keeps the highest, and would ignore a log with a lower one. */
+    @Test
+    void allLogsOfAPoolLeapAlike() throws IOException {
+        String epoch = afterRestore.get(POOLS.indexOf(SHARDED)).path("epoch").asString();
+        List<Long> tokens = column(read(node, SHARDED, "revisions.csv?epoch=" + epoch), "token").stream()
+                .map(Long::valueOf)
+                .toList();
+        long laterPools =
+                afterRestore.get(POOLS.indexOf(LATER)).at("/revisions/0/token").asLong();
+
+        assertThat(Collections.max(tokens) - Collections.min(tokens)).isLessThan(FEW_TERMS);
+        assertThat(laterPools).as("a log that is made later").isGreaterThan(Collections.max(tokens) - FEW_TERMS);
+    }
+
     @Test
     void everyShardIsObeyedAgain() throws IOException {
         List<String> bySlot = column(read(node, SHARDED, "roster.csv"), "unit");
@@ -240,7 +256,8 @@ class RestoreTest {
     private void enrolAllButLatecomers(Path pools, Path fleet) throws IOException {
         Predicate<String> early =
                 row -> !row.contains(LATER) && newcomers.stream().noneMatch(row::contains);
-        post("/v1/pools", pools, early);
+        // As if this cluster had itself just been restored.
+        post("/v1/pools?leap=" + Leap.until(Instant.now()), pools, early);
         // In two steps, which a restore must repeat if the shards are to get the same numbers.
         post("/v1/pools", "pool,shards\n" + SHARDED + "," + SHARDS / 2);
         post("/v1/pools", "pool,shards\n" + SHARDED + "," + SHARDS);

@@ -65,6 +65,14 @@ final class PoolEditor {
                 .mapToLong(pool -> pool.getSettings().getLeap())
                 .reduce(request.getLeap(), Math::max);
         created.forEach(pool -> pool.getSettingsBuilder().setLeap(leap));
+        // A restore learns how far a pool's logs leap only once they have their records, and before it enrols any unit.
+        edits.stream()
+                .flatMap(edit -> directory.poolRow(edit.getSettings().getName()).stream())
+                .filter(pool -> pool.getSlots() == 0 && pool.getSettings().getLeap() < request.getLeap())
+                .forEach(pool -> draft.pool(pool.getSettings().getName())
+                        .setDefinitionVersion(draft.version())
+                        .getSettingsBuilder()
+                        .setLeap(request.getLeap()));
         address(edits, created);
         place(withShards(edits, created));
     }

@@ -97,20 +97,31 @@ public final class RestoreCommand extends ClusterCommand {
         NodeClient client = pool.client();
         long segments = backup.head().number();
         new Upload("/v1/pools?leap=" + Leap.until(Instant.now()), backup.table(Backup.SETTINGS)).send(client);
-        if (segments == 0 || pool.checkpoint(Question.EVERYTHING).segments() < segments) {
-            restoreShards(pool, backup);
-            upload(pool, backup.folder(), segments);
-        }
         long units = backup.units();
+        if (segments == 0
+                || pool.checkpoint(Question.EVERYTHING).segments() < segments
+                || (units > 0 && hasNoUnits(pool))) {
+            // Layouts count from a log's own leap, and units keep the highest. So all its logs, later ones too, must
+            // leap alike.
+            long leap = Math.max(restoreShards(pool, backup), upload(pool, backup.folder(), segments));
+            new Upload("/v1/pools?leap=" + leap, backup.table(Backup.SETTINGS)).send(client);
+        }
         if (units > 0) {
             new Upload("/v1/units?move=true", backup.table(Backup.UNITS)).send(client);
         }
         say("pool " + pool.name() + ": " + segments + " segments, " + units + " units");
     }
 
+    private static boolean hasNoUnits(RemotePool pool) {
+        return pools(pool.client()).stream()
+                .anyMatch(row -> row.path("pool").asString().equals(pool.name())
+                        && row.path("units").asLong(1) == 0);
+    }
+
     /** A pool without units is split at once, and splitting it in the same steps gives its shards the same numbers. */
-    private void restoreShards(RemotePool pool, Backup backup) throws IOException {
+    private long restoreShards(RemotePool pool, Backup backup) throws IOException {
         int count = 1;
+        long leap = 0;
         for (Shard shard : backup.shards()) {
             if (shard.getModulus() > count) {
                 count = shard.getModulus();
@@ -122,17 +133,23 @@ public final class RestoreCommand extends ClusterCommand {
                     .filter(head -> head.getName().equals(name))
                     .mapToLong(ShardHead::getSegments)
                     .sum();
-            upload(new RemotePool(pool.client(), name), backup.folder().ofShard(name), segments);
+            leap = Math.max(
+                    leap,
+                    upload(new RemotePool(pool.client(), name), backup.folder().ofShard(name), segments));
         }
+        return leap;
     }
 
-    private void upload(RemotePool log, SegmentFolder folder, long segments) throws IOException {
+    /** Returns how far the log's tokens or epochs leap. */
+    private long upload(RemotePool log, SegmentFolder folder, long segments) throws IOException {
         Progress progress = progress(log.name());
         for (long number = 1; number <= segments; number++) {
             byte[] file = Files.readAllBytes(folder.file(number));
             log.client().call("PUT", log.path("segments/" + number), "application/octet-stream", file, JsonNode.class);
             progress.accept((double) number / segments);
         }
-        log.client().post(log.path("segments/" + segments + "/restore"), Map.of(), JsonNode.class);
+        JsonNode bases = log.client().post(log.path("segments/" + segments + "/restore"), Map.of(), JsonNode.class);
+        return Math.max(
+                bases.path("token_base").asLong(), bases.path("epoch_base").asLong());
     }
 }
