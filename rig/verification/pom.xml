@@ -34,6 +34,12 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
+      <artifactId>tidewell-settlement</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
       <artifactId>tidewell-catalog</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -122,7 +122,7 @@ public record ShardTree(PoolRow pool) {
     }
 
     /** A log's units as it should enrol them: those that are not its own to steer, yet or any more, are retired. */
-    public List<Unit> asEnrolledBy(PoolSettings log, List<Unit> bySlot) {
+    List<Unit> asEnrolledBy(PoolSettings log, List<Unit> bySlot) {
         Shard slots = Shards.slotsOf(log);
         int number = Shards.numberOf(log.getName());
         List<Shard> heirs = childrenOf(number).stream()
@@ -135,6 +135,19 @@ public record ShardTree(PoolRow pool) {
                         ? unit
                         : unit.toBuilder().setStanding(Unit.Standing.RETIRED).build())
                 .toList();
+    }
+
+    /** The same, picked from all of the pool's units. */
+    public List<Unit> unitsOf(PoolSettings log, List<Unit> byPoolSlot) {
+        Shard slots = Shards.slotsOf(log);
+        return asEnrolledBy(
+                log,
+                byPoolSlot.stream()
+                        .filter(unit -> Shards.owns(slots, unit.getSlot()))
+                        .map(unit -> unit.toBuilder()
+                                .setSlot(Shards.localSlot(slots, unit.getSlot()))
+                                .build())
+                        .toList());
     }
 
     private static boolean ownedByAny(List<Shard> shards, int poolSlot) {

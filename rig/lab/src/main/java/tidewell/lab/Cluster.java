@@ -22,7 +22,6 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
-import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.scenario.Event;
 import tidewell.scenario.NodeFault;
@@ -122,15 +121,8 @@ final class Cluster {
         PoolSettings settings = group.shard == Shards.NONE
                 ? tree.pool().getSettings()
                 : tree.settingsOf(tree.shards().get(group.shard));
-        Shard slots = Shards.slotsOf(settings);
-        List<Unit> units = roster.stream()
-                .filter(unit -> Shards.owns(slots, unit.getSlot()))
-                .map(unit -> unit.toBuilder()
-                        .setSlot(Shards.localSlot(slots, unit.getSlot()))
-                        .build())
-                .toList();
         node.replica.layout(layoutOf(group.shard));
-        node.replica.define(version, settings, tree.asEnrolledBy(settings, units));
+        node.replica.define(version, settings, tree.unitsOf(settings, roster));
     }
 
     private void start(Group group, int machine) {

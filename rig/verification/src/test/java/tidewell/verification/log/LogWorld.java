@@ -17,7 +17,10 @@ public final class LogWorld {
     private static final long FAULTS_MILLIS = 20_000;
     private static final long RECOVERY_MILLIS = 30_000;
 
-    private static final long SETTLING_MILLIS = 5_000;
+    /** To found the log, or to remove a dead voter: this long, and so many trips over slow links. */
+    private static final long SETTLING_MILLIS = 2_000;
+
+    private static final int SETTLING_TRIPS = 10;
     private static final long REST_MILLIS = 17_000;
 
     private LogWorld() {}
@@ -54,18 +57,20 @@ public final class LogWorld {
                         .filter(leader ->
                                 leader.log.voters().size() < cluster.wanted().size())
                         .ifPresent(_ -> counts.merge("looks with a voter removed", 1L, Long::sum)));
-        if (timeline.chance(0.25)) {
-            cluster.weather(Weather.slow(timeline.spread(10, 300)));
+        long delayMillis = timeline.chance(0.25) ? timeline.spread(10, 300) : 0;
+        if (delayMillis > 0) {
+            cluster.weather(Weather.slow(delayMillis));
         }
+        long settlingMillis = SETTLING_MILLIS + SETTLING_TRIPS * delayMillis;
         var faults = new NodeFaults(cluster);
         // An even number of voters keeps its dead.
         boolean oneStaysDead = timeline.chance(0.3) && cluster.wanted().size() % 2 == 1;
         if (oneStaysDead) {
-            timeline.run(SETTLING_MILLIS);
+            timeline.run(settlingMillis);
             int dead = timeline.anyOf(cluster.wanted());
             cluster.crash(dead);
             faults.leaveAlone(dead);
-            timeline.run(SETTLING_MILLIS);
+            timeline.run(settlingMillis);
         }
         faults.begin(timeline.spread(150, 2_000));
         timeline.run(FAULTS_MILLIS);

@@ -14,12 +14,14 @@ import tidewell.dispatch.StallWatch;
 import tidewell.dispatch.Surroundings;
 import tidewell.dispatch.UnitLink;
 import tidewell.planner.Planner;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Wire;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Downlink;
 import tidewell.replication.RaftLog;
+import tidewell.settlement.ledger.PoolLedger;
 import tidewell.testkit.NoLedger;
 import tidewell.verification.world.Life;
 import tidewell.verification.world.Tenant;
@@ -28,7 +30,11 @@ import tidewell.verification.world.Tenant;
 final class Host implements Tenant {
     private static final long SIGHTED_EVERY_MILLIS = 500;
 
+    /** No protobuf message begins with it. */
+    private static final ByteString FOR_LEDGER = ByteString.copyFrom(new byte[1]);
+
     final PoolReplica replica;
+    final Optional<PoolLedger> ledger;
     final long startedMicros;
 
     private final int shard;
@@ -38,15 +44,26 @@ final class Host implements Tenant {
     private final Map<Integer, UnitLink> links = new HashMap<>();
     private long appliedSeq = -1;
 
-    Host(int node, Life life, Wire wire, long processId, Audit audit, int shard, GroupWire groups) {
+    Host(
+            int node,
+            Life life,
+            Wire wire,
+            long processId,
+            Audit audit,
+            int shard,
+            GroupWire groups,
+            Optional<Archives> archives) {
         this.shard = shard;
         startedMicros = life.trueMicros();
         this.life = life;
         this.audit = audit;
         stalls = new StallWatch(life);
+        ledger = archives.map(
+                all -> all.ledger(shard, node, life, (to, message) -> wire.send(to, FOR_LEDGER.concat(message))));
         var world = new Surroundings(
                 node, processId, life, life, wire, notice -> audit.truth.told(notice, life.trueMicros()));
-        replica = new PoolReplica(world, Planner.create(), new NoLedger(), shard, groups);
+        replica = new PoolReplica(
+                world, Planner.create(), ledger.<Ledger>map(real -> real).orElseGet(NoLedger::new), shard, groups);
     }
 
     /** As a node's operator interfaces do. */
@@ -69,6 +86,7 @@ final class Host implements Tenant {
     @Override
     public void start(RaftLog log) {
         replica.start(log);
+        ledger.ifPresent(real -> real.start(log));
         stalls.keepWatch(life);
         keepSighting(log);
     }
@@ -82,7 +100,11 @@ final class Host implements Tenant {
 
     @Override
     public void receive(int node, ByteString message) {
-        replica.receive(node, message);
+        if (message.startsWith(FOR_LEDGER)) {
+            ledger.orElseThrow().receive(node, message.substring(1));
+        } else {
+            replica.receive(node, message);
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package tidewell.verification.pool;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
@@ -129,7 +130,8 @@ public final class PoolWorld {
     }
 
     private Host host(int node, Life life, Wire wire) {
-        var host = new Host(node, life, wire, timeline.random().nextLong(), audit, Shards.NONE, (_, _, _) -> {});
+        var host = new Host(
+                node, life, wire, timeline.random().nextLong(), audit, Shards.NONE, (_, _, _) -> {}, Optional.empty());
         host.replica.layout(layout);
         host.replica.define(1, pool, FLEET);
         return host;

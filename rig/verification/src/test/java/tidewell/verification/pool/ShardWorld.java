@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import tidewell.dispatch.wire.GroupMessage;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Wire;
@@ -27,11 +29,17 @@ import tidewell.verification.world.Weather;
  * which is worse than sharing machines: a coordinator that is cut off from its own log still reaches the shards.
  */
 public final class ShardWorld {
+    private static final int REPLICAS = 3;
     private static final long WARM_UP_MILLIS = 1_500;
     private static final long FAULTS_MILLIS = 36_000;
     private static final long RECOVERY_MILLIS = 90_000;
     private static final long UNHEARD_MILLIS = 25_000;
     private static final long CATALOG_EVERY_MILLIS = 500;
+
+    /** Real files make a run several times as slow. */
+    private static final int ARCHIVED_ONE_IN = 8;
+
+    private static final int REACHED_IN_A_ROW = 3;
 
     /** One end of the way between a pool and a shard. */
     private record End(int shard, int node) {}
@@ -49,11 +57,18 @@ public final class ShardWorld {
     private final Audit audit;
     private final Operator operator;
     private final List<Site> sites;
+    private final Optional<Archives> archives;
+
+    /** As if every shard's leader were out of the successor's reach, so that the grants must be waited out. */
+    private final boolean closesAreLost;
+
     private boolean calm;
 
-    private ShardWorld(long seed) {
+    private ShardWorld(long seed, Optional<Archives> archives) {
+        this.archives = archives;
         this.seed = seed;
         timeline = new Timeline(seed);
+        closesAreLost = timeline.chance(0.5);
         catalog = new Handovers(timeline, timeline.anyOf(List.of(Handovers.Story.values())));
         logs.put(Shards.NONE, newLog(Shards.NONE));
         audit = new Audit(log(Shards.NONE), PoolWorld.POOL);
@@ -68,7 +83,12 @@ public final class ShardWorld {
     }
 
     public static Run run(long seed) {
-        return new ShardWorld(seed).runThroughFaults();
+        if (seed % ARCHIVED_ONE_IN != 1) {
+            return new ShardWorld(seed, Optional.empty()).runThroughFaults();
+        }
+        try (var archives = new Archives()) {
+            return new ShardWorld(seed, Optional.of(archives)).runThroughFaults();
+        }
     }
 
     private Run runThroughFaults() {
@@ -98,6 +118,12 @@ public final class ShardWorld {
     private Run finish() {
         timeline.require(
                 timeline.runUntil(catalog::finished, RECOVERY_MILLIS), Check.RECOVERS, "a split has not ended");
+        long recoveredMicros = timeline.nowMicros();
+        timeline.require(
+                timeline.runUntil(
+                        () -> audit.truth.reachedInARowSince(recoveredMicros) >= REACHED_IN_A_ROW, RECOVERY_MILLIS),
+                Check.RECOVERS,
+                "true power does not follow moving targets");
         // So few meters can prove neither a jump nor a small target, whose band is within their noise.
         operator.keepAsking(PoolWorld.POOL.getSoldW());
         long calmMicros = timeline.nowMicros();
@@ -110,6 +136,10 @@ public final class ShardWorld {
                         && logs.values().stream().allMatch(Cluster::settled),
                 RECOVERY_MILLIS);
         timeline.require(drains, Check.RECOVERS, "the units are not drained, or the replicas have not caught up");
+        archives.filter(_ -> drains).ifPresent(_ -> logs.values().forEach(log -> Archives.check(log, audit)));
+        logs.values().stream()
+                .filter(log -> log.wanted().stream().anyMatch(node -> node >= REPLICAS))
+                .forEach(_ -> audit.count("logs that moved"));
         audit.finish();
         return new Run(seed, timeline, audit.counts);
     }
@@ -120,7 +150,7 @@ public final class ShardWorld {
 
     private Cluster<Host> newLog(int shard) {
         var limits = new RaftLog.Limits((int) timeline.spread(10, 400), RaftLog.Limits.USUAL.bytes());
-        return new Cluster<>(timeline, 3, limits, (node, life, wire) -> host(new End(shard, node), life, wire));
+        return new Cluster<>(timeline, REPLICAS, limits, (node, life, wire) -> host(new End(shard, node), life, wire));
     }
 
     private Host host(End self, Life life, Wire wire) {
@@ -131,12 +161,16 @@ public final class ShardWorld {
                 timeline.random().nextLong(),
                 audit,
                 self.shard(),
-                (node, shard, message) -> carry(self, new End(shard, node), message, life.step()));
+                (node, shard, message) -> carry(self, new End(shard, node), message, life.step()),
+                archives);
         inform(self.shard(), host);
         return host;
     }
 
     private void carry(End from, End to, ByteString message, long sentMicros) {
+        if (closesAreLost && message.byteAt(0) >> 3 == GroupMessage.CLOSE_BELOW_FIELD_NUMBER) {
+            return;
+        }
         Weather weather = calm ? Weather.LAN : weatherFrom.getOrDefault(from, weatherTo.getOrDefault(to, Weather.LAN));
         weather.carry(
                 timeline,

@@ -22,6 +22,8 @@ class ShardsKeepThePromisesTest {
         RUNS.assertSaw("commands of a shard's deposed leader");
         RUNS.assertSaw("targets accepted with a shard in doubt");
         RUNS.assertSaw("units that moved");
+        RUNS.assertSaw("logs that moved");
+        RUNS.assertSaw("chains of several segments that were read back");
         RUNS.assertSaw("records that were passed back");
         RUNS.assertSaw("targets said to be met");
     }

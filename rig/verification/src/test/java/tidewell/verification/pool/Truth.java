@@ -114,6 +114,16 @@ final class Truth {
         return wattsFromMicros.subMap(wattsFromMicros.floorKey(dueMicros), true, dueMicros + deadlineMicros(), true);
     }
 
+    /** How many of the newest targets that were due since then were accepted and reached. Those over the sold power do not count. */
+    long reachedInARowSince(long trueMicros) {
+        return targetsByDueMicros.tailMap(trueMicros, true).reversed().values().stream()
+                .filter(target -> Math.abs(target.watts()) <= pool.getSoldW())
+                .takeWhile(target -> accepted(target)
+                        && power(target.seq()).values().stream()
+                                .anyMatch(watts -> Math.abs(watts - target.watts()) <= bandWatts(target.watts())))
+                .count();
+    }
+
     double bandWatts(long targetWatts) {
         double floorWatts = pool.getSoldW() * pool.getBandFloorPct() / 100;
         return pool.getBandPct() / 100 * Math.max((double) Math.abs(targetWatts), floorWatts);
