@@ -19,6 +19,9 @@ public final class Shards {
     /** Whichever log or node refuses a unit, it says the same, so that the answer tells a stranger nothing. */
     public static final String NOT_ENROLLED = "not enrolled in this pool, or not this client's unit";
 
+    /** The load of a shard is shifted to it, or away from it, over this time. */
+    public static final int SHIFTING_MILLIS = 10_000;
+
     private static final int UNITS_PER_NEW_SHARD = 43_000;
 
     /** No pool's name has it, and it is safe in a folder's name and in a URL. */

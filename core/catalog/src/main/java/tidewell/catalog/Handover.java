@@ -2,6 +2,7 @@ package tidewell.catalog;
 
 import java.util.Optional;
 import java.util.function.IntFunction;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Shard;
 
 /**
@@ -36,10 +37,11 @@ public final class Handover {
         return takingOver(tree)
                 .flatMap(shard -> epochs.apply(
                                 shard.getStage() == Shard.Stage.WAITING ? shard.getNumber() : shard.getParent())
-                        .flatMap(epoch -> after(shard, tree, epoch, nowMillis)));
+                        .flatMap(epoch -> after(shard, tree, epoch, epochs, nowMillis)));
     }
 
-    private Optional<Shard> after(Shard shard, ShardTree tree, long epoch, long nowMillis) {
+    private Optional<Shard> after(
+            Shard shard, ShardTree tree, long epoch, IntFunction<Optional<Long>> epochs, long nowMillis) {
         if (!shard.equals(step)) {
             step = shard;
             committedMillis = nowMillis;
@@ -47,7 +49,14 @@ public final class Handover {
         long waitedMillis = nowMillis - committedMillis;
         Shard.Builder next = shard.toBuilder();
         switch (shard.getStage()) {
-            case WAITING -> next.setStage(Shard.Stage.DRAINING);
+            case WAITING -> {
+                // The pool shifts the load of these units to its other logs meanwhile, if it has any and is steered.
+                boolean shifting =
+                        shard.getNumber() > 0 && epochs.apply(Shards.NONE).orElse(1L) > 0;
+                if (!shifting || waitedMillis >= Shards.SHIFTING_MILLIS) {
+                    next.setStage(Shard.Stage.DRAINING);
+                }
+            }
             case DRAINING -> {
                 if (waitedMillis >= DRAINING_MILLIS) {
                     next.setStage(Shard.Stage.RELEASED);

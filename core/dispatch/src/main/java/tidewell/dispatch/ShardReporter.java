@@ -44,6 +44,9 @@ final class ShardReporter {
     /** The targets of a deadline, at the shortest period. */
     private static final int STARTS_REPEATED = 8;
 
+    /** As far back as a planner's proof goes. */
+    private static final int AT_REST_TICKS = 64;
+
     private static final int MAX_OPEN_TARGETS = 2_048;
 
     private record Echo(ClockEcho reading, long heardMillis) {}
@@ -81,11 +84,19 @@ final class ShardReporter {
     void granted(long epoch, long deadlineMillis) {
         provingUntilMillis = world.nowMillis() + PROVING_AFTER_GRANT_MILLIS;
         if (epoch > grantedEpoch && proofsDueMillis.size() < 2 * MAX_OPEN_TARGETS) {
+            if (grantedEpoch == 0) {
+                // The target before this leader's first is still open.
+                proveBy(deadlineMillis - parts.state().settings().getPeriodMs());
+            }
             grantedEpoch = epoch;
-            // The deadline as it is known here is late by the grant's way, and the news has as far to go.
-            long lastMillis = deadlineMillis - parts.peers().roundTripMillis();
-            PROOFS_BEFORE_DEADLINE_MILLIS.forEach(leadMillis -> proofsDueMillis.add(lastMillis - leadMillis));
+            proveBy(deadlineMillis);
         }
+    }
+
+    /** The deadline as it is known here is late by the grant's way, and the news has as far to go. */
+    private void proveBy(long deadlineMillis) {
+        long lastMillis = deadlineMillis - parts.peers().roundTripMillis();
+        PROOFS_BEFORE_DEADLINE_MILLIS.forEach(leadMillis -> proofsDueMillis.add(lastMillis - leadMillis));
     }
 
     void wantGrantsOf(int millis) {
@@ -129,11 +140,15 @@ final class ShardReporter {
             return;
         }
         sumsDueMillis = nowMillis + SUMS_AFTER_MILLIS;
-        if (nowMillis >= provingUntilMillis) {
+        if (isUnused()) {
+            proof = Proof.atRest(nowMillis - AT_REST_TICKS * Proof.TICK_MILLIS, AT_REST_TICKS);
+        } else if (nowMillis >= provingUntilMillis) {
             proof = Proof.NONE;
         } else if (deadlineNear || nowMillis >= provedMillis + PROOF_AFTER_MILLIS) {
-            proof = planner.proof(nowMillis);
-            provedMillis = nowMillis;
+            // A planner proves nothing before its first commit.
+            Proof newer = planner.proof(nowMillis);
+            proof = newer.ticks() > 0 ? newer : proof;
+            provedMillis = newer.ticks() > 0 ? nowMillis : provedMillis;
         }
         Sums.Builder sums = Aggregates.of(planner.aggregate(nowMillis), proof);
         var news = ShardNews.newBuilder()
@@ -144,6 +159,13 @@ final class ShardReporter {
             news.setStatus(status.get());
         }
         send(news);
+    }
+
+    /** Its parent's commands have run out before it takes over, and it has been allowed none of its own. */
+    private boolean isUnused() {
+        return parts.state().settings().getShard().getInheritedSlots() > 0
+                && parts.state().last().getEpoch() == 0
+                && grantedEpoch == 0;
     }
 
     private void send(ShardNews.Builder news) {

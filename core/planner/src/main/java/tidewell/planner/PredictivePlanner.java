@@ -18,6 +18,7 @@ import tidewell.planner.proof.Prover;
 import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 
@@ -85,6 +86,9 @@ final class PredictivePlanner implements Planner {
     public void enrol(PoolSettings settings, List<Unit> changed) {
         batch.read();
         this.settings = settings;
+        if (settings.getShard().getStage() != Shard.Stage.OWNING) {
+            prover.commands.noneYet();
+        }
         delays.settings(settings);
         controller.settings(settings);
         surveyOutdated = true;

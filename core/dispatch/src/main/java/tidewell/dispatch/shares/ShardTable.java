@@ -48,6 +48,20 @@ public final class ShardTable {
                         .filter(number -> hasUnitsLeft(number, shards))
                         .map(number -> views.computeIfAbsent(number, _ -> new ShardView(number, nowMillis)))
                         .toList();
+        steering.forEach(view -> view.keeps(keptPart(view.number, shards)));
+    }
+
+    /** Shards take over in the order of the list, and the children of one log are of one size. */
+    private static double keptPart(int number, List<Shard> shards) {
+        long waiting = shards.stream()
+                .filter(shard -> shard.getParent() == number && shard.getStage() == Shard.Stage.WAITING)
+                .count();
+        return shards.stream()
+                .filter(shard -> shard.getStage() != Shard.Stage.OWNING)
+                .findFirst()
+                .filter(next -> next.getParent() == number && next.getStage() == Shard.Stage.WAITING)
+                .map(_ -> (waiting - 1.0) / waiting)
+                .orElse(1.0);
     }
 
     private static boolean hasUnitsLeft(int number, List<Shard> shards) {

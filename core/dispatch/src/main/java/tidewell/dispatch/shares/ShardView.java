@@ -13,6 +13,7 @@ import tidewell.dispatch.wire.Sums;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Proof;
 import tidewell.protocol.Commanding;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.ClockEcho;
 
 /** One shard, as one of its pool's replicas knows it from the news of its leaders. */
@@ -26,14 +27,13 @@ final class ShardView {
     /** As far back as a planner's proof goes. */
     private static final int PROVED_MILLIS = 16_000;
 
-    /**
-     * Shards are alike, so weights differ mostly by noise, and each change of them moves units for nothing. A shard that
-     * is new or back starts from nothing, since its planner knows its units badly.
-     */
+    /** Shards are alike, so weights differ mostly by noise, and each change of them moves units for nothing. */
     private static final double WEIGHT_MEMORY_MILLIS = 10_000;
 
     /** A fall of this share is no noise. */
     private static final double WEIGHT_FALL = 0.2;
+
+    private static final double WEIGHT_NOISE = 0.05;
 
     private static final long NEVER = -PeerClock.UNBOUNDED_MILLIS;
 
@@ -53,6 +53,8 @@ final class ShardView {
     private int lastGrantMillis;
     private double upWeight;
     private double downWeight;
+
+    private double keptPart = 1;
 
     ShardView(int number, long nowMillis) {
         this.number = number;
@@ -93,18 +95,33 @@ final class ShardView {
 
     private void take(Sums next) {
         boolean back = heardMillis - summedMillis > ShardTable.LONGEST_GRANT_MILLIS;
-        if (back) {
-            upWeight = downWeight = 0;
-        }
-        double share = Math.max(1, back ? 0 : heardMillis - summedMillis) / WEIGHT_MEMORY_MILLIS;
-        upWeight = follow(upWeight, next.getUp().getLastingW(), share);
-        downWeight = follow(downWeight, next.getDown().getLastingW(), share);
+        long stepMillis = back ? 0 : Math.max(1, heardMillis - summedMillis);
+        double share = Math.min(1, stepMillis / WEIGHT_MEMORY_MILLIS);
+        double mostStep = (double) stepMillis / Shards.SHIFTING_MILLIS;
+        upWeight = follow(upWeight, next.getUp().getLastingW(), share, mostStep, back);
+        downWeight = follow(downWeight, next.getDown().getLastingW(), share, mostStep, back);
         sums = next;
         summedMillis = heardMillis;
     }
 
-    private static double follow(double weight, long watts, double share) {
-        return weight - watts > WEIGHT_FALL * weight ? watts : weight + share * (watts - weight);
+    /**
+     * A log that is new or back starts from nothing, and one that is about to hand units over gives their load up
+     * beforehand. Both go by a ramp, since no planner sees what the others' units do on their way.
+     */
+    private double follow(double weight, long watts, double share, double mostStep, boolean back) {
+        if (back || weight - watts > WEIGHT_FALL * weight) {
+            return back ? 0 : watts;
+        }
+        double gap = watts * keptPart - weight;
+        return weight
+                + (Math.abs(gap) > WEIGHT_NOISE * watts
+                        ? Math.clamp(gap, -mostStep * watts, mostStep * watts)
+                        : share * gap);
+    }
+
+    /** The part of its steered units that are not next to be handed over. */
+    void keeps(double part) {
+        keptPart = part;
     }
 
     int leader() {

@@ -27,6 +27,13 @@ public final class KnownCommands {
         }
     }
 
+    /** The log has not been given its units yet, and they come to it at rest. So nothing before now is unknown. */
+    public void noneYet() {
+        if (missedSeconds == Double.POSITIVE_INFINITY) {
+            missedSeconds = Double.NEGATIVE_INFINITY;
+        }
+    }
+
     public void missed(double nowSeconds) {
         missedSeconds = nowSeconds;
     }
