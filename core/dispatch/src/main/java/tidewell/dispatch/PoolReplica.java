@@ -63,6 +63,7 @@ public final class PoolReplica implements StateMachine {
     private final Judge judge;
     private final Forwarder forwarder;
     private final Tutor tutor;
+    private final Inheritance inheritance;
     private final Ticks ticks;
     private final PoolFigures figures;
     private Enrolment wanted = Enrolment.getDefaultInstance();
@@ -94,6 +95,7 @@ public final class PoolReplica implements StateMachine {
         judge = new Judge(state, planner, target, notices, dating, world.nowMillis());
         forwarder = new Forwarder(world, dating);
         tutor = new Tutor(world, state, unitPlanner);
+        inheritance = new Inheritance(world, state, groups, unitPlanner, planner.shards());
         acceptance = new Acceptance(world, state, planner.shards(), notices);
     }
 
@@ -321,6 +323,12 @@ public final class PoolReplica implements StateMachine {
             case CLOCK ->
                 leadership.shardLeader().ifPresent(leader -> leader.reporter().heard(node, message.getClock()));
             case LATE_RECORDS -> leadership.records().ifPresent(records -> records.take(message.getLateRecords()));
+            case HERITAGE_QUERY -> {
+                if (leadership.isHeld()) {
+                    inheritance.answer(message.getHeritageQuery());
+                }
+            }
+            case HERITAGE -> inheritance.take(message.getHeritage());
             case RECEIPTS -> leadership.records().ifPresent(records -> records.stored(message.getReceipts()));
             case KIND_NOT_SET -> {} // From a newer release.
         }
@@ -476,6 +484,9 @@ public final class PoolReplica implements StateMachine {
         }
         reception.tick(leading ? leadersWord(nowMillis) : _ -> {});
         leadership.tick(wanted, nowMillis);
+        if (leading) {
+            inheritance.ask(nowMillis);
+        }
         if (led && peers.inReach(leader)) {
             tutor.ask(leader, nowMillis);
             notices.retry(notice -> world.send(leader, PeerMessage.newBuilder().setNotice(notice)));

@@ -10,9 +10,9 @@ import tidewell.planner.Planner;
  */
 final class Tutor {
     /** About 80 KB, which does not hold up the log. */
-    private static final int UNITS_AT_ONCE = 1_024;
+    static final int UNITS_AT_ONCE = 1_024;
 
-    private static final int ASK_AGAIN_MILLIS = 500;
+    static final int ASK_AGAIN_MILLIS = 500;
 
     /** From the end of one round of all units to the start of the next. */
     static final int REST_MILLIS = 20_000;
@@ -45,7 +45,7 @@ final class Tutor {
                     .setRosterVersion(state.roster().version())
                     .setFromSlot(fromSlot)
                     .setToSlot(toSlot);
-            for (float value : planner.lessons(fromSlot, toSlot)) {
+            for (float value : planner.lessons(fromSlot, toSlot, 1)) {
                 lessons.addValues(value);
             }
             world.send(pupil, PeerMessage.newBuilder().setLessons(lessons));
@@ -59,11 +59,7 @@ final class Tutor {
                 || lessons.getToSlot() > state.roster().size()) {
             return;
         }
-        float[] values = new float[lessons.getValuesCount()];
-        for (int i = 0; i < values.length; i++) {
-            values[i] = lessons.getValues(i);
-        }
-        planner.learn(nextSlot, lessons.getToSlot(), values);
+        planner.learn(nextSlot, lessons.getToSlot(), Messages.floats(lessons.getValuesList()));
         boolean roundEnds = lessons.getToSlot() == state.roster().size();
         nextSlot = roundEnds ? 0 : lessons.getToSlot();
         askMillis = world.nowMillis() + (roundEnds ? REST_MILLIS : 0);

@@ -60,7 +60,7 @@ final class ScriptedPlanner implements Planner {
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {}
 
     @Override
-    public float[] lessons(int fromSlot, int toSlot) {
+    public float[] lessons(int fromSlot, int toSlot, int step) {
         return known;
     }
 

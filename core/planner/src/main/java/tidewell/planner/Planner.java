@@ -49,8 +49,8 @@ public interface Planner {
     /** Revisions were committed that will never come through {@link #commanded}. Only proofs depend on knowing. */
     void commandsMissed(long nowMillis);
 
-    /** What has been learned of the responses of the enrolled units from one slot up to another, for a peer. */
-    float[] lessons(int fromSlot, int toSlot);
+    /** What has been learned of the responses of the enrolled units from one slot up to another, in steps of so many, for a peer or an heir. */
+    float[] lessons(int fromSlot, int toSlot, int step);
 
     /** Takes a peer's {@link #lessons} for those units of which the peer is surer. Another release's are ignored. */
     void learn(int fromSlot, int toSlot, float[] lessons);

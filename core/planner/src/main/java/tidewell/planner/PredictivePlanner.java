@@ -3,6 +3,7 @@ package tidewell.planner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidewell.planner.control.Controller;
 import tidewell.planner.control.Survey;
 import tidewell.planner.control.Targets;
@@ -170,8 +171,10 @@ final class PredictivePlanner implements Planner {
     }
 
     @Override
-    public float[] lessons(int fromSlot, int toSlot) {
-        return Lessons.of(units.subList(fromSlot, toSlot));
+    public float[] lessons(int fromSlot, int toSlot, int step) {
+        return Lessons.of(IntStream.iterate(fromSlot, slot -> slot < toSlot, slot -> slot + step)
+                .mapToObj(units::get)
+                .toList());
     }
 
     @Override

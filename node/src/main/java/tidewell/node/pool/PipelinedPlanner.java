@@ -80,8 +80,8 @@ final class PipelinedPlanner implements Planner {
     }
 
     @Override
-    public float[] lessons(int fromSlot, int toSlot) {
-        return caughtUp().lessons(fromSlot, toSlot);
+    public float[] lessons(int fromSlot, int toSlot, int step) {
+        return caughtUp().lessons(fromSlot, toSlot, step);
     }
 
     @Override

@@ -125,7 +125,7 @@ final class PlainPlanner implements Planner {
     }
 
     @Override
-    public float[] lessons(int fromSlot, int toSlot) {
+    public float[] lessons(int fromSlot, int toSlot, int step) {
         return new float[0];
     }
 

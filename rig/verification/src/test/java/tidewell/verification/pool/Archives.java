@@ -50,7 +50,7 @@ final class Archives implements AutoCloseable {
         String log = Shards.group(PoolWorld.POOL.getName(), shard);
         var folder = new SegmentFolder(root.resolve(node + "-" + log));
         return new PoolLedger(new PoolLedger.Surroundings(
-                log, node, folder, Duration.ZERO, RULE, life, life, wire, life::execute, () -> false));
+                log, node, folder, Duration.ZERO, RULE, life, life, wire, life, () -> false));
     }
 
     static void check(Cluster<Host> log, Audit audit) {
