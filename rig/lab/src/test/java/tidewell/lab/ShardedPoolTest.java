@@ -41,6 +41,27 @@ class ShardedPoolTest {
         assertThat(run.recording().accepted).hasSameSizeAs(run.pool().targets());
     }
 
+    @Test
+    void aSplitNearFullActivationMissesNoTarget() {
+        PoolCase pool = PoolCase.of(
+                        recipe(600, "duration_s: 90, activations: [{from_s: 0, to_s: 90, level: 0.8}]")
+                                .generate(),
+                        0)
+                .getFirst()
+                .with(Sharding.of(3, 3, 10));
+
+        Run run = Run.of(pool, pool.settings(), Contender.TIDEWELL);
+
+        assertThat(run.recording()
+                        .revisions
+                        .getLast()
+                        .allocation()
+                        .getSetpoints()
+                        .getSharesCount())
+                .isEqualTo(3);
+        assertThat(run.tally().misses()).isZero();
+    }
+
     /** At five renewals a second, an epoch's revisions last for 27 minutes. */
     @Test
     void aTargetThatOutlastsItsRevisionsIsHeldAndThenWoundDown() {

@@ -84,16 +84,22 @@ final class Handovers {
                 .orElse(Shards.NONE);
     }
 
-    /** @param leaders the status of a log's leader */
-    void step(IntFunction<Optional<PoolStatus>> leaders) {
+    /**
+     * Gives the shard that has moved on.
+     *
+     * @param leaders the status of a log's leader
+     */
+    Optional<Shard> step(IntFunction<Optional<PoolStatus>> leaders) {
         IntFunction<Optional<Long>> epochs = log -> leaders.apply(log)
                 .filter(leader -> leader.enrolmentVersion() >= version)
                 .map(PoolStatus::epoch);
-        handover.next(tree, epochs, timeline.nowMillis()).ifPresent(shard -> {
+        Optional<Shard> next = handover.next(tree, epochs, timeline.nowMillis());
+        next.ifPresent(shard -> {
             timeline.tell("shard " + shard.getNumber() + " is " + shard.getStage());
             tree = tree.with(shard);
             version++;
         });
+        return next;
     }
 
     PoolSettings settingsOf(int number) {

@@ -13,6 +13,7 @@ import tidewell.dispatch.wire.GroupMessage;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Wire;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 import tidewell.replication.RaftLog;
@@ -208,7 +209,11 @@ public final class ShardWorld {
 
     /** A node hears of a change in its own time, so the logs seldom agree on who owns a bucket. */
     private void followCatalog() {
-        catalog.step(shard -> log(shard).leader().flatMap(leader -> leader.tenant.replica.status()));
+        catalog.step(shard -> log(shard).leader().flatMap(leader -> leader.tenant.replica.status()))
+                .filter(shard -> shard.getStage() == Shard.Stage.DRAINING && !calm)
+                .ifPresent(shard -> sites.stream()
+                        .filter(site -> Shards.owns(shard, site.slot) && timeline.chance(0.3))
+                        .forEach(site -> unheardFromMillis.put(site, timeline.nowMillis())));
         logs.forEach((shard, log) -> log.running().stream()
                 .filter(_ -> timeline.chance(0.7))
                 .forEach(replica -> replica.life.execute(() -> inform(shard, replica.tenant))));
