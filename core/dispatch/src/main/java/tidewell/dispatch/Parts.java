@@ -16,4 +16,5 @@ record Parts(
         Notices notices,
         Acceptance acceptance,
         Groups groups,
-        Leases leases) {}
+        Leases leases,
+        Strain strain) {}

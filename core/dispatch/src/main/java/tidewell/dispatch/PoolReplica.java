@@ -65,6 +65,7 @@ public final class PoolReplica implements StateMachine {
     private final Tutor tutor;
     private final Inheritance inheritance;
     private final Ticks ticks;
+    private final Strain strain = new Strain();
     private final PoolFigures figures;
     private Enrolment wanted = Enrolment.getDefaultInstance();
     private Layout layout = new Layout(0, List.of());
@@ -102,7 +103,8 @@ public final class PoolReplica implements StateMachine {
     public void start(ReplicatedLog log) {
         var peers = new Peers(world, log);
         peers.layout(layout, groups.shard());
-        var parts = new Parts(world, log, state, planner, ledger, peers, target, notices, acceptance, groups, leases);
+        var parts = new Parts(
+                world, log, state, planner, ledger, peers, target, notices, acceptance, groups, leases, strain);
         var leadership = new Leadership(
                 parts, fence, judge.watch(), () -> new ShardReporter(parts, unitPlanner, this::shardStatus));
         running = new Running(
@@ -458,6 +460,7 @@ public final class PoolReplica implements StateMachine {
                         var _))) {
             return;
         }
+        strain.ticked(plannedMillis, world.nowMillis());
         clients.announceIfRestored();
         leadership.follow();
         boolean leading = leadership.isHeld();

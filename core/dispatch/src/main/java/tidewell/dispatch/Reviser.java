@@ -107,7 +107,7 @@ final class Reviser {
             poolToken = allocation.getPoolToken();
             parts.leases().tokenChanged();
         }
-        Setpoints own = state.heirs().withoutTheirUnits(plan.setpoints());
+        Setpoints own = parts.strain().paced(state.heirs().withoutTheirUnits(plan.setpoints()), world.nowMillis());
         long stamp = Stamp.of(allocation.getEpoch(), allocation.getRevision());
         allocation
                 .setSetpoints(parts.leases().logged(own, stamp, wholeMillis, world.nowMillis()))
