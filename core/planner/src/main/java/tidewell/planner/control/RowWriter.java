@@ -136,7 +136,9 @@ final class RowWriter {
         }
         double usableWatts = table.value(unit.slot, setpointWatts > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS);
         double excessWatts = Math.abs(setpointWatts) * unit.response.gain() - usableWatts;
-        return excessWatts > OVERCOMMITTED * unit.nameplateWatts
+        double bearableShare =
+                unit.commands.gapSeconds() > Holds.ROUND_SECONDS ? Tuning.RATIONED_EXCESS_SHARE : OVERCOMMITTED;
+        return excessWatts > bearableShare * unit.nameplateWatts
                 ? Double.NEGATIVE_INFINITY
                 : Holds.renewBySeconds(unit.link, holdEndSeconds);
     }

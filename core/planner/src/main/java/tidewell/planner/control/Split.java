@@ -6,6 +6,7 @@ import static tidewell.planner.control.Tuning.LEAST_MOVE_BANDS;
 import static tidewell.planner.control.Tuning.LEVELLING_BANDS;
 import static tidewell.planner.control.Tuning.PRUDENT_BANDS;
 import static tidewell.planner.control.Tuning.PRUDENT_MIN_WATTS;
+import static tidewell.planner.control.Tuning.RATIONED_EXCESS_SHARE;
 import static tidewell.planner.control.Tuning.RATIONED_STRIDE;
 import static tidewell.planner.control.Tuning.STRIDE;
 
@@ -88,6 +89,7 @@ final class Split {
     }
 
     private double renew(Upkeep upkeep) {
+        double excessShare = tier.kind == Tier.Kind.RATIONED ? RATIONED_EXCESS_SHARE : EXCESS_SHARE;
         int due = upkeep == Upkeep.OVERDUE ? Tier.DUE_NOW : Tier.DUE_IN_ROUND;
         double movedWatts = 0;
         for (int row = 0; row < tier.count; row++) {
@@ -102,7 +104,7 @@ final class Split {
                     // Its power is in no forecast yet, so nothing has to make up for it.
                     draft.change(
                             row, tier.is(row, Tier.LOCKED) ? 0 : leeway.readyingWatts(slot, askedWatts > 0 ? 1 : -1));
-                } else if (Math.abs(askedWatts - allowedWatts) > EXCESS_SHARE * nameplateWatts(row)) {
+                } else if (Math.abs(askedWatts - allowedWatts) > excessShare * nameplateWatts(row)) {
                     movedWatts += draft.change(row, tier.is(row, Tier.LOCKED) ? 0 : allowedWatts);
                 } else {
                     draft.renew(row);

@@ -235,6 +235,9 @@ final class Tuning {
     /** A setpoint this share of nameplate beyond usable power is lowered when it is renewed. */
     static final double EXCESS_SHARE = 0.01;
 
+    /** Lowering a rationed unit uses up its change, or takes it to zero. Its inverter clips this much by itself. */
+    static final double RATIONED_EXCESS_SHARE = 0.25;
+
     // ---- What hardware allows ----
 
     /** A unit that needs longer than this to wake or to reverse is no use to a plan until it has done so. */
