@@ -23,6 +23,23 @@ class LossTest {
     }
 
     @Test
+    void aQuickMakerThatTripsIsMadeUpWithinAPeriod() {
+        Recipe tight = Run.recipe("{at_s: 30.1, do: trip, units: {maker: m2}}")
+                .with("nameplate_ratio", 1.5)
+                .with("quick_makers", 2);
+
+        assertThat(Run.of(tight, Contender.TIDEWELL).score().outsideSeconds()).isLessThan(1.9);
+    }
+
+    @Test
+    void aMakerThatNothingCouldReplaceRidesOutAShortSilence() {
+        Recipe tight = Run.recipe("{at_s: 20, do: silence, units: {maker: m2}, for_s: 5}")
+                .with("nameplate_ratio", 1.15);
+
+        assertThat(Run.of(tight, Contender.TIDEWELL).tally().misses()).isZero();
+    }
+
+    @Test
     void aPoolWithRoomToSpareIsCovered() {
         assertThat(Run.of("").figuresAtTheEnd().uncoveredWatts()).isZero();
     }

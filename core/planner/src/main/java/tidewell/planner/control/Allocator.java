@@ -8,6 +8,7 @@ import static tidewell.planner.control.Tuning.STEERED_BAND_SHARE;
 import static tidewell.planner.control.Tuning.STILL_BANDS;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import tidewell.planner.Plan;
@@ -22,6 +23,7 @@ final class Allocator {
     private final Targets targets;
     private final CommandDelays delays;
     private final Commands commands = new Commands();
+    private final Holds holds;
     private final Split split;
     private final Outreach outreach;
 
@@ -32,7 +34,7 @@ final class Allocator {
     Allocator(Survey survey, Targets targets, CommandDelays delays, boolean keepsReserve) {
         this.keepsReserve = keepsReserve;
         this.survey = survey;
-        var holds = new Holds(survey, delays);
+        holds = new Holds(survey, delays);
         split = new Split(survey.table, commands, holds);
         outreach = new Outreach(commands, holds);
         this.targets = targets;
@@ -79,6 +81,7 @@ final class Allocator {
         Targets.Target aim = targets.newest();
         List<Tier> tiers =
                 Arrays.stream(survey.tiers).filter(tier -> tier.count > 0).toList();
+        holds.beyondCover(new BitSet());
         double[] shares = WindDown.shedShares(tiers, survey.watts(), aim, targets.lastSign());
         double[] catchingWatts = WindDown.catchingWatts(tiers, shares, survey.watts(), aim, targets.lastSign());
         double allocatedWatts = survey.allocatedWatts();
@@ -112,13 +115,9 @@ final class Allocator {
                 .filter(tier -> tier.swingWatts() > 0)
                 .toList();
         double lastingWatts = targets.lastingWatts(survey.nowSeconds() - LASTING_SECONDS);
-        return Lever.of(
-                movable,
-                course,
-                targets,
-                new Duties(movable, targets.newest().watts, lastingWatts, soldWatts, keepsReserve),
-                first,
-                round);
+        var duties = new Duties(movable, targets.newest().watts, lastingWatts, soldWatts, keepsReserve);
+        holds.beyondCover(duties.makersBeyondCover());
+        return Lever.of(movable, course, targets, duties, first, round);
     }
 
     /** Adds to the move of the quickest tier that has room, and says whether there was one. */

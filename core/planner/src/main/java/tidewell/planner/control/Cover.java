@@ -3,7 +3,9 @@ package tidewell.planner.control;
 import static tidewell.planner.control.Tuning.COVERED_RANDOM_SHARE;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Whether the pool would ride out the loss of any one failure domain: a maker, or a share of units at random. What the
@@ -26,9 +28,20 @@ final class Cover {
 
     /** What the loss of the worst domain would leave uncovered at the tiers' present loads, or 0. */
     double uncoveredNowWatts() {
-        double[] loadWatts =
-                tiers.stream().mapToDouble(tier -> sign * tier.levelWatts).toArray();
-        return Math.max(0, Arrays.stream(uncoveredWatts(loadWatts)).max().orElse(0));
+        return Math.max(
+                0, Arrays.stream(uncoveredWatts(presentLoadWatts())).max().orElse(0));
+    }
+
+    /** The numbers of the makers whose loss would leave anything uncovered at those loads. */
+    BitSet uncoveredMakers() {
+        double[] watts = uncoveredWatts(presentLoadWatts());
+        var makers = new BitSet();
+        IntStream.range(0, watts.length - 1).filter(maker -> watts[maker] > 0).forEach(makers::set);
+        return makers;
+    }
+
+    private double[] presentLoadWatts() {
+        return tiers.stream().mapToDouble(tier -> sign * tier.levelWatts).toArray();
     }
 
     /** The share of its headroom that a tier gives in time. */

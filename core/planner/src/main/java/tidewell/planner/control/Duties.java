@@ -4,6 +4,7 @@ import static tidewell.planner.control.Tuning.BASE_FROM;
 import static tidewell.planner.control.Tuning.BASE_TO;
 import static tidewell.planner.control.Tuning.COVER_SECONDS;
 import static tidewell.planner.control.Tuning.FOLLOWING_LOAD;
+import static tidewell.planner.control.Tuning.LATEST_COVER_SECONDS;
 import static tidewell.planner.control.Tuning.RESERVE_ENERGY_FACTOR;
 import static tidewell.planner.control.Tuning.RESERVE_HASTE;
 import static tidewell.planner.control.Tuning.RESERVE_LOAD;
@@ -13,6 +14,7 @@ import static tidewell.planner.control.Tuning.SUDDEN_COVER_SECONDS;
 import static tidewell.planner.control.Tuning.TRUSTED_LOAD;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -123,6 +125,11 @@ final class Duties {
     /** By the tier's place in the list. */
     double restingWatts(int tier) {
         return sign * loadWatts[tier];
+    }
+
+    /** The makers that no reserve could replace. A target that may jump has none, since long holds would fight it. */
+    BitSet makersBeyondCover() {
+        return steady ? new Cover(tiers, sign, LATEST_COVER_SECONDS).uncoveredMakers() : new BitSet();
     }
 
     /** How much faster than usual a tier takes up load. */

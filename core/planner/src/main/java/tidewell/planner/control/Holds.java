@@ -1,5 +1,6 @@
 package tidewell.planner.control;
 
+import java.util.BitSet;
 import tidewell.planner.estimate.CommandDelays;
 import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.estimate.Stagger;
@@ -20,6 +21,9 @@ public final class Holds {
     /** After a trip. It costs half as many commands again. */
     private static final double SHORT_CYCLE_SECONDS = 1;
 
+    /** For a maker that nothing could replace. An early end of its holds would only begin the shortfall sooner. */
+    private static final double LONG_CYCLE_SECONDS = 6.5;
+
     /** A renewal that is this late does not wait for a round. */
     static final double OVERDUE_SECONDS = 0.35;
 
@@ -27,12 +31,13 @@ public final class Holds {
     private static final double JITTER_SHARE = 0.03;
 
     static {
-        assert ROUND_SECONDS + CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
+        assert ROUND_SECONDS + LONG_CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
     }
 
     private final CommandDelays delays;
 
     private final Survey survey;
+    private BitSet makersBeyondCover = new BitSet();
 
     Holds(Survey survey, CommandDelays delays) {
         this.survey = survey;
@@ -40,13 +45,24 @@ public final class Holds {
         this.delays = delays;
     }
 
+    /** By their numbers, the makers whose loss the rest of the pool could not make up. */
+    void beyondCover(BitSet makers) {
+        makersBeyondCover = makers;
+    }
+
     /** The hold for a command that leaves now. It lasts past the unit's next turn in a later round. */
     double seconds(int slot, double nowSeconds) {
         double phase = Stagger.phase(slot);
-        double cycleSeconds =
-                survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? CYCLE_SECONDS : SHORT_CYCLE_SECONDS;
+        double cycleSeconds = cycleSeconds(slot);
         double turns = (nowSeconds + ROUND_SECONDS) / cycleSeconds - phase;
         return (Math.floor(turns + JITTER_SHARE) + 1 + phase) * cycleSeconds - nowSeconds + delays.fenceSeconds();
+    }
+
+    private double cycleSeconds(int slot) {
+        if (makersBeyondCover.get((int) survey.table.value(slot, UnitTable.MAKER))) {
+            return LONG_CYCLE_SECONDS;
+        }
+        return survey.absentees.trips() == TripRecord.Trips.UNLIKELY ? CYCLE_SECONDS : SHORT_CYCLE_SECONDS;
     }
 
     /** When the command that renews this hold should leave. */

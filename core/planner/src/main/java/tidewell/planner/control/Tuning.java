@@ -168,6 +168,9 @@ final class Tuning {
     /** A loss with no warning is noticed in 0.6 s. Made up within this much more, it costs one target and seldom two. */
     static final double SUDDEN_COVER_SECONDS = 1.1;
 
+    /** What the other units cannot add within this time is beyond cover. */
+    static final double LATEST_COVER_SECONDS = 4;
+
     /** A target is steady if this share of it has lasted. Slow units that carry it are then no drag on the next jump. */
     static final double STEADY_SHARE = 0.75;
 

@@ -14,7 +14,7 @@ public final class SentCommands {
     static final int MAX_ORDERS = 24;
 
     /** No hold is longer than this and a fence window. */
-    public static final double LONGEST_RENEWAL_SECONDS = 2.25;
+    public static final double LONGEST_RENEWAL_SECONDS = 7;
 
     /** The longest hold, with the longest fence window that a pool may have. */
     public static final double LONGEST_HOLD_SECONDS = LONGEST_RENEWAL_SECONDS + CommandDelays.WIDEST_FENCE_MILLIS / 1e3;

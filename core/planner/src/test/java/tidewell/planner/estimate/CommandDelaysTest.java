@@ -40,10 +40,10 @@ class CommandDelaysTest {
     @Test
     void aWideWindowOfAnotherReplicaCountsUntilItsCommandsHaveRunOut() {
         delays.sent(3_000, 10);
-        delays.sent(0, 18);
+        delays.sent(0, 22.5);
         assertThat(delays.fenceSeconds()).isEqualTo(3);
 
-        delays.sent(0, 19);
+        delays.sent(0, 23.5);
         assertThat(delays.fenceSeconds()).isEqualTo(1.5);
     }
 }
