@@ -21,7 +21,7 @@ final class Judge {
     Judge(PoolState state, PoolPlanner planner, TargetInForce target, Notices notices, Dating dating, long nowMillis) {
         this.dating = dating;
         watch = new Watch(state, planner, notices, dating);
-        lapses = new LapseWatch(state, planner, target, notices, nowMillis);
+        lapses = new LapseWatch(state, planner, target, notices, watch, nowMillis);
     }
 
     Watch watch() {

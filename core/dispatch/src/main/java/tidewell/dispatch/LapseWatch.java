@@ -28,6 +28,7 @@ final class LapseWatch {
     private final PoolPlanner planner;
     private final TargetInForce target;
     private final Notices notices;
+    private final Watch watch;
     private long insideMillis = Standing.NEVER;
     /** Nothing before this time is this replica's to answer for. */
     private long watchingSinceMillis;
@@ -36,11 +37,12 @@ final class LapseWatch {
     private long tickedMillis;
     private long quietUntilMillis;
 
-    LapseWatch(PoolState state, PoolPlanner planner, TargetInForce target, Notices notices, long nowMillis) {
+    LapseWatch(PoolState state, PoolPlanner planner, TargetInForce target, Notices notices, Watch watch, long nowMillis) {
         this.state = state;
         this.planner = planner;
         this.target = target;
         this.notices = notices;
+        this.watch = watch;
         watchingSinceMillis = askedMillis = tickedMillis = quietUntilMillis = nowMillis;
     }
 
@@ -89,9 +91,12 @@ final class LapseWatch {
                 watchingSinceMillis = nowMillis;
                 notices.targetRanOut();
             } else if (lastCall && leftMillis(nowMillis) <= lastCallMillis) {
-                long epoch = state.last().getEpoch();
+                // A doubt is about the time that has passed, and the newest target may yet be proved.
+                Allocation named = watch.oldestOpen()
+                        .filter(_ -> otherwise instanceof Outlook.Unconfirmed)
+                        .orElse(state.last());
                 notices.raise(
-                        Watch.warning(notices, state.last(), otherwise, role).setRepeat(notices.nextRepeat(epoch)));
+                        Watch.warning(notices, named, otherwise, role).setRepeat(notices.nextRepeat(named.getEpoch())));
             }
         }
     }

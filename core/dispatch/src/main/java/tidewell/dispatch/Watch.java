@@ -204,6 +204,13 @@ final class Watch {
                 < Pools.bandWatts(state.settings(), first.getTargetW());
     }
 
+    /** The oldest committed target that still awaits its verdict. */
+    Optional<Allocation> oldestOpen() {
+        return Optional.ofNullable(watched.firstEntry())
+                .filter(oldest -> oldest.getKey() <= state.last().getEpoch())
+                .map(oldest -> oldest.getValue().first);
+    }
+
     /** A new coordinator answers for the targets that the log leaves open, unless it knows what became of them. */
     void takeOver() {
         Allocation last = state.last();
