@@ -30,6 +30,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 
 - [Proving a target, and the notices that it costs](proof.md)
 - [Proof when no instant has a reading from every unit](proof-by-sample.md)
+- [The error that a kind shares, and a false `met` traced](shared-error.md)
 - [Knowing how old a target is](late-targets.md)
 - [One bound for a target's age](one-bound-for-age.md)
 - [Judging a target for as long as it stands](target-in-force.md)

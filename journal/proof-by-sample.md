@@ -74,7 +74,7 @@ The first five were all due within 4 s of a coordinator's pause, and had no noti
 behind late meters. It is a guess: the histories kept no commands. The rule was chosen because it is sound whatever the cause, and costs nothing with prompt meters.
 
 The second row showed that failovers are not the whole of it. One miss came 12 s after a cold start, and the one that is left came 16 s after a pause, on a sharp
-signal. So the margin for a predicted response is too narrow while a whole kind moves. Next: keep the commands and power of such a run, replay its seed with the lab's count of false
+signal. So the margin for a predicted response is too narrow while a whole kind moves. That too was a guess, and [the cause was another](shared-error.md).
 bounds, and let the margin grow with the error that a kind's last large move really had.
 
 The stricter rule for repeats had a fault of its own, which the seeded world of shards found in one seed of 90. A unit with an exact meter and a ceiling is held at that

@@ -55,7 +55,7 @@ final class Judge {
         Verdicts verdicts = summary.getVerdicts();
         watch.heard(verdicts);
         if (verdicts.hasInsideAgeMs()) {
-            lapses.inside(dating.earliestMillis(summary.getClock()) - verdicts.getInsideAgeMs(), nowMillis);
+            lapses.heard(dating.earliestMillis(summary.getClock()) - verdicts.getInsideAgeMs(), nowMillis);
         }
     }
 }

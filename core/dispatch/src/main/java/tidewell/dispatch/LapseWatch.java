@@ -13,8 +13,8 @@ import tidewell.protocol.log.Allocation;
  * that power was inside the corridor, or a warning. So a lapse is told in time, and told again while it lasts.
  */
 final class LapseWatch {
-    /** The coordinator's proofs spare the followers theirs. */
-    private static final int PROVED_EVERY_MILLIS = 1_000;
+    /** The coordinator's proofs spare the followers theirs. Each may take back the last, so none can wait long. */
+    private static final int PROVED_EVERY_MILLIS = 500;
     /** After standing still past a deadline, a replica first reads what its peers have sent meanwhile. */
     private static final int CATCHING_UP_MILLIS = 500;
 
@@ -29,7 +29,9 @@ final class LapseWatch {
     private final TargetInForce target;
     private final Notices notices;
     private final Watch watch;
-    private long insideMillis = Standing.NEVER;
+    // The newest proofs, this replica's and the coordinator's. Each replaces the last, which late meters may disprove.
+    private long provedMillis = Standing.NEVER;
+    private long heardMillis = Standing.NEVER;
     /** Nothing before this time is this replica's to answer for. */
     private long watchingSinceMillis;
 
@@ -37,7 +39,8 @@ final class LapseWatch {
     private long tickedMillis;
     private long quietUntilMillis;
 
-    LapseWatch(PoolState state, PoolPlanner planner, TargetInForce target, Notices notices, Watch watch, long nowMillis) {
+    LapseWatch(
+            PoolState state, PoolPlanner planner, TargetInForce target, Notices notices, Watch watch, long nowMillis) {
         this.state = state;
         this.planner = planner;
         this.target = target;
@@ -48,12 +51,16 @@ final class LapseWatch {
 
     /** The latest time at which power is proved to have been inside the corridor, or {@link Standing#NEVER}. */
     long insideMillis() {
-        return insideMillis;
+        return Math.max(provedMillis, heardMillis);
     }
 
-    /** A proof, this replica's or the coordinator's. */
-    void inside(long atMillis, long nowMillis) {
-        insideMillis = Math.max(insideMillis, atMillis);
+    /** The coordinator's proof. */
+    void heard(long atMillis, long nowMillis) {
+        heardMillis = atMillis;
+        endWarning(atMillis, nowMillis);
+    }
+
+    private void endWarning(long atMillis, long nowMillis) {
         // Until a target's deadline, the corridor reaches back to the one before it.
         long ageThenMillis = target.leastAgeMillis(nowMillis) - (nowMillis - atMillis);
         int deadlineMillis = state.settings().getDeadlineMs();
@@ -115,7 +122,7 @@ final class LapseWatch {
     }
 
     private long leftMillis(long nowMillis) {
-        long assuredMillis = Math.max(Math.max(insideMillis, notices.warnedMillis()), watchingSinceMillis);
+        long assuredMillis = Math.max(Math.max(insideMillis(), notices.warnedMillis()), watchingSinceMillis);
         return assuredMillis + state.settings().getDeadlineMs() - nowMillis;
     }
 
@@ -134,7 +141,8 @@ final class LapseWatch {
         }
         Standing standing = planner.standing(nowMillis);
         if (standing.insideMillis() != Standing.NEVER) {
-            inside(standing.insideMillis(), nowMillis);
+            provedMillis = standing.insideMillis();
+            endWarning(provedMillis, nowMillis);
         }
         return standing.otherwise();
     }

@@ -57,6 +57,21 @@ class TargetInForceTest {
     }
 
     @Test
+    void aProofThatLateMetersDisproveDoesNotDelayTheWarning() {
+        bench.answer(0, 1, 50_000);
+        bench.run(16_000);
+        bench.node(0).planner.outlook = DERATED;
+        bench.run(2_500);
+        // Only now do the meters show that the lapse began 2.5 s ago.
+        for (int age = 2_500; age < 3_900; age += 10) {
+            bench.node(0).planner.proofAgeMillis = age;
+            bench.run(10);
+        }
+
+        assertThat(bench.node(0).notices).extracting(Notice::getKind).containsExactly(SHORT);
+    }
+
+    @Test
     void aFollowerTellsOfALapseWhenTheCoordinatorIsGone() {
         bench.answer(0, 1, 50_000);
         bench.run(16_000);

@@ -73,7 +73,7 @@ public interface Planner {
     /** The sums by which a coordinator shares a target among shards. They may be half a second old. */
     Aggregate aggregate(long nowMillis);
 
-    /** Asked about once a second for as long as a target is in force, however old it is. */
+    /** Asked about twice a second for as long as a target is in force, however old it is. */
     Standing standing(long nowMillis);
 
     /** What the meters prove of the last 16 s. It may be an eighth of a second old. */

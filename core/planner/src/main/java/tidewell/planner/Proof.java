@@ -14,7 +14,7 @@ public final class Proof {
     public static final Proof NONE = atRest(0, 0);
 
     /** A normal error is beyond this once in 4,000. */
-    private static final double SURE_DEVIATIONS = 3.5;
+    public static final double SURE_DEVIATIONS = 3.5;
 
     /** A tick mixes readings from this long before and after it, and a data sheet's lag may be off by as much. */
     private static final int BLUR_MILLIS = 500;

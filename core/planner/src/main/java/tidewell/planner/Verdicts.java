@@ -32,7 +32,7 @@ public final class Verdicts {
     /** At the last call even prompt units have not been read for the last of a deadline, so the forecast speaks for it. */
     private static final int UNREAD_MILLIS = 1_250;
 
-    /** A standing target is proved once a second, and each proof must reach the followers before their last call. */
+    /** A standing target's proof must have this long left, so that the next reaches the followers before their last call. */
     private static final int STANDING_LEAD_MILLIS = 2_000;
 
     private static final String NOT_FOLLOWED = "this node has not followed the target";

@@ -106,6 +106,29 @@ class ProofTest {
         assertThat(lastCall(this::commit)).isInstanceOf(Outlook.Met.class);
     }
 
+    @Test
+    void anExactMeterThatRepeatsItsSetpointIsProofThoughItsUnitHasACeiling() {
+        for (int i = 0; i < 12; i++) {
+            stepExactly(9_000, 9_000);
+        }
+        for (int i = 0; i < 4; i++) {
+            stepExactly(9_000, 8_200);
+        }
+        planner.aim(2, new Aim(TARGET_WATTS, 0), nowMillis);
+        for (int i = 0; i < 7; i++) {
+            stepExactly(TARGET_WATTS, TARGET_WATTS);
+        }
+
+        assertThat(planner.outlook(2, nowMillis + 150, true)).isInstanceOf(Outlook.Met.class);
+    }
+
+    private void stepExactly(int setpointWatts, int deliveredWatts) {
+        commit(Setpoints.newBuilder().addSlots(0).addWatts(setpointWatts).addHoldMs(HOLD_MILLIS));
+        nowMillis += PERIOD_MILLIS;
+        planner.heard(report(0, setpointWatts).setDeliveredW(deliveredWatts).build(), nowMillis);
+        planner.heard(report(1, 0).build(), nowMillis);
+    }
+
     private void runWithUnitOneAt(int watts) {
         for (int i = 0; i < 24; i++) {
             commit(Setpoints.newBuilder()

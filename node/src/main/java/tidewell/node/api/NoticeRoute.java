@@ -33,7 +33,7 @@ import tidewell.web.Router;
 public final class NoticeRoute {
 
     private static final Duration FRESH_LISTENER_GETS = Duration.ofSeconds(10);
-    private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+    private static final Duration HEARTBEAT = Duration.ofMillis(500);
 
     private record Event(
             String pool,

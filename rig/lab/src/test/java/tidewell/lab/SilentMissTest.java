@@ -14,10 +14,11 @@ class SilentMissTest {
                 .tally();
     }
 
-    @Test
-    void aVerdictWaitsForLateMetersToShowUnitsThatHaveStoppedFollowing() {
-        Tally tally = tally("""
-                units: 150, duration_s: 60, columns: {sim_meter_ms: 3000, meter_lag_ms: 1500},
+    @ParameterizedTest
+    @ValueSource(ints = {1, 21})
+    void aVerdictWaitsForLateMetersToShowUnitsThatHaveStoppedFollowing(int seed) {
+        Tally tally = tally("seed: " + seed + """
+                , units: 150, duration_s: 60, columns: {sim_meter_ms: 3000, meter_lag_ms: 1500},
                 nameplate_ratio: 1.3, activations: [{from_s: 0, to_s: 60, level: 0.9}],
                 events: [{at_s: 19.6, do: ignore, units: {share: 0.15}, for_s: 8},
                          {at_s: 49.6, do: ignore, units: {share: 0.4, draw: 1}, for_s: 8}]""");

@@ -167,8 +167,17 @@ public final class Delivery {
     private boolean mayBeFrozen() {
         double doubtWatts = NOISE_DEVIATIONS * Math.sqrt(surpriseVariance) + unit.register.stepWatts();
         // A unit that is held at its ceiling never moves, so only its records can ever clear its meter.
-        boolean capped = unit.meter.hasCeiling() && !unit.register.isBorneOutSince(seconds - RECORD_AGE_SECONDS);
+        boolean capped = unit.meter.hasCeiling()
+                && isShortOfAnOrder(doubtWatts)
+                && !unit.register.isBorneOutSince(seconds - RECORD_AGE_SECONDS);
         return unit.register.isRepeated() && (capped || Math.abs(surpriseWatts) > doubtWatts);
+    }
+
+    /** Otherwise a ceiling explains nothing, and the reading is as good as any unit's. */
+    private boolean isShortOfAnOrder(double byWatts) {
+        double sinceSeconds = seconds - unit.response.deadSeconds();
+        return unit.commands.furthestWatts(1, sinceSeconds) > Math.max(0, watts) + byWatts
+                || unit.commands.furthestWatts(-1, sinceSeconds) > Math.max(0, -watts) + byWatts;
     }
 
     private void fadeSwing(double seconds) {
@@ -338,7 +347,7 @@ public final class Delivery {
         return watts;
     }
 
-    double wattsPerSecond() {
+    public double wattsPerSecond() {
         return wattsPerSecond;
     }
 

@@ -340,6 +340,11 @@ public final class TrackedUnit {
         return register.watts();
     }
 
+    /** The length of the time that a reading describes. */
+    public double meterSpanSeconds() {
+        return register.spanSeconds();
+    }
+
     /** How late its meter is, by its data sheet. */
     public double meterLagSeconds() {
         return register.lagSeconds();

@@ -65,11 +65,24 @@ public final class Trajectory {
         startWattsPerSecond = wattsPerSecond;
     }
 
+    /** Begins the next span where the last one that was followed ended. */
+    public void goOn(double untilSeconds) {
+        span(endWatts, toSeconds, untilSeconds);
+        moving(endWattsPerSecond);
+    }
+
+    /** Makes {@link #goOn} begin from this state. */
+    public void standAt(double watts, double wattsPerSecond, double atSeconds) {
+        endWatts = watts;
+        endWattsPerSecond = wattsPerSecond;
+        toSeconds = atSeconds;
+    }
+
     public double endWattsPerSecond() {
         return endWattsPerSecond;
     }
 
-    double startWattsPerSecond() {
+    public double startWattsPerSecond() {
         return Double.isNaN(startWattsPerSecond) ? 0 : startWattsPerSecond;
     }
 

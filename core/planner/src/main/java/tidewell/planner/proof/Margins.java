@@ -58,6 +58,9 @@ final class Margins {
     /** A register's first reading after a fault shows only a part of it. */
     static final double SURPRISE_GROWTH = 1.5;
 
+    /** The part is smaller for each second over which the register averages. */
+    static final double SURPRISE_GROWTH_PER_SECOND = 0.6;
+
     /** Readings that are off by less than this many deviations of their sum are noise. */
     static final double SURPRISE_DEVIATIONS = 3;
 

@@ -81,9 +81,9 @@ final class MeteredPower implements Evidence {
         double lowWatts = Math.min(fromWatts, Math.min(unit.delivery.watts(), unit.meterWatts()));
         double highWatts = Math.max(fromWatts, Math.max(unit.delivery.watts(), unit.meterWatts()));
         double watts = fromWatts;
-        double seconds = fromSeconds;
+        trajectory.standAt(fromWatts, trajectory.startWattsPerSecond(), fromSeconds);
         for (long tick = ticks.after(fromSeconds), last = ticks.upTo(unit.delivery.seconds()); tick <= last; tick++) {
-            trajectory.span(watts, seconds, tick * Ticks.SECONDS);
+            trajectory.goOn(tick * Ticks.SECONDS);
             double nextWatts = unit.response.follow(trajectory);
             sums.metered(tick, unit, nextWatts + offWatts);
             // A swing that came and went between two readings may never have happened.
@@ -92,7 +92,6 @@ final class MeteredPower implements Evidence {
             sums.variance[index(tick)] += Sums.modelVariance(unit.response, nextWatts - watts, offWatts);
             sharedError.interpolated(tick, unit, nextWatts + offWatts, nextWatts - watts);
             watts = nextWatts;
-            seconds = tick * Ticks.SECONDS;
         }
     }
 

@@ -56,15 +56,16 @@ final class Reckoning {
             add(unit, listenedSeconds);
         }
         samples.forEach(Sample::sumUp);
-        for (long tick = ticks.oldest(); tick <= ticks.newest(); tick++) {
-            allowForSamples(tick);
+        double[] variance = column(metered.sums.variance, single.variance, onward.variance);
+        for (int i = 0; i < variance.length; i++) {
+            allowForSamples(ticks.oldest() + i, variance[i]);
         }
         return new Proof(
                 ticks.oldest() * Proof.TICK_MILLIS,
                 column(metered.sums.least, single.least, onward.least),
                 column(metered.sums.most, single.most, onward.most),
                 column(metered.sums.noise, single.noise, onward.noise),
-                column(metered.sums.variance, single.variance, onward.variance),
+                variance,
                 column(metered.sums.unmetered, single.unmetered, onward.unmetered));
     }
 
@@ -93,7 +94,7 @@ final class Reckoning {
         }
         if (!followed && delivery.surpriseWatts() != 0) {
             // It has just fallen short. Without it, the readings that vouch for its kind would be those of survivors.
-            samples.of(unit).read(delivery, Math.max(delivery.mostWatts(), -delivery.leastWatts()));
+            samples.of(unit).read(unit, Math.max(delivery.mostWatts(), -delivery.leastWatts()));
         }
         double fromSeconds = followed ? link.reportSeconds() : delivery.seconds();
         envelope.of(unit, fromSeconds, Double.NEGATIVE_INFINITY);
@@ -143,7 +144,7 @@ final class Reckoning {
         // Only reports that were due before any could be missed are a fair sample. Later ones are of survivors.
         boolean fair = link.heardSeconds() + link.graceSeconds() <= listenedSeconds;
         sample.addUpTo(Column.HEARD, link.reportSeconds() - (fair ? 0 : link.periodSeconds()), loadWatts);
-        sample.read(delivery, loadWatts);
+        sample.read(unit, loadWatts);
         long pending = ticks.after(link.reportSeconds());
         sample.addFrom(Column.PENDING_LEAST, pending, leastWatts);
         sample.addFrom(Column.PENDING_MOST, pending, mostWatts);
@@ -165,10 +166,9 @@ final class Reckoning {
         long pending = ticks.after(unit.link.reportSeconds());
         double readWatts = unit.delivery.watts();
         double watts = readWatts;
-        double seconds = unit.delivery.seconds();
         double addedWatts = 0;
-        for (long tick = ticks.after(seconds); tick <= last; tick++) {
-            trajectory.span(watts, seconds, tick * Ticks.SECONDS);
+        for (long tick = standAtReading(unit); tick <= last; tick++) {
+            trajectory.goOn(tick * Ticks.SECONDS);
             double nextWatts = unit.response.follow(trajectory);
             single.metered(tick, unit, nextWatts);
             single.variance[index(tick)] += Sums.modelVariance(unit.response, nextWatts - watts, nextWatts - readWatts);
@@ -180,33 +180,33 @@ final class Reckoning {
                 sample.addFrom(Column.PENDING, tick, tick == pending ? nextWatts : nextWatts - watts);
             }
             expectedWatts[index(tick)] = addedWatts = watts = nextWatts;
-            seconds = tick * Ticks.SECONDS;
         }
         allowForTrajectory(unit, unit.free(trajectory) ? 1 : 0, last);
         allowForTrajectory(unit, unit.stall(trajectory), last);
     }
 
+    /** Returns the first tick after it. */
+    private long standAtReading(TrackedUnit unit) {
+        Delivery delivery = unit.delivery;
+        trajectory.standAt(delivery.watts(), delivery.wattsPerSecond(), delivery.seconds());
+        return ticks.after(delivery.seconds());
+    }
+
     /** This share of such units may follow the trajectory as it now is, and not as was expected. */
     private void allowForTrajectory(TrackedUnit unit, double share, long last) {
-        double watts = unit.delivery.watts();
-        double seconds = unit.delivery.seconds();
-        for (long tick = ticks.after(seconds); share > 0 && tick <= last; tick++) {
-            trajectory.span(watts, seconds, tick * Ticks.SECONDS);
-            watts = unit.response.follow(trajectory);
-            seconds = tick * Ticks.SECONDS;
-            double offWatts = share * (watts - expectedWatts[index(tick)]);
+        for (long tick = standAtReading(unit); share > 0 && tick <= last; tick++) {
+            trajectory.goOn(tick * Ticks.SECONDS);
+            double offWatts = share * (unit.response.follow(trajectory) - expectedWatts[index(tick)]);
             single.bound(tick, Math.min(0, offWatts), Math.max(0, offWatts));
         }
     }
 
     /** Every kind may have lost what its sample shows, and any one kind more. */
-    private void allowForSamples(long tick) {
+    private void allowForSamples(long tick, double variance) {
         double belowWatts = 0;
         double aboveWatts = 0;
         double unseenBelowWatts = 0;
         double unseenAboveWatts = 0;
-        double commonSquares = 0;
-        double commonSum = 0;
         for (Sample sample : samples) {
             double surpriseWatts = sample.surpriseWatts(tick);
             double frozenWatts = sample.frozenWatts(tick);
@@ -218,12 +218,25 @@ final class Reckoning {
                     + Math.max(0, -frozenWatts);
             unseenBelowWatts = Math.max(unseenBelowWatts, sample.unseenShare(tick) * sample.belowWatts(tick));
             unseenAboveWatts = Math.max(unseenAboveWatts, sample.unseenShare(tick) * sample.aboveWatts(tick));
-            double sharedWatts = sample.sharedError.watts(tick);
-            double commonWatts = sample.sharedError.commonShare(tick) * sharedWatts;
-            commonSquares += sharedWatts * sharedWatts - commonWatts * commonWatts;
-            commonSum += commonWatts;
         }
-        double commonWatts = Math.sqrt(commonSquares + commonSum * commonSum);
-        single.bound(tick, -belowWatts - unseenBelowWatts - commonWatts, aboveWatts + unseenAboveWatts + commonWatts);
+        // These three are independent, so they add as squares. The proof's reader adds the units' own errors again.
+        double ownWatts = Proof.SURE_DEVIATIONS * Math.sqrt(Math.max(0, variance));
+        double errorWatts = Math.hypot(ownWatts, sharedErrorWatts(tick));
+        single.bound(
+                tick,
+                -belowWatts - (Math.hypot(errorWatts, unseenBelowWatts) - ownWatts),
+                aboveWatts + (Math.hypot(errorWatts, unseenAboveWatts) - ownWatts));
+    }
+
+    private double sharedErrorWatts(long tick) {
+        double ownSquares = 0;
+        double commonWatts = 0;
+        for (Sample sample : samples) {
+            double watts = sample.sharedError.watts(tick);
+            double commonShare = sample.sharedError.commonShare(tick);
+            ownSquares += (1 - commonShare * commonShare) * watts * watts;
+            commonWatts += commonShare * watts;
+        }
+        return Math.sqrt(ownSquares + commonWatts * commonWatts);
     }
 }

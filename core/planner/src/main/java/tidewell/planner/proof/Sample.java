@@ -3,11 +3,13 @@ package tidewell.planner.proof;
 import static tidewell.planner.proof.Margins.CHANCE_REPEATS;
 import static tidewell.planner.proof.Margins.SURPRISE_DEVIATIONS;
 import static tidewell.planner.proof.Margins.SURPRISE_GROWTH;
+import static tidewell.planner.proof.Margins.SURPRISE_GROWTH_PER_SECOND;
 import static tidewell.planner.proof.Margins.UNSEEN_UNITS;
 import static tidewell.planner.proof.Ticks.index;
 
 import java.util.Arrays;
 import tidewell.planner.estimate.Delivery;
+import tidewell.planner.estimate.TrackedUnit;
 
 /**
  * One kind of unit as a sample of itself. At a recent tick some of its units have reported since, and the rest are not
@@ -72,10 +74,12 @@ final class Sample {
     }
 
     /** Takes the newest reading of a unit with this load. */
-    void read(Delivery delivery, double watts) {
+    void read(TrackedUnit unit, double watts) {
+        Delivery delivery = unit.delivery;
+        double growth = SURPRISE_GROWTH + SURPRISE_GROWTH_PER_SECOND * unit.meterSpanSeconds();
         addUpTo(Column.METERED, delivery.seconds(), watts);
-        addUpTo(Column.SURPRISE, delivery.seconds(), delivery.surpriseWatts());
-        addUpTo(Column.SURPRISE_VARIANCE, delivery.seconds(), delivery.surpriseVariance());
+        addUpTo(Column.SURPRISE, delivery.seconds(), growth * delivery.surpriseWatts());
+        addUpTo(Column.SURPRISE_VARIANCE, delivery.seconds(), growth * growth * delivery.surpriseVariance());
     }
 
     /** This much load has just fallen silent, deaf or under a limit. */
@@ -126,7 +130,7 @@ final class Sample {
         double surpriseWatts = at(Column.SURPRISE, tick);
         double sureWatts = Math.abs(surpriseWatts)
                 - SURPRISE_DEVIATIONS * Math.sqrt(Math.max(0, at(Column.SURPRISE_VARIANCE, tick)));
-        double share = Math.min(1, SURPRISE_GROWTH * sureWatts / Math.max(1, at(Column.METERED, tick)));
+        double share = Math.min(1, sureWatts / Math.max(1, at(Column.METERED, tick)));
         if (at(Column.METERED, tick) >= 1 && share > Math.abs(surpriseShare)) {
             surpriseShare = Math.copySign(share, surpriseWatts);
         }
