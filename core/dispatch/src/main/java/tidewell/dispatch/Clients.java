@@ -29,6 +29,8 @@ import tidewell.protocol.unit.Receipts;
 final class Clients {
     private static final int MAX_COMMANDS_PER_MESSAGE = 4_096;
 
+    private static final int FETCHED_AT_ONCE = 64;
+
     /** A report with this many records is a backlog, which cannot wait for a command to carry its receipt. */
     private static final int BACKLOG_RECORDS = 8;
 
@@ -123,12 +125,14 @@ final class Clients {
     /** Takes a link's reports of sure slots, and says whether they are fit to be believed and relayed. */
     boolean take(UnitLink link, ScannedReports batch, long readMillis) {
         Client client = clients.computeIfAbsent(link, Client::new);
-        if (!vouchesFor(client, batch)) {
-            return false;
-        }
+
         // Reports come in no order of slots. Touching their rows first lets the processor fetch them side by side.
         for (int report = 0; report < batch.count(); report++) {
-            touched += clocks.touch(batch.slot(report)) + wantedFrom[batch.slot(report)];
+            int slot = batch.slot(report);
+            touched += clocks.touch(slot) + wantedFrom[slot] + (clientBySlot[slot] == null ? 0 : 1);
+        }
+        if (!vouchesFor(client, batch)) {
+            return false;
         }
         var receipts = Receipts.newBuilder();
         for (int report = 0; report < batch.count(); report++) {
@@ -201,13 +205,17 @@ final class Clients {
         List<Client> addressed = new ArrayList<>();
         for (Setpoints setpoints : List.of(commands, commands.getKeepAlives())) {
             for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+                if (i % FETCHED_AT_ONCE == 0) {
+                    fetch(setpoints, i);
+                }
                 int slot = setpoints.getSlots(i);
                 if (stamp < wantedFrom[slot]) {
                     continue;
                 }
                 wantedFrom[slot] = stamp;
                 Client client = clientBySlot[slot];
-                long applyByMillis = clocks.applyByMillis(slot, echoMillis, windowMillis);
+                long applyByMillis =
+                        client == null ? ClockPairs.EXPIRED : clocks.applyByMillis(slot, echoMillis, windowMillis);
                 if (client == null || applyByMillis == ClockPairs.EXPIRED) {
                     continue;
                 }
@@ -222,6 +230,14 @@ final class Clients {
             }
         }
         addressed.forEach(client -> flush(client, sendByMillis));
+    }
+
+    /** Only the rows of units that are linked here. */
+    private void fetch(Setpoints setpoints, int from) {
+        for (int i = from; i < Math.min(from + FETCHED_AT_ONCE, setpoints.getSlotsCount()); i++) {
+            int slot = setpoints.getSlots(i);
+            touched += clientBySlot[slot] == null ? 0 : clocks.touch(slot) + state.storedThrough(slot);
+        }
     }
 
     private Command.Builder command(Setpoints setpoints, int index) {

@@ -39,6 +39,11 @@ final class Leases {
         rows = Arrays.copyOf(rows, units * COLUMNS);
     }
 
+    /** Reads from a unit's row, so that it is fetched before it is needed. */
+    long touch(int slot) {
+        return rows[slot * COLUMNS] + rows[slot * COLUMNS + METER_WATTS];
+    }
+
     void heard(Report report, long heardMillis) {
         int at = report.getSlot() * COLUMNS;
         // Only delivery records can show that a meter which repeats itself is right, and only a command closes one.

@@ -1,5 +1,7 @@
 package tidewell.dispatch;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,7 @@ final class Peers {
     private final Map<Integer, Heard> heard = new TreeMap<>();
     private final Map<Integer, RoundTrips> roundTrips = new TreeMap<>();
     private List<List<Integer>> holdersByBucket = List.of();
+    private List<Integer> holders = List.of();
 
     Peers(Surroundings world, ReplicatedLog log) {
         this.world = world;
@@ -43,6 +46,7 @@ final class Peers {
                         .map(Layout.Holder::node)
                         .toList())
                 .toList();
+        holders = holdersByBucket.stream().flatMap(List::stream).distinct().toList();
     }
 
     void heard(int peer, Summary summary) {
@@ -86,13 +90,16 @@ final class Peers {
 
     /** How long it takes to hear back from a majority of the replicas, this one among them. 0 while there is none. */
     int roundTripMillis() {
-        return roundTrips.entrySet().stream()
-                .filter(peer -> inReach(peer.getKey()))
-                .mapToInt(peer -> peer.getValue().leastMillis())
-                .sorted()
-                .limit(log.members().size() / 2)
-                .max()
-                .orElse(0);
+        int[] millis = new int[roundTrips.size()];
+        int count = 0;
+        for (var peer : roundTrips.entrySet()) {
+            if (inReach(peer.getKey())) {
+                millis[count++] = peer.getValue().leastMillis();
+            }
+        }
+        Arrays.sort(millis, 0, count);
+        int needed = Math.min(count, log.members().size() / 2);
+        return needed == 0 ? 0 : millis[needed - 1];
     }
 
     /** 0 while it is unknown. */
@@ -107,7 +114,15 @@ final class Peers {
 
     /** Every holder counts, even one that has left the log for being dead. */
     boolean allHeardWithin(int millis) {
-        return holdersByBucket.stream().flatMap(List::stream).allMatch(node -> heardWithin(node, millis));
+        return countHeardWithin(holders, millis) == holders.size();
+    }
+
+    private int countHeardWithin(List<Integer> nodes, int millis) {
+        int count = 0;
+        for (int node : nodes) {
+            count += heardWithin(node, millis) ? 1 : 0;
+        }
+        return count;
     }
 
     boolean heardWithin(int node, int millis) {
@@ -117,7 +132,7 @@ final class Peers {
 
     /** Counts a tie as a majority, because one member may be a newcomer with no vote yet. The log has the last word. */
     boolean majorityInReach() {
-        return 2 * log.members().stream().filter(this::inReach).count()
+        return 2 * countHeardWithin(log.members(), SILENCE_MILLIS)
                 >= log.members().size();
     }
 
@@ -140,21 +155,21 @@ final class Peers {
 
     /** The buckets whose reports this replica gets from its own links, or from another holder than the peer. */
     List<Integer> bucketsServedWithout(int peer) {
-        return IntStream.range(0, holdersByBucket.size())
-                .filter(bucket -> holds(world.node(), bucket)
-                        || holdersOf(bucket).stream()
-                                .takeWhile(holder -> holder != peer)
-                                .anyMatch(holder -> heardWithin(holder, FALTERING_MILLIS)))
-                .boxed()
-                .toList();
+        var served = new ArrayList<Integer>();
+        for (int bucket = 0; bucket < holdersByBucket.size(); bucket++) {
+            List<Integer> its = holdersOf(bucket);
+            List<Integer> beforePeer = its.contains(peer) ? its.subList(0, its.indexOf(peer)) : its;
+            if (its.contains(world.node()) || countHeardWithin(beforePeer, FALTERING_MILLIS) > 0) {
+                served.add(bucket);
+            }
+        }
+        return served;
     }
 
     int holdersInReach(int poolSlot) {
         return holdersByBucket.isEmpty()
                 ? 1
-                : (int) holdersOf(poolSlot % holdersByBucket.size()).stream()
-                        .filter(this::inReach)
-                        .count();
+                : countHeardWithin(holdersOf(poolSlot % holdersByBucket.size()), SILENCE_MILLIS);
     }
 
     private List<Integer> holdersOf(int bucket) {

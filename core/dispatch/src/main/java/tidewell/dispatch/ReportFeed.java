@@ -70,7 +70,7 @@ final class ReportFeed {
         }
         for (int report = 0; report < batch.count(); report++) {
             int slot = batch.slot(report);
-            touched += state.roster().has(slot) ? rows[slot * COLUMNS + CLOCK_MILLIS] + skimmer.touch(slot) : 0;
+            touched += state.roster().has(slot) ? touch(slot) : 0;
         }
         for (int report = 0; report < batch.count(); report++) {
             int slot = batch.slot(report);
@@ -78,6 +78,10 @@ final class ReportFeed {
                 takeFresh(batch, report, heardMillis);
             }
         }
+    }
+
+    private long touch(int slot) {
+        return rows[slot * COLUMNS + CLOCK_MILLIS] + (skimmer.isSkimming() ? skimmer.touch(slot) : leases.touch(slot));
     }
 
     private void takeFresh(ScannedReports batch, int report, long heardMillis) {

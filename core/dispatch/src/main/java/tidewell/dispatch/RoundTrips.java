@@ -1,7 +1,5 @@
 package tidewell.dispatch;
 
-import java.util.Arrays;
-
 /** The round trip to one peer: the least of the last few seconds, so that a stall is not taken for distance. */
 final class RoundTrips {
     /** The documented limit, and some jitter. A longer one comes from a pause or a cut. */
@@ -20,6 +18,10 @@ final class RoundTrips {
     }
 
     int leastMillis() {
-        return Arrays.stream(millis).min().orElseThrow();
+        int least = Integer.MAX_VALUE;
+        for (int sample : millis) {
+            least = Math.min(least, sample);
+        }
+        return least;
     }
 }

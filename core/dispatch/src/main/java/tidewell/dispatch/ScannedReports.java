@@ -23,6 +23,7 @@ import tidewell.protocol.unit.Reports;
 final class ScannedReports {
     private static final int TYPE_BITS = 3;
     private static final int LENGTH = WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final long CONTINUATION_BITS = 0x8080808080808080L;
     private static final int LONGEST_VARINT_BYTES = 10;
 
     private static final int BUCKET_TAG = Reports.SHARD_FIELD_NUMBER << TYPE_BITS;
@@ -35,15 +36,34 @@ final class ScannedReports {
     private static final int RECORD_EPOCH_TAG = DeliveryRecord.EPOCH_FIELD_NUMBER << TYPE_BITS;
     private static final int RECORD_REVISION_TAG = DeliveryRecord.REVISION_FIELD_NUMBER << TYPE_BITS;
 
-    // A row holds each varint field of its report at that field's number, and then these.
-    private static final int FIELDS = 26;
-    private static final int BOOT_ID = FIELDS;
-    private static final int RECORDS = FIELDS + 1;
-    private static final int OLDEST_RECORD = FIELDS + 2;
-    private static final int NEWEST_RECORD = FIELDS + 3;
-    private static final int FROM = FIELDS + 4;
-    private static final int TO = FIELDS + 5;
-    private static final int COLUMNS = FIELDS + 6;
+    /** The varint fields of a report that a row holds, in the order of their columns. */
+    private static final int[] FIELDS = {
+        Report.SLOT_FIELD_NUMBER, Report.CLOCK_MS_FIELD_NUMBER, Report.EPOCH_FIELD_NUMBER, Report.REVISION_FIELD_NUMBER,
+        Report.SETPOINT_W_FIELD_NUMBER, Report.HOLD_LEFT_MS_FIELD_NUMBER, Report.DELIVERED_W_FIELD_NUMBER,
+                Report.PERIOD_MS_FIELD_NUMBER
+    };
+
+    private static final int SLOT = 0;
+    private static final int CLOCK_MILLIS = 1;
+    private static final int EPOCH = 2;
+    private static final int REVISION = 3;
+    private static final int SETPOINT_WATTS = 4;
+    private static final int HOLD_LEFT_MILLIS = 5;
+    private static final int DELIVERED_WATTS = 6;
+    private static final int PERIOD_MILLIS = 7;
+    /** Takes the other varints. */
+    private static final int UNWANTED = 8;
+
+    private static final int BOOT_ID = 9;
+    private static final int RECORDS = 10;
+    private static final int OLDEST_RECORD = 11;
+    private static final int NEWEST_RECORD = 12;
+    private static final int FROM = 13;
+    private static final int TO = 14;
+    private static final int COLUMNS = 15;
+
+    /** A table, since the processor would guess wrong at a branch for each field. */
+    private static final byte[] COLUMN_BY_FIELD = columnByField();
 
     private byte[] bytes = {};
     private ByteBuffer bytesAsWords = ByteBuffer.allocate(0);
@@ -56,10 +76,19 @@ final class ScannedReports {
     private String cloud = "";
     private OptionalLong slotsVersion = OptionalLong.empty();
 
+    private static byte[] columnByField() {
+        byte[] columns = new byte[Long.SIZE];
+        Arrays.fill(columns, (byte) UNWANTED);
+        for (byte column = 0; column < FIELDS.length; column++) {
+            columns[FIELDS[column]] = column;
+        }
+        return columns;
+    }
+
     /** False if it is not such a message. What was scanned before is gone either way. */
     boolean scan(ByteString payload) {
-        if (bytes.length < payload.size()) {
-            bytes = new byte[2 * payload.size()];
+        if (bytes.length < payload.size() + Long.BYTES) {
+            bytes = new byte[2 * payload.size() + Long.BYTES];
             bytesAsWords = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         }
         payload.copyTo(bytes, 0);
@@ -104,8 +133,9 @@ final class ScannedReports {
         rows[row + TO] = end;
         while (at < end) {
             int tag = tag();
-            if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT && tag >>> TYPE_BITS < FIELDS) {
-                rows[row + (tag >>> TYPE_BITS)] = varint();
+            if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT
+                    && tag >>> TYPE_BITS < COLUMN_BY_FIELD.length) {
+                rows[row + COLUMN_BY_FIELD[tag >>> TYPE_BITS]] = varint();
             } else if (tag == BOOT_ID_TAG) {
                 rows[row + BOOT_ID] = bytesAsWords.getLong(skip(Long.BYTES));
             } else if (tag == RECORD_TAG) {
@@ -165,7 +195,7 @@ final class ScannedReports {
     }
 
     private int tag() throws InvalidProtocolBufferException {
-        long tag = varint();
+        long tag = bytes[at] >= 0 ? bytes[at++] : varint();
         if (tag >>> Integer.SIZE != 0 || tag >>> TYPE_BITS == 0) {
             throw malformed();
         }
@@ -180,7 +210,21 @@ final class ScannedReports {
         return (int) length;
     }
 
+    /** One of up to eight bytes is read as a word, with no branch on its length. */
     private long varint() throws InvalidProtocolBufferException {
+        long word = bytesAsWords.getLong(at);
+        long lastBytes = ~word & CONTINUATION_BITS;
+        if (lastBytes == 0) {
+            return longVarint();
+        }
+        skip(Long.numberOfTrailingZeros(lastBytes) / Byte.SIZE + 1);
+        long sevens = word & (lastBytes ^ (lastBytes - 1)) & ~CONTINUATION_BITS;
+        long fourteens = (sevens & 0x007F007F007F007FL) | (sevens & 0x7F007F007F007F00L) >>> 1;
+        long twentyEights = (fourteens & 0x00003FFF00003FFFL) | (fourteens & 0x3FFF00003FFF0000L) >>> 2;
+        return (twentyEights & 0x0FFFFFFFL) | (twentyEights & 0x0FFFFFFF00000000L) >>> 4;
+    }
+
+    private long longVarint() throws InvalidProtocolBufferException {
         long value = 0;
         for (int place = at, shift = 0; place < end && shift < 7 * LONGEST_VARINT_BYTES; shift += 7) {
             byte next = bytes[place++];
@@ -220,7 +264,7 @@ final class ScannedReports {
     }
 
     int slot(int report) {
-        return (int) value(report, Report.SLOT_FIELD_NUMBER);
+        return (int) value(report, SLOT);
     }
 
     long bootId(int report) {
@@ -228,33 +272,33 @@ final class ScannedReports {
     }
 
     long clockMillis(int report) {
-        return value(report, Report.CLOCK_MS_FIELD_NUMBER);
+        return value(report, CLOCK_MILLIS);
     }
 
     long epoch(int report) {
-        return value(report, Report.EPOCH_FIELD_NUMBER);
+        return value(report, EPOCH);
     }
 
     /** Of the last command that the unit applied. */
     long stamp(int report) {
-        return Stamp.of(epoch(report), (int) value(report, Report.REVISION_FIELD_NUMBER));
+        return Stamp.of(epoch(report), (int) value(report, REVISION));
     }
 
     int setpointWatts(int report) {
-        return CodedInputStream.decodeZigZag32((int) value(report, Report.SETPOINT_W_FIELD_NUMBER));
+        return CodedInputStream.decodeZigZag32((int) value(report, SETPOINT_WATTS));
     }
 
     /** 0 if it is left out. */
     int deliveredWatts(int report) {
-        return CodedInputStream.decodeZigZag32((int) value(report, Report.DELIVERED_W_FIELD_NUMBER));
+        return CodedInputStream.decodeZigZag32((int) value(report, DELIVERED_WATTS));
     }
 
     int holdLeftMillis(int report) {
-        return (int) value(report, Report.HOLD_LEFT_MS_FIELD_NUMBER);
+        return (int) value(report, HOLD_LEFT_MILLIS);
     }
 
     int periodMillis(int report) {
-        return (int) value(report, Report.PERIOD_MS_FIELD_NUMBER);
+        return (int) value(report, PERIOD_MILLIS);
     }
 
     int records(int report) {

@@ -14,10 +14,10 @@ import tidewell.protocol.unit.Report;
  * date within moments of being needed. A unit that does not follow its setpoint is heard in full.
  */
 final class Skimmer {
-    static final int PERIOD_MILLIS = 4_000;
+    static final int PERIOD_MILLIS = 8_000;
 
     /** One unit in so many is heard in full, since some traits of a kind show only in quick reports. */
-    static final int SAMPLED_ONE_IN = 16;
+    static final int SAMPLED_ONE_IN = 32;
 
     /** Units take turns at that. */
     private static final int SAMPLE_TURN_MILLIS = 32_768;
@@ -110,7 +110,7 @@ final class Skimmer {
 
     /** Reads from both ends of a unit's row, so that it is fetched before it is needed. */
     long touch(int slot) {
-        return skimming ? rows.get(slot * ROW_BYTES) + rows.get(slot * ROW_BYTES + ROW_BYTES / 2) : 0;
+        return rows.get(slot * ROW_BYTES) + rows.get(slot * ROW_BYTES + ROW_BYTES / 2);
     }
 
     /** For a report that is newer than any before it. */

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
  * the logs from its generation on, are the replica's whole state.
  */
 record StoredFile(Kind kind, long generation) {
+    private static final int DIGITS = 10;
     private static final Pattern NAME = Pattern.compile("^(\\d{10,18})\\.(log|snapshot|partial)$");
 
     enum Kind {
@@ -34,6 +35,8 @@ record StoredFile(Kind kind, long generation) {
     }
 
     String name() {
-        return String.format(Locale.ROOT, "%010d.%s", generation, kind.name().toLowerCase(Locale.ROOT));
+        String number = Long.toString(generation);
+        return "0".repeat(Math.max(0, DIGITS - number.length())) + number + "."
+                + kind.name().toLowerCase(Locale.ROOT);
     }
 }

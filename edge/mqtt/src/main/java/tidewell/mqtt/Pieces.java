@@ -1,6 +1,7 @@
 package tidewell.mqtt;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
@@ -31,7 +32,47 @@ record Pieces(
 
     private static final int MAX_OTHER_BYTES = 1 << 10;
 
+    /** Whether it is plainly one piece as it is, which is found without copying anything. */
+    private boolean isWhole(ByteString payload) throws IOException {
+        if (payload.size() > bytesPerPiece) {
+            return false;
+        }
+        var in = payload.newCodedInput();
+        int entries = 0;
+        int otherBytes = 0;
+        for (int start = 0, tag = in.readTag(); tag != 0; start = in.getTotalBytesRead(), tag = in.readTag()) {
+            skipField(in, tag);
+            int size = in.getTotalBytesRead() - start;
+            int number = WireFormat.getTagFieldNumber(tag);
+            if (isEntry(number, size)) {
+                entries++;
+            } else if (isShared(number)) {
+                otherBytes += size;
+            } else {
+                return false;
+            }
+        }
+        return entries <= entriesPerPiece && otherBytes <= MAX_OTHER_BYTES;
+    }
+
+    private static void skipField(CodedInputStream in, int tag) throws IOException {
+        if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP || !in.skipField(tag)) {
+            throw new InvalidProtocolBufferException("it has a group");
+        }
+    }
+
+    private boolean isEntry(int field, int bytes) {
+        return field == entryField && bytes >= minEntryBytes && bytes <= maxEntryBytes;
+    }
+
+    private boolean isShared(int field) {
+        return field != entryField && type.findFieldByNumber(field) != null;
+    }
+
     List<ByteString> of(ByteString payload) throws IOException {
+        if (isWhole(payload)) {
+            return List.of(payload);
+        }
         var in = payload.newCodedInput();
         var pieces = new ArrayList<ByteString>();
         var piece = ByteString.newOutput();
@@ -39,17 +80,15 @@ record Pieces(
         int entries = 0;
         int kept = 0;
         for (int start = 0, tag = in.readTag(); tag != 0; start = in.getTotalBytesRead(), tag = in.readTag()) {
-            if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP || !in.skipField(tag)) {
-                throw new InvalidProtocolBufferException("it has a group");
-            }
+            skipField(in, tag);
             ByteString field = payload.substring(start, in.getTotalBytesRead());
             int number = WireFormat.getTagFieldNumber(tag);
-            boolean isShared = number != entryField && type.findFieldByNumber(number) != null;
+            boolean isShared = isShared(number);
             // A field that this release does not know counts as an entry, and is left out.
             entries += isShared ? 0 : 1;
             if (isShared) {
                 others = others.concat(field);
-            } else if (number == entryField && field.size() >= minEntryBytes && field.size() <= maxEntryBytes) {
+            } else if (isEntry(number, field.size())) {
                 if (kept == entriesPerPiece || piece.size() >= bytesPerPiece) {
                     pieces.add(piece.toByteString());
                     piece.reset();

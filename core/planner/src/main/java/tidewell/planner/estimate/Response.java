@@ -369,7 +369,7 @@ public final class Response {
     }
 
     public double touch() {
-        return nameplateWatts + leastGain;
+        return nameplateWatts + deadSeconds + leastGain;
     }
 
     public double touchCovariance() {
