@@ -1,5 +1,7 @@
 package tidewell.dispatch;
 
+import tidewell.protocol.ReplicatedLog;
+
 /** Decides when a follower may {@linkplain Skimmer skim}: while its leader can be counted on to steer and to judge. */
 final class Attention {
     /** No later than an election begins, so that a successor has caught up long before its fence wait is over. */
@@ -21,32 +23,49 @@ final class Attention {
     static final int STEADY_MILLIS = 5_000;
 
     private final Parts parts;
+    private final Skimmer skimmer;
+    private int informant = ReplicatedLog.NOBODY;
     private long steadySinceMillis;
 
-    Attention(Parts parts) {
+    Attention(Parts parts, Skimmer skimmer) {
         this.parts = parts;
-        disturb();
-    }
-
-    void disturb() {
+        this.skimmer = skimmer;
         steadySinceMillis = parts.world().nowMillis();
     }
 
-    /** Asked at each tick. */
-    boolean maySkim() {
+    /** The leader has sent its figures. One of an older release does not, and its followers must work out their own. */
+    void leaderInforms(int node) {
+        informant = node;
+    }
+
+    void tick() {
+        if (!isLeaderSteady()) {
+            steadySinceMillis = parts.world().nowMillis();
+        }
+        skimmer.skim(parts.world().nowMillis() - steadySinceMillis >= STEADY_MILLIS);
+    }
+
+    private boolean isLeaderSteady() {
         int leader = parts.log().leader();
         Peers peers = parts.peers();
-        boolean steady = leader != parts.world().node()
+        return leader == informant
                 && (parts.groups().isShard()
                         ? peers.heardWithin(leader, SHARD_FALTERING_MILLIS)
                         : peers.heardWithin(leader, FALTERING_MILLIS) && peers.roundTripMillis(leader) <= NEAR_MILLIS);
-        if (!steady) {
-            disturb();
-        }
-        return parts.world().nowMillis() - steadySinceMillis >= STEADY_MILLIS;
     }
 
-    boolean isLeaderPrompt() {
-        return parts.peers().heardWithin(parts.log().leader(), PROMPT_MILLIS);
+    /** For a question about single units, which is likely to be asked again. */
+    void catchUpNow() {
+        steadySinceMillis = parts.world().nowMillis();
+        skimmer.catchUp();
+    }
+
+    Role role(boolean leading) {
+        if (!parts.peers().majorityInReach()) {
+            return Role.CUT_OFF;
+        }
+        boolean defers =
+                skimmer.isSkimming() && parts.peers().heardWithin(parts.log().leader(), PROMPT_MILLIS);
+        return leading ? Role.COORDINATOR : defers ? Role.SKIMMING : Role.FOLLOWER;
     }
 }

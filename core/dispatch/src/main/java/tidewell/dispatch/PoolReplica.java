@@ -9,11 +9,9 @@ import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.PeerMessage;
-import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.dispatch.wire.Summary;
 import tidewell.dispatch.wire.Verdicts;
-import tidewell.planner.BesideSchedule;
 import tidewell.planner.Planner;
 import tidewell.planner.Troubles;
 import tidewell.protocol.Layout;
@@ -34,16 +32,6 @@ import tidewell.protocol.unit.Report;
  * it coordinates too. It has no socket, thread or clock of its own, and every call is on the pool's loop.
  */
 public final class PoolReplica implements StateMachine {
-
-    /** What exists only between start and stop. */
-    private record Running(
-            ReplicatedLog log,
-            Peers peers,
-            Reception reception,
-            Leadership leadership,
-            Commander commander,
-            Attention attention,
-            TargetRouter router) {}
 
     private final Surroundings world;
     private final Planner unitPlanner;
@@ -67,6 +55,7 @@ public final class PoolReplica implements StateMachine {
     private final Ticks ticks;
     private final Strain strain = new Strain();
     private final PoolFigures figures;
+    private final CommitEffects effects;
     private Enrolment wanted = Enrolment.getDefaultInstance();
     private Layout layout = new Layout(0, List.of());
     private Consumer<List<Unit>> enrolled = _ -> {};
@@ -98,6 +87,7 @@ public final class PoolReplica implements StateMachine {
         tutor = new Tutor(world, state, unitPlanner);
         inheritance = new Inheritance(world, state, groups, unitPlanner, planner.shards());
         acceptance = new Acceptance(world, state, planner.shards(), notices);
+        effects = new CommitEffects(world, planner, target, notices, acceptance);
     }
 
     public void start(ReplicatedLog log) {
@@ -105,16 +95,19 @@ public final class PoolReplica implements StateMachine {
         peers.layout(layout, groups.shard());
         var parts = new Parts(
                 world, log, state, planner, ledger, peers, target, notices, acceptance, groups, leases, strain);
+        var statuses = new StatusReader(parts, feed, figures);
         var leadership = new Leadership(
-                parts, fence, judge.watch(), () -> new ShardReporter(parts, unitPlanner, this::shardStatus));
+                parts, fence, judge.watch(), () -> new ShardReporter(parts, unitPlanner, statuses::ofShard));
         running = new Running(
                 log,
                 peers,
                 new Reception(parts, clients, feed),
                 leadership,
                 new Commander(parts, clients),
-                new Attention(parts),
-                new TargetRouter(parts, forwarder, leadership));
+                new Attention(parts, feed.skimmer()),
+                new TargetRouter(parts, forwarder, leadership),
+                new GroupReceiver(parts, leadership, inheritance),
+                statuses);
         ticks.next(0);
     }
 
@@ -189,45 +182,7 @@ public final class PoolReplica implements StateMachine {
 
     /** Empty until the log has defined the pool. Its figures may be a second old, or one for each 60,000 units. */
     public Optional<PoolStatus> status() {
-        if (running == null || !state.roster().defined()) {
-            return Optional.empty();
-        }
-        ReplicatedLog log = running.log();
-        long nowMillis = world.nowMillis();
-        Allocation last = state.last();
-        long wallAgeMillis = last.getEpoch() == 0 ? 0 : (world.clock().wallMicros() - last.getDueUs()) / 1_000;
-        return Optional.of(new PoolStatus(
-                state.settings(),
-                planner.shards().enrolmentVersion(state.roster().version()),
-                log.members(),
-                log.leader(),
-                ledger.tokenBase() + log.term(),
-                log.caughtUp()
-                        && running.peers().inReach(log.leader())
-                        && running.peers().majorityInReach(),
-                last.getEpoch(),
-                last.getRevision(),
-                state.hasHadTarget(),
-                last.getSeq(),
-                state.lastTargetWatts(),
-                target.isFollowed(nowMillis) ? state.meanTargetWatts() : 0,
-                last.getScheduledW(),
-                nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis) + last.getKeptMs(),
-                feed.unitsWithUnstoredRecords() + planner.shards().unstoredUnits(),
-                new BesideSchedule(
-                                state.settings(),
-                                last.getScheduledW(),
-                                world.clock().wallSeconds())
-                        .figures(figures.current(nowMillis)),
-                notices.trouble(),
-                state.hasHadTarget() && target.hasRunOut(nowMillis),
-                world.clock().wallSeconds()));
-    }
-
-    private ShardStatus shardStatus() {
-        return figures.status(world.nowMillis())
-                .setUnstoredUnits(feed.unitsWithUnstoredRecords())
-                .build();
+        return running == null ? Optional.empty() : running.statuses().ofPool();
     }
 
     /** See {@link Planner#troubles}. Empty from a replica that is not ready, whose units would all seem silent. */
@@ -235,8 +190,7 @@ public final class PoolReplica implements StateMachine {
         if (running == null || status().filter(PoolStatus::ready).isEmpty()) {
             return Optional.empty();
         }
-        running.attention().disturb();
-        feed.skimmer().catchUp();
+        running.attention().catchUpNow();
         return Optional.of(unitPlanner.troubles(world.nowMillis(), offset, limit));
     }
 
@@ -301,6 +255,7 @@ public final class PoolReplica implements StateMachine {
         dating.heard(summary);
         judge.heard(summary, world.nowMillis());
         if (summary.hasFigures() && node == now.log().leader()) {
+            now.attention().leaderInforms(node);
             figures.heard(summary.getFigures(), world.nowMillis());
         }
         now.reception().summarized(node, summary);
@@ -313,35 +268,11 @@ public final class PoolReplica implements StateMachine {
         if (running == null) {
             return;
         }
-        Leadership leadership = running.leadership();
         if (message.hasGrant()) {
             ticks.active();
         }
-        switch (message.getKindCase()) {
-            case NEWS -> heard(node, message.getNews(), leadership);
-            case CLOSE_BELOW ->
-                leadership.shardLeader().ifPresent(leader -> leader.closeBelow(message.getCloseBelow()));
-            case GRANT -> leadership.shardLeader().ifPresent(leader -> leader.granted(message.getGrant()));
-            case CLOCK ->
-                leadership.shardLeader().ifPresent(leader -> leader.reporter().heard(node, message.getClock()));
-            case LATE_RECORDS -> leadership.records().ifPresent(records -> records.take(message.getLateRecords()));
-            case HERITAGE_QUERY -> {
-                if (leadership.isHeld()) {
-                    inheritance.answer(message.getHeritageQuery());
-                }
-            }
-            case HERITAGE -> inheritance.take(message.getHeritage());
-            case RECEIPTS -> leadership.records().ifPresent(records -> records.stored(message.getReceipts()));
-            case KIND_NOT_SET -> {} // From a newer release.
-        }
-    }
 
-    private void heard(int node, ShardNews news, Leadership leadership) {
-        leadership.heard(node, news, planner.shards().heard(node, news, world.nowMillis()));
-        if (news.hasStatus() || news.getEcho().getProcessId() != world.processId()) {
-            groups.send(node, news.getShard(), GroupMessage.newBuilder().setClock(world.readClock()));
-        }
-        acceptance.review(leadership.isHeld());
+        running.groupReceiver().receive(node, message);
     }
 
     // ---- From the log ----
@@ -365,49 +296,13 @@ public final class PoolReplica implements StateMachine {
         Optional<Uncommitted.Arrival> arrival = uncommitted.take(bytes);
         Entry entry = arrival.map(Uncommitted.Arrival::entry).orElseGet(() -> Messages.trusted(Entry.parser(), bytes));
         if (entry.getToken() == appendedTerm) {
-            replay(entry);
-            boolean commanded = actOn(entry, arrival);
+            state.apply(entry, this::enrol);
+            boolean commanded = effects.of(entry, arrival, running);
             ledger.record(entry, bytes);
             if (running != null) {
                 running.leadership().committed(entry, commanded);
             }
         }
-    }
-
-    /** Rebuilds the same state on every replica, however old the entry. Nothing leaves the process. */
-    private void replay(Entry entry) {
-        switch (entry.getKindCase()) {
-            case ENROLMENT -> enrol(entry.getEnrolment());
-            case ALLOCATION -> state.apply(entry.getAllocation());
-            case DELIVERIES -> state.apply(entry.getDeliveries());
-            case NOTICE, LEDGER -> {}
-            case KIND_NOT_SET -> throw new IllegalStateException("the log has an entry of a newer release: upgrade");
-        }
-    }
-
-    /** Does what depends on when the entry came. Says whether it had commands that could still be applied. */
-    private boolean actOn(Entry entry, Optional<Uncommitted.Arrival> arrival) {
-        if (entry.hasNotice()) {
-            notices.logged(
-                    entry.getNotice(),
-                    arrival.isPresent() && running != null && running.log().caughtUp());
-            acceptance.logged(entry.getNotice());
-        }
-        if (!entry.hasAllocation()) {
-            return false;
-        }
-        long nowMillis = world.nowMillis();
-        target.committed(
-                entry.getAllocation(),
-                arrival.map(Uncommitted.Arrival::atMillis).orElse(nowMillis));
-        if (running == null) {
-            planner.commandsMissed(nowMillis);
-            return false;
-        }
-        if (arrival.isPresent()) {
-            acceptance.committed(entry.getAllocation(), running.peers().roundTripMillis());
-        }
-        return running.commander().committed(entry);
     }
 
     private void enrol(Enrolment enrolment) {
@@ -441,58 +336,44 @@ public final class PoolReplica implements StateMachine {
 
     // ---- Time ----
 
-    private Consumer<Summary.Builder> leadersWord(long nowMillis) {
-        Verdicts verdicts = judge.verdicts(nowMillis);
-        Optional<ShardStatus> news = figures.news(nowMillis);
-        return summary -> news.ifPresent(summary.setVerdicts(verdicts)::setFigures);
-    }
-
     private void tick(long plannedMillis) {
-        if (!(running
-                instanceof
-                Running(
-                        ReplicatedLog log,
-                        Peers peers,
-                        Reception reception,
-                        Leadership leadership,
-                        var _,
-                        Attention attention,
-                        var _))) {
+        if (!(running instanceof Running now)) {
             return;
         }
         strain.ticked(plannedMillis, world.nowMillis());
         clients.announceIfRestored();
-        leadership.follow();
-        boolean leading = leadership.isHeld();
+        now.leadership().follow();
+        boolean leading = now.leadership().isHeld();
         if (target.isFollowed(world.nowMillis())) {
             ticks.active();
         }
         ticks.next(Cadence.gapMillis(world.nowMillis(), target.dueMillis(), leading));
-        feed.skimmer().skim(attention.maySkim());
+        now.attention().tick();
         takeHeldReports.run();
         long nowMillis = world.nowMillis();
-        int leader = log.leader();
-        boolean led = leader != world.node() && leader != ReplicatedLog.NOBODY;
-        Role role = !peers.majorityInReach()
-                ? Role.CUT_OFF
-                : leading
-                        ? Role.COORDINATOR
-                        : feed.skimmer().isSkimming() && attention.isLeaderPrompt() ? Role.SKIMMING : Role.FOLLOWER;
         target.tick(nowMillis);
         // A share is no promise to anyone. Its pool judges the target, by all the shards' sums.
         if (!groups.isShard()) {
-            boolean current = log.caughtUp() && !(role == Role.CUT_OFF && feed.targetIsReplaced());
+            Role role = now.attention().role(leading);
+            boolean current = now.log().caughtUp() && !(role == Role.CUT_OFF && feed.targetIsReplaced());
             judge.tick(nowMillis, plannedMillis, role, current);
             acceptance.review(leading);
         }
-        reception.tick(leading ? leadersWord(nowMillis) : _ -> {});
-        leadership.tick(wanted, nowMillis);
+        now.reception().tick(leading ? leadersWord(nowMillis) : _ -> {});
+        now.leadership().tick(wanted, nowMillis);
         if (leading) {
             inheritance.ask(nowMillis);
         }
-        if (led && peers.inReach(leader)) {
+        int leader = now.log().leader();
+        if (leader != world.node() && now.peers().inReach(leader)) {
             tutor.ask(leader, nowMillis);
             notices.retry(notice -> world.send(leader, PeerMessage.newBuilder().setNotice(notice)));
         }
+    }
+
+    private Consumer<Summary.Builder> leadersWord(long nowMillis) {
+        Verdicts verdicts = judge.verdicts(nowMillis);
+        Optional<ShardStatus> news = figures.news(nowMillis);
+        return summary -> news.ifPresent(summary.setVerdicts(verdicts)::setFigures);
     }
 }

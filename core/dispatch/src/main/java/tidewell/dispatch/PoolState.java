@@ -16,6 +16,7 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
+import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 
@@ -39,6 +40,17 @@ final class PoolState {
     private Heirs heirs = Heirs.in(PoolSettings.getDefaultInstance());
     private int largestFenceMillis;
     private long[] storedThrough = new long[0];
+
+    /** Rebuilds the same state on every replica, however old the entry. {@code enrol} must apply an enrolment here too. */
+    void apply(Entry entry, Consumer<Enrolment> enrol) {
+        switch (entry.getKindCase()) {
+            case ENROLMENT -> enrol.accept(entry.getEnrolment());
+            case ALLOCATION -> apply(entry.getAllocation());
+            case DELIVERIES -> apply(entry.getDeliveries());
+            case NOTICE, LEDGER -> {}
+            case KIND_NOT_SET -> throw new IllegalStateException("the log has an entry of a newer release: upgrade");
+        }
+    }
 
     void apply(Enrolment enrolment) {
         roster.apply(enrolment);

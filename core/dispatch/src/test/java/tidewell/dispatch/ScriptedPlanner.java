@@ -28,6 +28,7 @@ final class ScriptedPlanner implements Planner {
     @Nullable
     Outlook lapse;
 
+    Figures figures = Figures.NONE;
     float[] known = {0, 0};
     int cloudsHeard;
     int proofAgeMillis = 500;
@@ -123,6 +124,6 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public Figures figures(long nowMillis) {
-        return Figures.NONE;
+        return figures;
     }
 }

@@ -41,7 +41,7 @@ final class TestLink implements UnitLink {
         send(Report.newBuilder().setEpoch(epoch).setRevision(revision));
     }
 
-    private TestLink send(Report.Builder report) {
+    TestLink send(Report.Builder report) {
         report.setBootId(bootId).setClockMs(UNIT_ORIGIN_MILLIS + bench.time.nowMillis());
         node.replica.reports(
                 this, Reports.newBuilder().addReports(report).build().toByteString(), node.nowMillis());

@@ -273,8 +273,6 @@ public final class TrackedUnit {
         return cutSeconds + slot;
     }
 
-    
-
     /** The same for the parts that only a report needs. */
     public double touchParts() {
         return response.touch() + charge.touch() + meter.touch() + delivery.touch() + register.touch() + stalls.touch();

@@ -1,0 +1,65 @@
+package tidewell.dispatch;
+
+import java.util.Optional;
+import tidewell.dispatch.wire.ShardStatus;
+import tidewell.planner.BesideSchedule;
+import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.log.Allocation;
+
+/** Says how a running replica stands, and changes nothing. */
+final class StatusReader {
+    private final Parts parts;
+    private final ReportFeed feed;
+    private final PoolFigures figures;
+
+    StatusReader(Parts parts, ReportFeed feed, PoolFigures figures) {
+        this.parts = parts;
+        this.feed = feed;
+        this.figures = figures;
+    }
+
+    Optional<PoolStatus> ofPool() {
+        if (!parts.state().roster().defined()) {
+            return Optional.empty();
+        }
+        PoolState state = parts.state();
+        Surroundings world = parts.world();
+        TargetInForce target = parts.target();
+        ReplicatedLog log = parts.log();
+        long nowMillis = world.nowMillis();
+        Allocation last = state.last();
+        long wallAgeMillis = last.getEpoch() == 0 ? 0 : (world.clock().wallMicros() - last.getDueUs()) / 1_000;
+        return Optional.of(new PoolStatus(
+                state.settings(),
+                parts.planner().shards().enrolmentVersion(state.roster().version()),
+                log.members(),
+                log.leader(),
+                parts.ledger().tokenBase() + log.term(),
+                log.caughtUp()
+                        && parts.peers().inReach(log.leader())
+                        && parts.peers().majorityInReach(),
+                last.getEpoch(),
+                last.getRevision(),
+                state.hasHadTarget(),
+                last.getSeq(),
+                state.lastTargetWatts(),
+                target.isFollowed(nowMillis) ? state.meanTargetWatts() : 0,
+                last.getScheduledW(),
+                nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis) + last.getKeptMs(),
+                feed.unitsWithUnstoredRecords() + parts.planner().shards().unstoredUnits(),
+                new BesideSchedule(
+                                state.settings(),
+                                last.getScheduledW(),
+                                world.clock().wallSeconds())
+                        .figures(figures.current(nowMillis)),
+                parts.notices().trouble(),
+                state.hasHadTarget() && target.hasRunOut(nowMillis),
+                world.clock().wallSeconds()));
+    }
+
+    ShardStatus ofShard() {
+        return figures.status(parts.world().nowMillis())
+                .setUnstoredUnits(feed.unitsWithUnstoredRecords())
+                .build();
+    }
+}
