@@ -37,13 +37,13 @@ final class Clients {
     /** One link, the units that have spoken on it, and the commands being gathered for it. */
     private static final class Client {
         final UnitLink link;
-        final Seating seating;
+        final SlotTrust slotTrust;
         final Set<Integer> slots = new LinkedHashSet<>(2);
         Commands.@Nullable Builder gathering;
 
         Client(UnitLink link) {
             this.link = link;
-            this.seating = new Seating(link);
+            this.slotTrust = new SlotTrust(link);
         }
     }
 
@@ -111,14 +111,16 @@ final class Clients {
                 welcome.addUnits(admission.setRefusal(Shards.NOT_ENROLLED));
             }
         }
-        clients.computeIfAbsent(link, Client::new).seating.welcomed(hello, welcome.getLayoutVersion(), rosterComplete);
+        clients.computeIfAbsent(link, Client::new)
+                .slotTrust
+                .welcomed(hello, welcome.getLayoutVersion(), rosterComplete);
         link.send(Downlink.newBuilder().setWelcome(welcome).build());
     }
 
-    /** See {@link Seating#withSureSlots}. */
+    /** See {@link SlotTrust#withSureSlots}. */
     Optional<ByteString> withSureSlots(UnitLink link, ScannedReports batch, boolean rosterComplete) {
         return clients.computeIfAbsent(link, Client::new)
-                .seating
+                .slotTrust
                 .withSureSlots(batch, state.roster(), rosterComplete, ledger);
     }
 

@@ -9,9 +9,10 @@ import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.unit.Report;
 
-/** Makes a leader and a clerk for each term in which this replica leads, and drops them when the term ends. */
+/** Makes a leader, and its routine entries, for each term in which this replica leads, and drops them when the term ends. */
 final class Leadership {
-    private record Term(Proposer proposer, Succession succession, Reviser reviser, Leader leader, Clerk clerk) {}
+    private record Term(
+            Proposer proposer, Succession succession, Reviser reviser, Leader leader, RoutineEntries routine) {}
 
     private final Parts parts;
     private final FenceWait fence;
@@ -58,7 +59,7 @@ final class Leadership {
                 parts.groups().isShard()
                         ? new ShardLeader(parts, reviser, reporters.get(), fence)
                         : new Coordinator(parts, reviser, watch),
-                new Clerk(parts, proposer, nowMillis));
+                new RoutineEntries(parts, proposer, nowMillis));
         if (!parts.groups().isShard()) {
             watch.takeOver();
         }
@@ -107,12 +108,12 @@ final class Leadership {
 
     void takeRecords(Report report) {
         if (term != null) {
-            term.clerk().records().take(report);
+            term.routine().records().take(report);
         }
     }
 
     Optional<RecordRouter> records() {
-        return Optional.ofNullable(term).map(leading -> leading.clerk().records());
+        return Optional.ofNullable(term).map(leading -> leading.routine().records());
     }
 
     /** @param inTime whether it was an allocation whose commands could still be applied */
@@ -145,9 +146,9 @@ final class Leadership {
         }
         leading.succession().tick();
         leading.leader().tick();
-        parts.notices().retry(leading.clerk()::log);
+        parts.notices().retry(leading.routine()::log);
         if (!leading.reviser().hushed(nowMillis)) {
-            leading.clerk().tick(wanted, nowMillis);
+            leading.routine().tick(wanted, nowMillis);
         }
     }
 

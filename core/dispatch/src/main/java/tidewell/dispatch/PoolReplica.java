@@ -50,8 +50,8 @@ public final class PoolReplica implements StateMachine {
     private final Dating dating;
     private final Judge judge;
     private final Forwarder forwarder;
-    private final Tutor tutor;
     private final Inheritance inheritance;
+    private final ResponseTransfer responses;
     private final Ticks ticks;
     private final Strain strain = new Strain();
     private final PoolFigures figures;
@@ -84,8 +84,8 @@ public final class PoolReplica implements StateMachine {
         notices = new Notices(world, state);
         judge = new Judge(state, planner, target, notices, dating, world.nowMillis());
         forwarder = new Forwarder(world, dating);
-        tutor = new Tutor(world, state, unitPlanner);
         inheritance = new Inheritance(world, state, groups, unitPlanner, planner.shards());
+        responses = new ResponseTransfer(world, state, unitPlanner);
         acceptance = new Acceptance(world, state, planner.shards(), notices);
         effects = new CommitEffects(world, planner, target, notices, acceptance);
     }
@@ -244,8 +244,8 @@ public final class PoolReplica implements StateMachine {
             case FORWARD -> forwarder.received(node, message.getForward()).ifPresent(running.leadership()::offer);
             case REPLY -> forwarder.replied(message.getReply());
             case NOTICE -> notices.raise(message.getNotice().toBuilder());
-            case LESSONS_FROM_SLOT -> tutor.teach(node, message.getLessonsFromSlot());
-            case LESSONS -> tutor.learn(message.getLessons());
+            case LESSONS_FROM_SLOT -> responses.teach(node, message.getLessonsFromSlot());
+            case LESSONS -> responses.learn(message.getLessons());
             case KIND_NOT_SET -> {} // From a newer release.
         }
     }
@@ -337,7 +337,8 @@ public final class PoolReplica implements StateMachine {
     // ---- Time ----
 
     private void tick(long plannedMillis) {
-        if (!(running instanceof Running now)) {
+        Running now = running;
+        if (now == null) {
             return;
         }
         strain.ticked(plannedMillis, world.nowMillis());
@@ -366,7 +367,7 @@ public final class PoolReplica implements StateMachine {
         }
         int leader = now.log().leader();
         if (leader != world.node() && now.peers().inReach(leader)) {
-            tutor.ask(leader, nowMillis);
+            responses.ask(leader, nowMillis);
             notices.retry(notice -> world.send(leader, PeerMessage.newBuilder().setNotice(notice)));
         }
     }

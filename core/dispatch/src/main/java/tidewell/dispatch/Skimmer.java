@@ -110,7 +110,7 @@ final class Skimmer {
 
     /** Reads from both ends of a unit's row, so that it is fetched before it is needed. */
     long touch(int slot) {
-        return rows.get(slot * ROW_BYTES) + rows.get(slot * ROW_BYTES + ROW_BYTES / 2);
+        return (long) rows.get(slot * ROW_BYTES) + rows.get(slot * ROW_BYTES + ROW_BYTES / 2);
     }
 
     /** For a report that is newer than any before it. */

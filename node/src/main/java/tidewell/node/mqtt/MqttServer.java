@@ -77,7 +77,7 @@ public final class MqttServer implements Host {
 
     @Override
     public Inlet open(Outlet outlet) {
-        return new Link(outlet, Objects.requireNonNull(uplink), tally, inboxes);
+        return new ClientLink(outlet, Objects.requireNonNull(uplink), tally, inboxes);
     }
 
     @Override

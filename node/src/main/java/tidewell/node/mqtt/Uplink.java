@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 
 /** Takes what clients send. It is called on an I/O thread, so it only hands things on. */
 public interface Uplink {
-    void hello(Link link, ByteString payload);
+    void hello(ClientLink link, ByteString payload);
 
     /** {@code readMillis} was read from the clock after the payload was read from the socket, as the fence needs. */
-    void reports(Link link, ByteString payload, long readMillis);
+    void reports(ClientLink link, ByteString payload, long readMillis);
 
-    void closed(Link link);
+    void closed(ClientLink link);
 }

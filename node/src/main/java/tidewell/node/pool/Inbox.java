@@ -10,8 +10,8 @@ import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.FairShare;
-import tidewell.node.mqtt.Link;
 import tidewell.protocol.Loop;
 import tidewell.protocol.unit.Hello;
 
@@ -32,11 +32,11 @@ final class Inbox {
 
     /** One thing that happened on a link. */
     sealed interface Item {
-        Link link();
+        ClientLink link();
     }
 
     /** It waits encoded, at a fraction of the memory. */
-    record Greeted(Link link, ByteString payload) implements Item {
+    record Greeted(ClientLink link, ByteString payload) implements Item {
         /** Empty if it is malformed, or if the link could not take the answer. */
         Optional<Hello> hello() {
             try {
@@ -48,13 +48,13 @@ final class Inbox {
         }
     }
 
-    record Reported(Link link, ByteString payload, long readMillis) implements Item {}
+    record Reported(ClientLink link, ByteString payload, long readMillis) implements Item {}
 
-    record Closed(Link link) implements Item {}
+    record Closed(ClientLink link) implements Item {}
 
     private final Loop loop;
     private final Consumer<Item> pool;
-    private final SequencedMap<Link, Queue<Item>> turns = new LinkedHashMap<>();
+    private final SequencedMap<ClientLink, Queue<Item>> turns = new LinkedHashMap<>();
     private final FairShare room = new FairShare(MAX_BYTES);
     private final AtomicBoolean drainDue = new AtomicBoolean();
 

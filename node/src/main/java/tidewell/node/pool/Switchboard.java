@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import tidewell.catalog.Directory;
-import tidewell.node.mqtt.Link;
+import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.Uplink;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.UnitIndex.Listing;
@@ -43,7 +43,7 @@ public final class Switchboard implements Uplink {
     }
 
     @Override
-    public void hello(Link link, ByteString payload) {
+    public void hello(ClientLink link, ByteString payload) {
         Routes routes = routes(link.pool());
         var greeted = new Inbox.Greeted(link, payload);
         Runnable deal = () -> greeted.hello().ifPresent(hello -> deal(link, hello, routes));
@@ -59,7 +59,7 @@ public final class Switchboard implements Uplink {
     }
 
     /** Each log on this node is greeted with the names that are its own. The rest are looked for on other nodes. */
-    private void deal(Link link, Hello hello, Routes routes) {
+    private void deal(ClientLink link, Hello hello, Routes routes) {
         UnitIndex index = pools.index(link.pool());
         var helloByGroup = new HashMap<String, Hello.Builder>();
         var strangers = new ArrayList<String>();
@@ -89,7 +89,7 @@ public final class Switchboard implements Uplink {
         }
     }
 
-    private void admit(Link link, List<String> names, SlotFinder.Found found) {
+    private void admit(ClientLink link, List<String> names, SlotFinder.Found found) {
         Welcome.Builder welcome = routes(link.pool()).directions().toBuilder();
         for (String name : names) {
             Listing listing = found.listings().get(name);
@@ -110,7 +110,7 @@ public final class Switchboard implements Uplink {
     }
 
     @Override
-    public void reports(Link link, ByteString payload, long readMillis) {
+    public void reports(ClientLink link, ByteString payload, long readMillis) {
         Routes routes = routes(link.pool());
         String group = routes.sharded() ? routes.groupOfReports(payload) : link.pool();
         if (!pass(group, new Inbox.Reported(link.toward(group), payload, readMillis))) {
@@ -119,7 +119,7 @@ public final class Switchboard implements Uplink {
     }
 
     @Override
-    public void closed(Link link) {
+    public void closed(ClientLink link) {
         pass(link.pool(), new Inbox.Closed(link));
         link.branches().forEach((group, branch) -> pass(group, new Inbox.Closed(branch)));
     }
@@ -149,7 +149,7 @@ public final class Switchboard implements Uplink {
         return routes;
     }
 
-    private static void send(Link link, Welcome welcome) {
+    private static void send(ClientLink link, Welcome welcome) {
         link.send(Downlink.newBuilder().setWelcome(welcome).build());
     }
 }

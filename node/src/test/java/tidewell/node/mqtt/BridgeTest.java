@@ -36,7 +36,7 @@ class BridgeTest implements Uplink {
             .setWelcome(Welcome.newBuilder().setLayoutVersion(7))
             .build();
 
-    private final Set<Link> links = ConcurrentHashMap.newKeySet();
+    private final Set<ClientLink> links = ConcurrentHashMap.newKeySet();
     private final BlockingQueue<ByteString> reports = new LinkedBlockingQueue<>();
 
     @Test
@@ -106,18 +106,18 @@ class BridgeTest implements Uplink {
     }
 
     @Override
-    public void hello(Link link, ByteString payload) {
+    public void hello(ClientLink link, ByteString payload) {
         links.add(link);
         link.send(WELCOME);
     }
 
     @Override
-    public void reports(Link link, ByteString payload, long readMillis) {
+    public void reports(ClientLink link, ByteString payload, long readMillis) {
         links.add(link);
         link.reject("the payload is not a Reports message");
         reports.add(payload);
     }
 
     @Override
-    public void closed(Link link) {}
+    public void closed(ClientLink link) {}
 }

@@ -10,13 +10,13 @@ import tidewell.web.identity.Identity;
 public final class Links implements Outlet, Uplink {
     private Links() {}
 
-    public static Link unconnected() {
+    public static ClientLink unconnected() {
         return unconnected(new FairShare(Long.MAX_VALUE));
     }
 
-    public static Link unconnected(FairShare inboxes) {
+    public static ClientLink unconnected(FairShare inboxes) {
         var nowhere = new Links();
-        return new Link(nowhere, nowhere, new Tally(), inboxes);
+        return new ClientLink(nowhere, nowhere, new Tally(), inboxes);
     }
 
     @Override
@@ -53,11 +53,11 @@ public final class Links implements Outlet, Uplink {
     public void reject(String reason) {}
 
     @Override
-    public void hello(Link link, ByteString payload) {}
+    public void hello(ClientLink link, ByteString payload) {}
 
     @Override
-    public void reports(Link link, ByteString payload, long readMillis) {}
+    public void reports(ClientLink link, ByteString payload, long readMillis) {}
 
     @Override
-    public void closed(Link link) {}
+    public void closed(ClientLink link) {}
 }

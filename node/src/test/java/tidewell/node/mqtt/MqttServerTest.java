@@ -48,14 +48,14 @@ class MqttServerTest implements Uplink {
     private static final String HELLO = "tidewell/v1/p1/hello";
     private static final String REPORTS = "tidewell/v1/p1/reports";
 
-    private record Report(Link link, ByteString payload, long readMillis) {}
+    private record Report(ClientLink link, ByteString payload, long readMillis) {}
 
     private final ProcessClock clock = new ProcessClock();
     private final Tally tally = new Tally();
     private final Sockets sockets = new Sockets("test", 1, null, Duration.ofMillis(1));
     private final MqttServer server = new MqttServer(sockets, clock, tally);
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
-    private final BlockingQueue<Link> closed = new LinkedBlockingQueue<>();
+    private final BlockingQueue<ClientLink> closed = new LinkedBlockingQueue<>();
     private final int port;
 
     MqttServerTest() throws IOException {
@@ -69,24 +69,24 @@ class MqttServerTest implements Uplink {
     }
 
     @Override
-    public void hello(Link link, ByteString payload) {
+    public void hello(ClientLink link, ByteString payload) {
         Hello hello = assertDoesNotThrow(() -> Hello.parseFrom(payload));
         link.send(welcome(link.pool() + "/" + String.join(",", hello.getUnitsList())));
     }
 
     @Override
-    public void reports(Link link, ByteString payload, long readMillis) {
+    public void reports(ClientLink link, ByteString payload, long readMillis) {
         reports.add(new Report(link, payload, readMillis));
     }
 
     @Override
-    public void closed(Link link) {
+    public void closed(ClientLink link) {
         closed.add(link);
     }
 
     @Test
     void aStockClientIsToldTheTermsAndServed() throws Exception {
-        Link link;
+        ClientLink link;
         try (var client = new StockClient(port)) {
             assertThat(client.terms.getRestrictions().getMaximumQos()).isEqualTo(MqttQos.AT_MOST_ONCE);
             assertThat(client.terms.getRestrictions().getMaximumPacketSize()).isEqualTo(4 << 20);
@@ -176,7 +176,7 @@ class MqttServerTest implements Uplink {
         try (var deaf = new RawClient(port)) {
             deaf.connect(connecting(""));
             deaf.send(publishing(REPORTS, new byte[0]).build());
-            Link link = reports.take().link();
+            ClientLink link = reports.take().link();
             Downlink large = welcome("x".repeat(1 << 20));
             for (int i = 0; i < 200; i++) {
                 link.send(large);

@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.FairShare;
-import tidewell.node.mqtt.Link;
 import tidewell.node.mqtt.Links;
 import tidewell.protocol.Loop;
 
@@ -19,7 +19,7 @@ class InboxTest implements Loop {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final List<Inbox.Item> taken = new ArrayList<>();
     private final Inbox inbox = new Inbox(this, taken::add);
-    private final Link link = Links.unconnected();
+    private final ClientLink link = Links.unconnected();
 
     @Override
     public void schedule(Runnable task, long delayMillis) {
@@ -92,7 +92,7 @@ class InboxTest implements Loop {
         assertThat(inboxes.bytes() >> 20).isEqualTo(4);
     }
 
-    private int fill(Link from) {
+    private int fill(ClientLink from) {
         int accepted = 0;
         while (inbox.offer(new Inbox.Reported(from, MEGABYTE, 0))) {
             accepted++;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class TutorTest {
+class ResponseTransferTest {
     @Test
     void aReplicaIsTaughtByTheCoordinatorAfterItsStartAndThenInRounds() {
         var bench = new Bench();
@@ -21,7 +21,7 @@ class TutorTest {
         bench.node(0).planner.known = new float[] {7, 9};
         bench.run(2_000);
         assertThat(pupil.planner.known).containsExactly(3, 5);
-        bench.run(Tutor.REST_MILLIS);
+        bench.run(ResponseTransfer.REST_MILLIS);
         assertThat(pupil.planner.known).containsExactly(7, 9);
     }
 }

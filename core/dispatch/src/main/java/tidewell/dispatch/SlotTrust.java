@@ -13,7 +13,7 @@ import tidewell.protocol.unit.Hello;
  * Which slots one link may be believed in. A restore gives slots out anew, so a report in a restored pool needs
  * evidence that its slot is not from before.
  */
-final class Seating {
+final class SlotTrust {
     private static final long UNANSWERED = -1;
     private static final int NO_SLOT = -1;
 
@@ -25,7 +25,7 @@ final class Seating {
 
     private boolean believed;
 
-    Seating(UnitLink link) {
+    SlotTrust(UnitLink link) {
         this.link = link;
     }
 

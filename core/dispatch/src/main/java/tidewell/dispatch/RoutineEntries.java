@@ -5,8 +5,8 @@ import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
 
-/** The coordinator's paperwork, for one term: gets enrolments, records, notices and seals into the log. */
-final class Clerk {
+/** Gets all but revisions into the log, for one term: enrolments, records, notices and seals. */
+final class RoutineEntries {
     private static final int RECORDS_EVERY_MILLIS = 500;
     private static final int LEDGER_EVERY_MILLIS = 1_000;
 
@@ -18,7 +18,7 @@ final class Clerk {
     private long recordsDueMillis;
     private long ledgerDueMillis;
 
-    Clerk(Parts parts, Proposer proposer, long nowMillis) {
+    RoutineEntries(Parts parts, Proposer proposer, long nowMillis) {
         this.state = parts.state();
         this.ledger = parts.ledger();
         this.proposer = proposer;

@@ -8,7 +8,7 @@ import tidewell.planner.Planner;
  * Keeps a follower supplied with what its leader has learned of the units' responses. A follower that skims, or has just
  * started, learns far less by itself, and a successor that takes slow units for quick ones steers out of the corridor.
  */
-final class Tutor {
+final class ResponseTransfer {
     /** About 80 KB, which does not hold up the log. */
     static final int UNITS_AT_ONCE = 1_024;
 
@@ -23,7 +23,7 @@ final class Tutor {
     private int nextSlot;
     private long askMillis;
 
-    Tutor(Surroundings world, PoolState state, Planner planner) {
+    ResponseTransfer(Surroundings world, PoolState state, Planner planner) {
         this.world = world;
         this.state = state;
         this.planner = planner;

@@ -12,17 +12,17 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Downlink;
 
 /** One client's connection, as one pool sees it. */
-public final class Link implements UnitLink, Inlet {
+public final class ClientLink implements UnitLink, Inlet {
     private final Outlet outlet;
     private final String pool;
     private final Uplink uplink;
     private final Tally tally;
     private final FairShare inboxes;
     private final AtomicInteger inboxBytes = new AtomicInteger();
-    private volatile Map<String, Link> branches = Map.of();
+    private volatile Map<String, ClientLink> branches = Map.of();
     private volatile boolean closed;
 
-    Link(Outlet outlet, Uplink uplink, Tally tally, FairShare inboxes) {
+    ClientLink(Outlet outlet, Uplink uplink, Tally tally, FairShare inboxes) {
         this.inboxes = inboxes;
         this.outlet = outlet;
         // Thousands of links then share one copy, which stays in the cache.
@@ -36,17 +36,17 @@ public final class Link implements UnitLink, Inlet {
     }
 
     /** The same connection as one of the pool's logs sees it, with an allowance of its own. */
-    public Link toward(String group) {
+    public ClientLink toward(String group) {
         if (group.equals(pool)) {
             return this;
         }
-        Link known = branches.get(group);
+        ClientLink known = branches.get(group);
         return known != null ? known : branch(group);
     }
 
-    private synchronized Link branch(String group) {
+    private synchronized ClientLink branch(String group) {
         var next = new HashMap<>(branches);
-        Link branch = next.computeIfAbsent(group, _ -> new Link(outlet, uplink, tally, inboxes));
+        ClientLink branch = next.computeIfAbsent(group, _ -> new ClientLink(outlet, uplink, tally, inboxes));
         branches = Map.copyOf(next);
         return branch;
     }
@@ -56,7 +56,7 @@ public final class Link implements UnitLink, Inlet {
     }
 
     /** By the name of the shard. */
-    public Map<String, Link> branches() {
+    public Map<String, ClientLink> branches() {
         return branches;
     }
 
