@@ -22,6 +22,9 @@ public final class Shards {
     /** The load of a shard is shifted to it, or away from it, over this time. */
     public static final int SHIFTING_MILLIS = 10_000;
 
+    /** With this many, each is a failure domain of the reserve. A pool that is split by its size has at least as many. */
+    public static final int LEAST_TO_SPARE_ONE = 5;
+
     private static final int UNITS_PER_NEW_SHARD = 43_000;
 
     /** No pool's name has it, and it is safe in a folder's name and in a URL. */

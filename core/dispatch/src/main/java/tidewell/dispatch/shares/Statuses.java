@@ -1,5 +1,6 @@
 package tidewell.dispatch.shares;
 
+import tidewell.protocol.Shards;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -91,21 +92,28 @@ public final class Statuses {
                 one.setAside() + other.setAside());
     }
 
-    /** Each shard allows for the loss of its own worst maker, so the sum errs on the safe side. */
+    /**
+     * Each shard allows for the loss of its own worst maker, so the sum errs on the safe side. Where the loss of a whole shard
+     * would be worse still, all that is firm shrinks in that proportion.
+     */
     private static Figures.Direction sum(
             List<ShardStatus> shards, Function<ShardStatus, ShardStatus.Direction> way, long usedWatts) {
         List<ShardStatus.Direction> parts = shards.stream().map(way).toList();
         long usableWatts = total(parts, ShardStatus.Direction::getUsableW);
         long firmWatts = total(parts, ShardStatus.Direction::getFirmW);
+        long largestWatts = parts.stream().mapToLong(ShardStatus.Direction::getUsableW).max().orElse(0);
+        double kept = parts.size() >= Shards.LEAST_TO_SPARE_ONE && usableWatts - largestWatts < firmWatts
+                ? (double) (usableWatts - largestWatts) / firmWatts
+                : 1;
         return new Figures.Direction(
                 usableWatts,
-                firmWatts,
+                Math.round(kept * firmWatts),
                 Math.max(0, usableWatts - usedWatts),
-                total(parts, ShardStatus.Direction::getLastingW),
-                total(parts, ShardStatus.Direction::getInTimeW),
+                Math.round(kept * total(parts, ShardStatus.Direction::getLastingW)),
+                Math.round(kept * total(parts, ShardStatus.Direction::getInTimeW)),
                 total(parts, ShardStatus.Direction::getEnergyWh),
-                total(parts, ShardStatus.Direction::getSellableQuarterHourW),
-                total(parts, ShardStatus.Direction::getSellableFourHoursW));
+                Math.round(kept * total(parts, ShardStatus.Direction::getSellableQuarterHourW)),
+                Math.round(kept * total(parts, ShardStatus.Direction::getSellableFourHoursW)));
     }
 
     /** Leaves out a trouble that only a later release knows. */

@@ -115,7 +115,8 @@ final class Allocator {
                 .filter(tier -> tier.swingWatts() > 0)
                 .toList();
         double lastingWatts = targets.lastingWatts(survey.nowSeconds() - LASTING_SECONDS);
-        var duties = new Duties(movable, targets.newest().watts, lastingWatts, soldWatts, keepsReserve);
+        var duties =
+                new Duties(movable, targets.newest().watts, lastingWatts, soldWatts, survey.coveredShare, keepsReserve);
         holds.beyondCover(duties.makersBeyondCover());
         return Lever.of(movable, course, targets, duties, first, round);
     }

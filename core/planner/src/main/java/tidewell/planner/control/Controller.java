@@ -51,6 +51,7 @@ public final class Controller {
 
     public void settings(PoolSettings settings) {
         this.settings = settings;
+        survey.coveredShare = Cover.randomShare(settings);
         allocator.settings(settings);
     }
 

@@ -6,24 +6,34 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.PoolSettings;
 
 /**
- * Whether the pool would ride out the loss of any one failure domain: a maker, or a share of units at random. What the
+ * Whether the pool would ride out the loss of any one failure domain: a maker, a shard, or a share of units at random. What the
  * domain carries must fit into what the others can add in time.
  */
 final class Cover {
 
     private final List<Tier> tiers;
     private final int sign;
+    private final double randomShare;
     private final double[] promptShares;
 
     /** @param withinSeconds how soon after their commands leave the substitutes must deliver */
-    Cover(List<Tier> tiers, int sign, double withinSeconds) {
+    Cover(List<Tier> tiers, int sign, double withinSeconds, double randomShare) {
+        this.randomShare = randomShare;
         this.tiers = tiers;
         this.sign = sign;
         promptShares = tiers.stream()
                 .mapToDouble(tier -> tier.kind == Tier.Kind.PROBATION ? 0 : tier.shareAfter(withinSeconds))
                 .toArray();
+    }
+
+    /** Shards are alike, so taking over a part of a lost one asks of each what the same loss at random would. */
+    static double randomShare(PoolSettings settings) {
+        int shards = settings.getShard().getModulus();
+        return Math.max(COVERED_RANDOM_SHARE, shards >= Shards.LEAST_TO_SPARE_ONE ? 1.0 / shards : 0);
     }
 
     /** What the loss of the worst domain would leave uncovered at the tiers' present loads, or 0. */
@@ -61,9 +71,8 @@ final class Cover {
             double usableWatts = tier.side(sign).usableWatts;
             double promptWatts = promptShares[i] * (usableWatts - loadWatts[i]);
             for (int domain = 0; domain <= makers; domain++) {
-                double lost = domain == makers
-                        ? COVERED_RANDOM_SHARE
-                        : tier.side(sign).makerWatts(domain) / Math.max(1, usableWatts);
+                double lost =
+                        domain == makers ? randomShare : tier.side(sign).makerWatts(domain) / Math.max(1, usableWatts);
                 watts[domain] += lost * loadWatts[i] - (1 - lost) * promptWatts;
             }
         }

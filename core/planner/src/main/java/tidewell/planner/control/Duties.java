@@ -30,18 +30,26 @@ final class Duties {
     private final double[] loadWatts;
     private final double reserveShare;
     private final boolean steady;
+    private final double coveredShare;
 
     /** {@code lastingWatts} is the part of the target that has been asked without a break for a while. */
-    Duties(List<Tier> tiers, double targetWatts, double lastingWatts, double soldWatts, boolean keepsReserve) {
+    Duties(
+            List<Tier> tiers,
+            double targetWatts,
+            double lastingWatts,
+            double soldWatts,
+            double coveredShare,
+            boolean keepsReserve) {
         double lastingShare = lastingWatts / soldWatts;
         this.tiers = tiers;
+        this.coveredShare = coveredShare;
         sign = targetWatts > 0 ? 1 : -1;
         double watts = Math.abs(targetWatts);
         double[] following = fill(watts, tier -> tiers.get(tier).pull(), FOLLOWING_LOAD);
         double[] even = fill(watts, tier -> side(tier).preferredWatts + 1, 1);
         double[] usual = blend(following, even, Math.clamp((lastingShare - BASE_FROM) / (BASE_TO - BASE_FROM), 0, 1));
         steady = lastingWatts >= STEADY_SHARE * watts;
-        var cover = new Cover(tiers, sign, steady ? SUDDEN_COVER_SECONDS : COVER_SECONDS);
+        var cover = new Cover(tiers, sign, steady ? SUDDEN_COVER_SECONDS : COVER_SECONDS, coveredShare);
         double[] safest = slowestFirst(watts, cover);
         reserveShare =
                 keepsReserve ? leastShareThatCovers(cover.uncoveredWatts(usual), cover.uncoveredWatts(safest)) : 0;
@@ -129,7 +137,7 @@ final class Duties {
 
     /** The makers that no reserve could replace. A target that may jump has none, since long holds would fight it. */
     BitSet makersBeyondCover() {
-        return steady ? new Cover(tiers, sign, LATEST_COVER_SECONDS).uncoveredMakers() : new BitSet();
+        return steady ? new Cover(tiers, sign, LATEST_COVER_SECONDS, coveredShare).uncoveredMakers() : new BitSet();
     }
 
     /** How much faster than usual a tier takes up load. */

@@ -27,6 +27,9 @@ public final class Survey {
     public final UnitTable table;
     final CommitTime commitTime = new CommitTime();
 
+    /** The share of units whose loss at random is to be covered. */
+    double coveredShare = Tuning.COVERED_RANDOM_SHARE;
+
     private final Forecast certain = new Forecast();
     private final Forecast doubtful = new Forecast();
 
@@ -136,7 +139,7 @@ public final class Survey {
     public double uncoveredWatts(double targetWatts) {
         List<Tier> movable =
                 Arrays.stream(tiers).filter(tier -> tier.swingWatts() > 0).toList();
-        return new Cover(movable, targetWatts > 0 ? 1 : -1, Tuning.COVER_SECONDS).uncoveredNowWatts();
+        return new Cover(movable, targetWatts > 0 ? 1 : -1, Tuning.COVER_SECONDS, coveredShare).uncoveredNowWatts();
     }
 
     /** The least time between two surveys. */
