@@ -40,6 +40,10 @@ public final class Loads {
         sites = new Sites(directory);
         for (var pool : directory.poolRows()) {
             var nodes = destined(pool);
+            if (nodes.isEmpty()) {
+                // It is about to be placed.
+                continue;
+            }
             nodes.forEach(node -> add(pool, node));
             if (copying(pool)) {
                 copies.merge(pool.getMove().getNode(), 1, Integer::sum);

@@ -50,8 +50,10 @@ final class Splits {
                 .filter(Directory::stays)
                 .map(NodeRow::getId)
                 .collect(Collectors.toSet());
-        var loads = new Loads(directory);
-        for (var row : split(draft, tree.pool().getSettings().getName(), children)) {
+        var rows = split(draft, tree.pool().getSettings().getName(), children);
+        // The parents will soon have no units, so their nodes take their part of the children.
+        var loads = new Loads(draft.directory());
+        for (var row : rows) {
             var nodes = loads.place(row, homes);
             row.addAllFounders(nodes).addAllReplicas(nodes);
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +96,20 @@ class ShardingTest {
             assertThat(Set.copyOf(steeredBy(cluster).values())).hasSize(shards).doesNotContain("p0");
         }
         assertThat(cluster.insist(0, pool(46)).getProblem()).contains("Ask for 45 or fewer");
+    }
+
+    @Test
+    void theNodesOfASplitLogTakeTheirPartOfItsShards() {
+        var cluster = cluster(6, 1, 30_000);
+        cluster.insist(0, pool(4));
+        cluster.await(() -> !cluster.directory().shardsOf("p0").isEmpty(), 60_000);
+
+        assertThat(cluster.directory().shardsOf("p0").stream()
+                        .flatMap(shard -> shard.replicas().stream())
+                        .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
+                        .values())
+                .hasSize(6)
+                .containsOnly(2L);
     }
 
     private static long owners(Cluster cluster) {

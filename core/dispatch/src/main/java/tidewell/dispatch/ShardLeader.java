@@ -74,12 +74,23 @@ final class ShardLeader implements Leader {
                 || (held != null && next.stamp() <= held.stamp())) {
             return;
         }
+        if (comesTooLateToJoin(next)) {
+            return;
+        }
         measure(grant);
         held = held != null && held.epoch() == next.epoch()
                 ? new Held(grant, next.endMillis(), Math.min(dueMillis, held.dueMillis()), ageMillis)
                 : next;
         reporter.granted(next.epoch(), dueMillis + grant.getRevision().getDeadlineMs());
         steer(false);
+    }
+
+    /** A new shard that is not needed yet starts with the next target. Its revision 0 of this one would be late. */
+    private boolean comesTooLateToJoin(Held first) {
+        return reporter.isUnused()
+                && first.grant().getShareW() == 0
+                && first.grant().getRevision().getRevision() > 0
+                && first.ageMillis() < parts.state().settings().getPeriodMs();
     }
 
     /** Slow links use up a grant before it comes, and again before the next does. */

@@ -162,7 +162,7 @@ final class ShardReporter {
     }
 
     /** Its parent's commands have run out before it takes over, and it has been allowed none of its own. */
-    private boolean isUnused() {
+    boolean isUnused() {
         return parts.state().settings().getShard().getInheritedSlots() > 0
                 && parts.state().last().getEpoch() == 0
                 && grantedEpoch == 0;

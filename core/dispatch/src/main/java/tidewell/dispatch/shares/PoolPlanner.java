@@ -17,6 +17,7 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.ClockEcho;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Share;
 import tidewell.protocol.log.Unit;
 
@@ -73,7 +74,20 @@ public final class PoolPlanner {
     public void enrol(PoolSettings next, List<Unit> changed, long nowMillis) {
         settings = next;
         table.list(next, nowMillis);
-        own.enrol(next, changed);
+        own.enrol(withoutHeirsPart(next), changed);
+    }
+
+    /** Bands follow the sold power, and those of a pool's logs must add up to its own. */
+    private static PoolSettings withoutHeirsPart(PoolSettings log) {
+        List<Shard> heirs = Shards.heirsOf(log);
+        long left = heirs.stream()
+                .filter(heir -> heir.getStage() != Shard.Stage.OWNING)
+                .count();
+        return heirs.isEmpty()
+                ? log
+                : log.toBuilder()
+                        .setSoldW(Math.max(1, log.getSoldW() * left / heirs.size()))
+                        .build();
     }
 
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {

@@ -1,6 +1,5 @@
 package tidewell.dispatch.shares;
 
-import tidewell.protocol.Shards;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -9,6 +8,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.Figures;
+import tidewell.protocol.Shards;
 
 /** A shard's figures on their way to its pool, and the pool's figures as their sum. */
 public final class Statuses {
@@ -101,7 +101,10 @@ public final class Statuses {
         List<ShardStatus.Direction> parts = shards.stream().map(way).toList();
         long usableWatts = total(parts, ShardStatus.Direction::getUsableW);
         long firmWatts = total(parts, ShardStatus.Direction::getFirmW);
-        long largestWatts = parts.stream().mapToLong(ShardStatus.Direction::getUsableW).max().orElse(0);
+        long largestWatts = parts.stream()
+                .mapToLong(ShardStatus.Direction::getUsableW)
+                .max()
+                .orElse(0);
         double kept = parts.size() >= Shards.LEAST_TO_SPARE_ONE && usableWatts - largestWatts < firmWatts
                 ? (double) (usableWatts - largestWatts) / firmWatts
                 : 1;
