@@ -10,6 +10,8 @@ and not what rows cost. They are single runs of one node with twelve pools, one 
 | backup of 12 idle pools, none old | 25.3 s | 6.2 s | all are sealed at once |
 | proof of a month | refused | 32 s and 171 MB | it streams, and decodes one block of each segment |
 
+On two quiet cores, a later build restarts in 2.1, 2.6 and 2.6 s, and exports that day in 11.0 and 12.4 s (4baf2ee4). Neither path was reworked in between, so the misses above were most likely the machine's load.
+
 ```sh
 java -cp "cli/target/test-classes:$(cat cli/target/classpath)" tidewell.cli.archive.OldArchive data/archive/p01   # once the pool exists
 curl -X POST -H 'Content-Type: application/json' -d '{}' 127.0.0.1:7200/v1/pools/p01/segments/104000/restore

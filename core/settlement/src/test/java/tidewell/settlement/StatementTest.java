@@ -160,6 +160,26 @@ class StatementTest {
                 .containsExactly("15 0 5 0 ", "0 0 0 9 ", "0 0 0 9 ");
     }
 
+    @Test
+    void aScheduleThatStopsWithItsPoolIsNoShortfallOfTheStandingTarget() throws IOException, SQLException {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        long midnightMicros = keepTargetsForTwoHours(replicas);
+        revise(
+                replicas,
+                Allocation.newBuilder()
+                        .setEpoch(1)
+                        .setTargetW(100_000)
+                        .setScheduledW(50_000)
+                        .setDueUs(midnightMicros),
+                midnightMicros);
+
+        assertThat(requestedOnTheNextDay(replicas)).containsExactly("200 7200 ");
+        assertThat(sql("select sum(shortfall_kwh)::int from '%s'"
+                        .formatted(root.resolve("p01/2027-01-16_UTC/statement/statement.csv"))))
+                .as("all but the band")
+                .containsExactly("194 ");
+    }
+
     /** Gives the next midnight. */
     private static long keepTargetsForTwoHours(Replicas replicas) {
         var settings = Pools.defaults(Replicas.POOL, 100_000).toBuilder().setKeepTargetMs(7_200_000);

@@ -10,7 +10,7 @@ import { noticeKind } from "./panels.js";
 /** @typedef {{revision: number, token: number, node: number, proposed: string, allocated_kw: number, held_kw: number, short_kw: number}} Revision */
 /** @typedef {{unit: string, revision: number, setpoint_w: number, hold_ms: number, outcome: string, delivered_w?: number, in_force_ms?: number}} Command */
 /** @typedef {{kind: string, kw: number, cause: string, raised: string}} RecordedNotice */
-/** @typedef {{seq: number, target_kw: number, due: string, revisions: Revision[], notices: RecordedNotice[], commands: Command[], outcomes: Record<string, number>}} Epoch */
+/** @typedef {{seq: number, target_kw: number, scheduled_kw?: number, due: string, revisions: Revision[], notices: RecordedNotice[], commands: Command[], outcomes: Record<string, number>}} Epoch */
 /** @typedef {{pool: string, maker: string, link: string, discharge_kw: number, charge_kw: number, capacity_kwh: number, owner: string, standing: string, superseded: boolean}} Unit */
 
 const MAX_COMMANDS = 100;
@@ -55,7 +55,12 @@ function epochRecord(record, ifNoCommands) {
   const notices = record.notices.map((notice) => [noticeKind(notice.kind), power(notice.kw * 1000), notice.cause, utc(notice.raised)]);
   const commands = record.commands.map((command) => [link(command.unit, "unit", command.unit), ...commandCells(command)]);
   return [
-    facts([["Target", power(record.target_kw * 1000, 0)], ["Due", utc(record.due)], ["Operator's seq", String(record.seq)]]),
+    facts([
+      ["Target", power(record.target_kw * 1000, 0)],
+      ["Energy schedule", power((record.scheduled_kw ?? 0) * 1000, 0)],
+      ["Due", utc(record.due)],
+      ["Operator's seq", String(record.seq)],
+    ]),
     panel("Revisions", table([">Revision", ">Token", ">Node", ">Allocated", ">Held", ">Short", "Proposed"], revisions)),
     panel("Notices", table(["Kind", ">Power", "Cause", "Raised"], notices)),
     panel(

@@ -95,13 +95,16 @@ public final class PoolStatement {
                     day.fromMicros + lingersMicros + request.settings().getRampDownMs() * 1_000L;
             scheduleAlone.clear(second(request.fromMicros()), second(woundDownMicros));
         }
-        long owedWatts = request.watts() + request.scheduledWatts();
+
         for (long second = Math.max(0, fromMicros / SECOND_MICROS);
                 second < day.seconds() && second * SECOND_MICROS < lingersMicros;
                 second++) {
             int t = (int) second;
-            lowWatts[t] = Math.min(lowWatts[t], owedWatts - scheduledWatts[t] - bandWatts);
-            highWatts[t] = Math.max(highWatts[t], owedWatts - scheduledWatts[t] + bandWatts);
+            // Where another epoch's schedule has been taken off the power, this one's corridor moves by the difference.
+            boolean alone = second * SECOND_MICROS >= fromMicros && (second + 1) * SECOND_MICROS <= toMicros;
+            double owedWatts = request.watts() + (alone ? 0 : request.scheduledWatts() - scheduledWatts[t]);
+            lowWatts[t] = Math.min(lowWatts[t], owedWatts - bandWatts);
+            highWatts[t] = Math.max(highWatts[t], owedWatts + bandWatts);
             long middleMicros = second * SECOND_MICROS + SECOND_MICROS / 2;
             if (middleMicros >= fromMicros && middleMicros < toMicros) {
                 targetWatts[t] = (double) request.watts();
