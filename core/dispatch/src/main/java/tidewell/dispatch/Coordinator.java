@@ -9,7 +9,6 @@ import tidewell.dispatch.wire.GroupMessage;
 import tidewell.planner.Plan;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Award;
-import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
@@ -31,18 +30,13 @@ final class Coordinator implements Leader {
     /** A shard numbers its own revisions, and may make them several times as fast as its pool. It must not run out. */
     private static final int MAX_REVISION_WITH_SHARDS = Stamp.MAX_REVISION / 8;
 
-    /** A ramp of the energy schedule is followed in steps of this length, unless targets come and take it up. */
-    private static final int SCHEDULE_STEP_MILLIS = 2_000;
-
-    /** The schedule waits this much longer after a target, so that it does not cut in just ahead of the next. */
-    private static final int NEXT_TARGET_MILLIS = 500;
-
     private final Parts parts;
     private final Surroundings world;
     private final PoolState state;
     private final Reviser reviser;
     private final Watch watch;
     private final Intake intake;
+    private final ScheduleSteps schedule;
     private @Nullable Attempt proposed;
     private long proposedMillis;
     private boolean acceptedAny;
@@ -55,6 +49,7 @@ final class Coordinator implements Leader {
         this.reviser = reviser;
         this.watch = watch;
         this.intake = new Intake(parts);
+        this.schedule = new ScheduleSteps(parts);
         operatorSilent = !state.hasHadTarget() || hasRunOut(state.last());
     }
 
@@ -152,7 +147,7 @@ final class Coordinator implements Leader {
                 .setDueUs(world.clock().wallMicros() - ageMillis * 1_000)
                 .setOffBeatMs(offBeatMillis)
                 .setDeadlineMs(pool.getDeadlineMs())
-                .setScheduledW(scheduledWatts())
+                .setScheduledW(schedule.watts())
                 .setOutdated(outdated);
         var aim = new Aim(withinAward(allocation), allocation.getScheduledW());
         Plan plan = new Plan(Setpoints.getDefaultInstance(), 0, 0, attempt.targetWatts() + aim.scheduledWatts());
@@ -185,13 +180,12 @@ final class Coordinator implements Leader {
         boolean ranOut = ageMillis > pool.getKeepTargetMs() && !hasRunOut(last);
         // Within an epoch the planner can only wind down to zero, so under a schedule each new aim is a new epoch.
         boolean scheduled = last.getScheduledW() != 0;
-        if (last.getRevision() >= (pool.getShardsCount() == 0 ? Stamp.MAX_REVISION : MAX_REVISION_WITH_SHARDS)
-                || isScheduleDue(nowMillis - dueMillis)
-                || (scheduled
-                        && (ranOut
-                                || aimWatts
-                                        != TargetInForce.followed(pool, last).targetWatts()
-                                || revision.getBeyondAwardW() != last.getBeyondAwardW()))) {
+        boolean moved = ranOut
+                || aimWatts != TargetInForce.followed(pool, last).targetWatts()
+                || revision.getBeyondAwardW() != last.getBeyondAwardW();
+        boolean exhausted =
+                last.getRevision() >= (pool.getShardsCount() == 0 ? Stamp.MAX_REVISION : MAX_REVISION_WITH_SHARDS);
+        if (exhausted || (scheduled && moved) || schedule.isDue(nowMillis - dueMillis)) {
             carryOn(revision, ageMillis);
             dueMillis = nowMillis;
             ranOut = false;
@@ -223,8 +217,8 @@ final class Coordinator implements Leader {
     private void followScheduleAlone(long nowMillis) {
         Allocation last = state.last();
         long leastAgeMillis = parts.target().leastAgeMillis(nowMillis);
-        boolean none = scheduledWatts() == 0 && last.getScheduledW() == 0;
-        if (none || (last.getOutdated() && leastAgeMillis < SCHEDULE_STEP_MILLIS + NEXT_TARGET_MILLIS)) {
+        boolean none = schedule.watts() == 0 && last.getScheduledW() == 0;
+        if (none || (last.getOutdated() && !schedule.hasWaited(leastAgeMillis))) {
             return;
         }
         if (!operatorSilent && !last.getOutdated()) {
@@ -239,25 +233,6 @@ final class Coordinator implements Leader {
         carryOn(first, Math.max(leastAgeMillis, windDownMillis() + 1));
         parts.target().aim(first.getEpoch(), new Aim(0, first.getScheduledW()), nowMillis);
         propose(first, parts.planner().plan(nowMillis), nowMillis, 0);
-    }
-
-    /** The schedule has moved, and no target has come to take that up. */
-    private boolean isScheduleDue(long epochAgeMillis) {
-        Allocation last = state.last();
-        return epochAgeMillis >= SCHEDULE_STEP_MILLIS + (last.getKeptMs() == 0 ? NEXT_TARGET_MILLIS : 0)
-                && scheduledWatts() != last.getScheduledW();
-    }
-
-    /** Nothing while the record takes no more, as no target is accepted then. */
-    private long scheduledWatts() {
-        long watts = EnergySchedule.wattsAt(state.settings(), world.clock().wallMicros() / 1_000);
-        Optional<String> refusal =
-                watts == 0 ? Optional.empty() : parts.ledger().refusal();
-        if (refusal.isPresent() && state.last().getEpoch() > 0) {
-            String cause = "the schedule is not followed: " + refusal.get();
-            parts.notices().raise(parts.notices().draft(state.last().getEpoch(), Notice.Kind.SHORT, watts, cause));
-        }
-        return refusal.isPresent() ? 0 : watts;
     }
 
     /** The age at which nothing is left of a target. */
@@ -285,7 +260,7 @@ final class Coordinator implements Leader {
             revision.clearTargetW().clearBeyondAwardW();
         }
         revision.setEpoch(nextEpoch())
-                .setScheduledW(scheduledWatts())
+                .setScheduledW(schedule.watts())
                 .setRevision(0)
                 .setKeptMs(Math.clamp(ageMillis, 1, Integer.MAX_VALUE))
                 .setDueUs(world.clock().wallMicros())

@@ -1,0 +1,40 @@
+package tidewell.dispatch;
+
+import java.util.Optional;
+import tidewell.protocol.EnergySchedule;
+import tidewell.protocol.log.Notice;
+
+/** Tells a coordinator what the energy schedule asks of its next epoch, and when it must make one for that. */
+record ScheduleSteps(Parts parts) {
+    /** A ramp of the energy schedule is followed in steps of this length, unless targets come and take it up. */
+    private static final int SCHEDULE_STEP_MILLIS = 2_000;
+
+    /** The schedule waits this much longer after a target, so that it does not cut in just ahead of the next. */
+    private static final int NEXT_TARGET_MILLIS = 500;
+
+    /** The schedule has moved, and no target has come to take that up. */
+    boolean isDue(long epochAgeMillis) {
+
+        return hasWaited(epochAgeMillis) && watts() != parts.state().last().getScheduledW();
+    }
+
+    /** Nothing while the record takes no more, as no target is accepted then. */
+    long watts() {
+        long watts = EnergySchedule.wattsAt(
+                parts.state().settings(), parts.world().clock().wallMicros() / 1_000);
+        Optional<String> refusal =
+                watts == 0 ? Optional.empty() : parts.ledger().refusal();
+        if (refusal.isPresent() && parts.state().last().getEpoch() > 0) {
+            String cause = "the schedule is not followed: " + refusal.get();
+            parts.notices()
+                    .raise(parts.notices().draft(parts.state().last().getEpoch(), Notice.Kind.SHORT, watts, cause));
+        }
+        return refusal.isPresent() ? 0 : watts;
+    }
+
+    /** Whether a target that kept its beat would have ended an epoch of this age. */
+    boolean hasWaited(long epochAgeMillis) {
+        return epochAgeMillis
+                >= SCHEDULE_STEP_MILLIS + (parts.state().last().getKeptMs() == 0 ? NEXT_TARGET_MILLIS : 0);
+    }
+}
