@@ -13,6 +13,9 @@ public final class Handover {
     /** Time for the parent to take the units to zero in step with their substitutes. Nothing but delivery rests on it. */
     private static final long DRAINING_MILLIS = 2_000;
 
+    /** After a load is shifted: for the next target to divide by the new weights, and for the parent's slow units to follow. */
+    private static final long SETTLING_MILLIS = 6_000;
+
     /** The step under way, and when it was first seen to be in its log. */
     private Shard step = Shard.getDefaultInstance();
 
@@ -53,7 +56,7 @@ public final class Handover {
                 // The pool shifts the load of these units to its other logs meanwhile, if it has any and is steered.
                 boolean shifting =
                         shard.getNumber() > 0 && epochs.apply(Shards.NONE).orElse(1L) > 0;
-                if (!shifting || waitedMillis >= Shards.SHIFTING_MILLIS) {
+                if (!shifting || waitedMillis >= Shards.SHIFTING_MILLIS + SETTLING_MILLIS) {
                     next.setStage(Shard.Stage.DRAINING);
                 }
             }

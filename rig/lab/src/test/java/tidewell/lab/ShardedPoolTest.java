@@ -44,7 +44,7 @@ class ShardedPoolTest {
     @Test
     void aSplitNearFullActivationMissesNoTarget() {
         PoolCase pool = PoolCase.of(
-                        recipe(600, "duration_s: 90, activations: [{from_s: 0, to_s: 90, level: 0.8}]")
+                        recipe(600, "duration_s: 104, activations: [{from_s: 0, to_s: 104, level: 0.8}]")
                                 .generate(),
                         0)
                 .getFirst()

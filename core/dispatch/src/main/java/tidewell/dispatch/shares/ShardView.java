@@ -94,12 +94,9 @@ final class ShardView {
     }
 
     private void take(Sums next) {
-        boolean back = heardMillis - summedMillis > ShardTable.LONGEST_GRANT_MILLIS;
-        long stepMillis = back ? 0 : Math.max(1, heardMillis - summedMillis);
-        double share = Math.min(1, stepMillis / WEIGHT_MEMORY_MILLIS);
-        double mostStep = (double) stepMillis / Shards.SHIFTING_MILLIS;
-        upWeight = follow(upWeight, next.getUp().getLastingW(), share, mostStep, back);
-        downWeight = follow(downWeight, next.getDown().getLastingW(), share, mostStep, back);
+        long gapMillis = Math.max(1, heardMillis - summedMillis);
+        upWeight = follow(upWeight, next.getUp().getLastingW(), gapMillis);
+        downWeight = follow(downWeight, next.getDown().getLastingW(), gapMillis);
         sums = next;
         summedMillis = heardMillis;
     }
@@ -108,15 +105,20 @@ final class ShardView {
      * A log that is new or back starts from nothing, and one that is about to hand units over gives their load up
      * beforehand. Both go by a ramp, since no planner sees what the others' units do on their way.
      */
-    private double follow(double weight, long watts, double share, double mostStep, boolean back) {
-        if (back || weight - watts > WEIGHT_FALL * weight) {
-            return back ? 0 : watts;
+    private double follow(double weight, long watts, long gapMillis) {
+        if (gapMillis > ShardTable.LONGEST_GRANT_MILLIS) {
+            // Only a shard that was heard before has been away. The pool's own log is heard just when it is needed.
+            return summedMillis == NEVER || number == Shards.NONE ? watts * keptPart : 0;
         }
-        double gap = watts * keptPart - weight;
+        if (weight - watts > WEIGHT_FALL * weight) {
+            return watts;
+        }
+        double offWatts = watts * keptPart - weight;
+        double mostWatts = (double) watts * gapMillis / Shards.SHIFTING_MILLIS;
         return weight
-                + (Math.abs(gap) > WEIGHT_NOISE * watts
-                        ? Math.clamp(gap, -mostStep * watts, mostStep * watts)
-                        : share * gap);
+                + (keptPart < 1 || Math.abs(offWatts) > WEIGHT_NOISE * watts
+                        ? Math.clamp(offWatts, -mostWatts, mostWatts)
+                        : offWatts * gapMillis / WEIGHT_MEMORY_MILLIS);
     }
 
     /** The part of its steered units that are not next to be handed over. */
