@@ -10,7 +10,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [The planner against a plain split and an oracle](planner-comparison.md)
 - [Links that are late, and not lost](late-links.md)
 - [Bringing a pool back to half charge](rebalancing.md)
-- [A keep-alive, and why there is none](keep-alive.md)
+- [Keep-alives: fewer rows, and the same doubt](keep-alive.md)
 - [Work that fits each unit](work-for-each-unit.md)
 - [A reserve that plans keep](reserve.md)
 - [How long a silence stays in doubt](holds-and-trips.md)

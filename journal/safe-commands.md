@@ -31,3 +31,15 @@ Three series of random targets on 6,000 ideal units in 4 pools, 192 scored targe
 
 The last is one condition, and left the lab's figures for `calm`, `maker-outage`, `share-trip`, `loss-of-coordinators` and three `real-*` families unchanged (3,000 units, 2 seeds). Ten was the only value tried.
 Its price is that a lone spike which a pool is too slow to reach within one period is given up, though the target after it may have had time to spare.
+
+## A higher price on abandonment
+
+`peak-failover` overshot by 17% in one of five runs at 60,000 units, and by 26% on the real fleet. The real fleet's overshoot came as large with no failover near, so it was the forecast's. The ideal one's did not show in the lab, nor on 9,000 units with
+cores to spare (0%). Pricing the abandoned path for all 4 s, at three times the weight, was tried in the lab:
+
+| | 23 coordinators lost just after a target, three seeds | only slow units, sharp | real fleet, sharp |
+| --- | --- | --- | --- |
+| 2.5 s, as it is | 99.1% delivered, 3.0% overshoot | 85.0%, 11% | 85.0%, 24% |
+| 4 s | 99.7%, 1.8% | 77.7%, 42% | 86.8%, 14% |
+
+A fleet of slow units cannot reach anything without a move that would overshoot by the fourth second, and steering then swings. It was left at 2.5 s.

@@ -55,3 +55,7 @@ that is older than both, and `fence.pml` covers it unchanged. The seeded simulat
 
 A target that had been passed to the lost coordinator was answered `unknown` at the next tick, and waited for the operator's retry. Its node now passes it to the successor within 20 ms. Any refusal of that second
 try is reported as `unknown`, because the first may have been proposed.
+
+## Replicas on several sites
+
+Any allowance for a slow commit used to turn short windows off, and replicas 21 ms apart have one. So the layout that a real cluster has never got them. The allowance is now added to the first part, up to 100 ms.

@@ -96,13 +96,13 @@ final class Reviser {
         if (plan.setpoints().getFenceMs() > 0) {
             wholeUntilMillis = world.nowMillis() + WHOLE_AFTER_TROUBLE_MILLIS;
         }
-        // A target's own commands, a grant and commands on slow links all need the whole window at once.
+        // A target's own commands, a grant and commands to units on slow links all need the whole window at once.
         boolean divisible = allocation.getRevision() > 0
                 && plan.setpoints().getSharesCount() == 0
-                && allowanceMillis == 0
                 && world.nowMillis() >= wholeUntilMillis;
         long untilNextMillis = dueMillis + state.settings().getPeriodMs() - world.nowMillis();
-        int fenceMillis = divisible ? Windows.firstPartMillis(wholeMillis, untilNextMillis) : wholeMillis;
+        int fenceMillis =
+                divisible ? Windows.firstPartMillis(wholeMillis, allowanceMillis, untilNextMillis) : wholeMillis;
         if (poolToken != allocation.getPoolToken()) {
             poolToken = allocation.getPoolToken();
             parts.leases().tokenChanged();

@@ -12,11 +12,17 @@ final class Windows {
     /** A target that is later than this keeps to no beat. */
     private static final int OVERDUE_MILLIS = 50;
 
+    /** With more than this allowed for a commit, a second copy would come too late to be of use. */
+    private static final int MOST_ALLOWANCE_MILLIS = 100;
+
     private Windows() {}
 
-    static int firstPartMillis(int wholeMillis, long untilNextTargetMillis) {
-        return untilNextTargetMillis < -OVERDUE_MILLIS
-                ? wholeMillis
-                : (int) Math.min(wholeMillis, Math.max(LEAST_MILLIS, untilNextTargetMillis + PAST_TARGET_MILLIS));
+    /** @param allowanceMillis the part of the whole window that a commit between distant replicas uses up */
+    static int firstPartMillis(int wholeMillis, int allowanceMillis, long untilNextTargetMillis) {
+        if (untilNextTargetMillis < -OVERDUE_MILLIS || allowanceMillis > MOST_ALLOWANCE_MILLIS) {
+            return wholeMillis;
+        }
+        return (int) Math.min(
+                wholeMillis, allowanceMillis + Math.max(LEAST_MILLIS, untilNextTargetMillis + PAST_TARGET_MILLIS));
     }
 }

@@ -102,6 +102,12 @@ class QuickFailoverTest {
     }
 
     @Test
+    void replicasOnNearbySitesKeepShortWindows() {
+        assertThat(Windows.firstPartMillis(1_530, 30, 200)).isEqualTo(630);
+        assertThat(Windows.firstPartMillis(1_770, 270, 200)).isEqualTo(1_770);
+    }
+
+    @Test
     void aTargetThatWentToTwoCoordinatorsIsNeverSaidToBeRefused() {
         bench.node(0).paused = true;
         List<Answer> answers = bench.node(2).offer(2, Long.MAX_VALUE, 0);
