@@ -13,6 +13,10 @@ final class Judge {
     /** A skimming follower's comes with its first tick after the coordinator's, whose verdict it has heard by then. */
     private static final int SKIMMING_LEAD_MILLIS = 270;
 
+    /** By then the slowest unit has reported, and a link that came back with this process is trusted again. */
+    private static final int STARTING_MILLIS = 15_000;
+
+    private final long startedMillis;
     private final Dating dating;
     private final Watch watch;
     private final LapseWatch lapses;
@@ -20,6 +24,7 @@ final class Judge {
 
     Judge(PoolState state, PoolPlanner planner, TargetInForce target, Notices notices, Dating dating, long nowMillis) {
         this.dating = dating;
+        startedMillis = nowMillis;
         watch = new Watch(state, planner, notices, dating);
         lapses = new LapseWatch(state, planner, target, notices, watch, nowMillis);
     }
@@ -32,7 +37,8 @@ final class Judge {
      * @param plannedMillis when this tick should have run
      * @param current false while the newest target in this replica's log is not the one in force
      */
-    void tick(long nowMillis, long plannedMillis, Role role, boolean current) {
+    void tick(long nowMillis, long plannedMillis, Role place, boolean current) {
+        Role role = place == Role.FOLLOWER && nowMillis < startedMillis + STARTING_MILLIS ? Role.STARTING : place;
         tardiness.ticked(nowMillis - plannedMillis);
         long leadMillis =
                 (role == Role.SKIMMING ? SKIMMING_LEAD_MILLIS : LAST_CALL_LEAD_MILLIS) + tardiness.allowanceMillis();

@@ -144,6 +144,6 @@ final class LapseWatch {
             provedMillis = standing.insideMillis();
             endWarning(provedMillis, nowMillis);
         }
-        return standing.otherwise();
+        return role.temper(standing.otherwise());
     }
 }

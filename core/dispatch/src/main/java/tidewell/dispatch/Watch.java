@@ -153,7 +153,7 @@ final class Watch {
             return true;
         }
         Outlook outlook = committed
-                ? target.cut.orElseGet(() -> planner.outlook(first.getEpoch(), nowMillis, lastCall))
+                ? target.cut.orElseGet(() -> role.temper(planner.outlook(first.getEpoch(), nowMillis, lastCall)))
                 : new Outlook.Unconfirmed(first.getTargetW(), OUT_OF_TOUCH);
         return speak(first, outlook, lastCall, role);
     }

@@ -133,6 +133,19 @@ class NoticesTest {
     }
 
     @Test
+    void aFollowerThatHasJustStartedDoesNotTakeUnheardUnitsForAShortfall() {
+        bench.run(20_000);
+        bench.restart(1).planner.outlook = new Outlook.Shortfall(20_000, "too few");
+        bench.node(0).planner.outlook = new Outlook.Open();
+        bench.answer(0, 1, 50_000);
+        bench.run(3_400);
+        bench.node(0).paused = true;
+        bench.run(500);
+
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.UNCONFIRMED);
+    }
+
+    @Test
     void aTargetThatSatInASocketStillGetsItsNoticeInTime() {
         bench.answer(0, 1, 50_000);
         bench.run(2_000 + 900);

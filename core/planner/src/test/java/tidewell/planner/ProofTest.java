@@ -108,7 +108,7 @@ class ProofTest {
 
     @Test
     void anExactMeterThatRepeatsItsSetpointIsProofThoughItsUnitHasACeiling() {
-        for (int i = 0; i < 12; i++) {
+        for (int i = 0; i < 18; i++) {
             stepExactly(9_000, 9_000);
         }
         for (int i = 0; i < 4; i++) {

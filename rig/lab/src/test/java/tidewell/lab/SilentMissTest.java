@@ -81,10 +81,11 @@ class SilentMissTest {
         assertThat(tally.falseClaims()).isZero();
     }
 
-    @Test
-    void aMeterThatFrozeAtRestDoesNotProveThatItsUnitStaysThere() {
-        Tally tally = tally("""
-                seed: 415, units: 600, duration_s: 60, nameplate_ratio: 2.1, columns: {command_gap_ms: 5000},
+    @ParameterizedTest
+    @ValueSource(ints = {415, 421})
+    void aMeterThatFrozeAtRestDoesNotProveThatItsUnitStaysThere(int seed) {
+        Tally tally = tally("seed: " + seed + """
+                , units: 600, duration_s: 60, nameplate_ratio: 2.1, columns: {command_gap_ms: 5000},
                 activations: [{from_s: 15, to_s: 120, level: 0.9}],
                 events: [{at_s: 21.21, do: repeat, units: {share: 0.15, draw: 1}, for_s: 12},
                          {at_s: 45.46, do: repeat, units: {share: 0.4, draw: 2}, for_s: 12}]""");

@@ -165,19 +165,22 @@ public final class Delivery {
 
     /** A value that stands still when it should not shows a unit that has stopped following, or only a meter that has. */
     private boolean mayBeFrozen() {
+        if (!unit.register.isRepeated()) {
+            return false;
+        }
         double doubtWatts = NOISE_DEVIATIONS * Math.sqrt(surpriseVariance) + unit.register.stepWatts();
-        // A unit that is held at its ceiling never moves, so only its records can ever clear its meter.
-        boolean capped = unit.meter.hasCeiling()
-                && isShortOfAnOrder(doubtWatts)
-                && !unit.register.isBorneOutSince(seconds - RECORD_AGE_SECONDS);
-        return unit.register.isRepeated() && (capped || Math.abs(surpriseWatts) > doubtWatts);
+        // A ceiling, a rest or a slow response may have been learned from the frozen value, and then predicts it.
+        boolean suspect = (unit.meter.hasCeiling() || unit.register.showsNoise()) && isShortOfAnOrder();
+        return Math.abs(surpriseWatts) > doubtWatts
+                || (suspect && !unit.register.isBorneOutSince(seconds - RECORD_AGE_SECONDS));
     }
 
-    /** Otherwise a ceiling explains nothing, and the reading is as good as any unit's. */
-    private boolean isShortOfAnOrder(double byWatts) {
-        double sinceSeconds = seconds - unit.response.deadSeconds();
-        return unit.commands.furthestWatts(1, sinceSeconds) > Math.max(0, watts) + byWatts
-                || unit.commands.furthestWatts(-1, sinceSeconds) > Math.max(0, -watts) + byWatts;
+    /** Whether the unit has lately been asked for more than it shows. */
+    private boolean isShortOfAnOrder() {
+        double sinceSeconds = seconds - unit.response.deadSeconds() - MEMORY_SECONDS;
+        double nearWatts = NOISE_DEVIATIONS * unit.response.noiseWatts() + unit.register.stepWatts();
+        return unit.commands.furthestWatts(1, sinceSeconds) > Math.max(0, watts) + nearWatts
+                || unit.commands.furthestWatts(-1, sinceSeconds) > Math.max(0, -watts) + nearWatts;
     }
 
     private void fadeSwing(double seconds) {

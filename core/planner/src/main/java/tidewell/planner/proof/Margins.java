@@ -32,6 +32,9 @@ final class Margins {
     /** The next movement may be wrong by this many times as much as the recent ones. */
     static final double MISFIT_GROWTH = 1.5;
 
+    /** Beyond this share the response's timing is in doubt too, and at twice as much the kind may be at its setpoints. */
+    static final double TRUSTED_MISFIT = 0.35;
+
     /** An error is forgotten as the kind moves by this share of its nameplate. */
     static final double REMEMBERED_MOVEMENT = 0.3;
 

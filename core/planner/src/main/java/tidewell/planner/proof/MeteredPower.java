@@ -90,7 +90,7 @@ final class MeteredPower implements Evidence {
             double swingWatts = nextWatts + offWatts - Math.clamp(nextWatts + offWatts, lowWatts, highWatts);
             sums.bound(tick, Math.min(0, -swingWatts), Math.max(0, -swingWatts));
             sums.variance[index(tick)] += Sums.modelVariance(unit.response, nextWatts - watts, offWatts);
-            sharedError.interpolated(tick, unit, nextWatts + offWatts, nextWatts - watts);
+            sharedError.interpolated(tick, unit, trajectory, nextWatts + offWatts, nextWatts - watts);
             watts = nextWatts;
         }
     }

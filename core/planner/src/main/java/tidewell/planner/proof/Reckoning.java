@@ -172,9 +172,7 @@ final class Reckoning {
             double nextWatts = unit.response.follow(trajectory);
             single.metered(tick, unit, nextWatts);
             single.variance[index(tick)] += Sums.modelVariance(unit.response, nextWatts - watts, nextWatts - readWatts);
-            int step = trajectory.schedule.stepAt(tick * Ticks.SECONDS - unit.response.deadSeconds() / 2);
-            double toGoWatts = trajectory.goalWatts(step, unit.response.gain()) - nextWatts;
-            sample.sharedError.predicted(tick, unit, nextWatts, nextWatts - watts, toGoWatts);
+            sample.sharedError.predicted(tick, unit, trajectory, nextWatts, nextWatts - watts);
             sample.addFrom(Column.UNMETERED, tick, nextWatts - addedWatts);
             if (tick >= pending) {
                 sample.addFrom(Column.PENDING, tick, tick == pending ? nextWatts : nextWatts - watts);
