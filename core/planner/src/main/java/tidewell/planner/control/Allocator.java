@@ -82,14 +82,19 @@ final class Allocator {
         List<Tier> tiers =
                 Arrays.stream(survey.tiers).filter(tier -> tier.count > 0).toList();
         holds.beyondCover(new BitSet());
-        double[] shares = WindDown.shedShares(tiers, survey.watts(), aim, targets.lastSign());
-        double[] catchingWatts = WindDown.catchingWatts(tiers, shares, survey.watts(), aim, targets.lastSign());
+        double[] shares = WindDown.shedShares(tiers, survey.watts(), aim, targets.lastSign(), leftSeconds);
+        if (keptShare < 1) {
+            Arrays.fill(shares, 1 - keptShare);
+        }
+        double[] catchingWatts = leftSeconds > WindDown.LAST_CATCH_SECONDS
+                ? WindDown.catchingWatts(tiers, shares, survey.watts(), targets)
+                : new double[shares.length];
         double allocatedWatts = survey.allocatedWatts();
         var readying = new Readying(survey, aim, 0);
         for (int i = 0; i < shares.length; i++) {
             Tier tier = tiers.get(i);
-            allocatedWatts += keptShare < 1 || (shares[i] == 1 && catchingWatts[i] == 0)
-                    ? split.taper(tier, keptShare < 1 ? keptShare : 0, survey.nowSeconds())
+            allocatedWatts += (keptShare < 1 || shares[i] == 1) && catchingWatts[i] == 0
+                    ? split.taper(tier, 1 - shares[i], survey.nowSeconds())
                     : split.share(
                                     tier,
                                     catchingWatts[i] - shares[i] * tier.levelWatts,

@@ -39,10 +39,12 @@ public final class Targets {
 
     private final List<Target> targets = new ArrayList<>();
     private boolean newestAmended;
+    private double firstWatts;
     private int lastSign = 1;
 
     public void add(Target target) {
         newestAmended = targets.removeIf(known -> known.epoch >= target.epoch);
+        firstWatts = newestAmended ? firstWatts : target.watts;
         lastSign = target.watts == 0 ? lastSign : target.watts > 0 ? 1 : -1;
         if (targets.isEmpty()) {
             // Before its first target a pool is at rest, so the way up from there is inside the corridor.
@@ -56,6 +58,11 @@ public final class Targets {
     /** Whether the newest aim replaced an earlier one of the same epoch. */
     boolean isNewestAmended() {
         return newestAmended;
+    }
+
+    /** The newest aim before it was amended. */
+    double firstWatts() {
+        return firstWatts;
     }
 
     /** The direction of the last aim that was not zero. */

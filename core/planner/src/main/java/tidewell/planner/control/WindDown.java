@@ -1,13 +1,12 @@
 package tidewell.planner.control;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 
 /**
  * Lowers a pool whose operator has fallen silent. No deadline is left to meet, so tiers move toward zero, in an order
- * that keeps power between the last target and zero. Load is added only to catch power that would fall past zero.
+ * that keeps power between the last target and zero. Load is added only to catch power that would stray from there.
  */
 final class WindDown {
     /** By about this step of the forecast, quick units have answered. */
@@ -16,8 +15,8 @@ final class WindDown {
     /** A tier is quick if it lags no more than this many times the quickest. */
     private static final double QUICK_LAGS = 2;
 
-    /** Power is caught if it would pass zero by this share of the band, between these steps of the forecast. */
-    private static final double PAST_ZERO_BANDS = 0.3;
+    /** Power is caught if it would pass zero, or the last target, by this share of the band, between these steps of the forecast. */
+    private static final double STRAY_BANDS = 0.3;
 
     private static final int FIRST_CAUGHT_STEP = 7;
     private static final int LAST_CAUGHT_STEP = 15;
@@ -27,6 +26,9 @@ final class WindDown {
 
     /** Loads that still cancel each other are tapered together over this time, since no two units stop alike. */
     private static final double TAPER_SECONDS = 3;
+
+    /** A load that is added later than this could not be tapered again. */
+    static final double LAST_CATCH_SECONDS = 1;
 
     private WindDown() {}
 
@@ -38,39 +40,42 @@ final class WindDown {
     }
 
     /** The load that each tier takes on after it has shed its share. Only the one with most pull takes any. */
-    static double[] catchingWatts(
-            List<Tier> tiers, double[] shedShares, double[] forecastWatts, Targets.Target aim, int sign) {
+    static double[] catchingWatts(List<Tier> tiers, double[] shedShares, double[] forecastWatts, Targets targets) {
         double[] watts = new double[tiers.size()];
-        int[] movable = IntStream.range(0, watts.length)
-                .filter(i -> tiers.get(i).swingWatts() > 0)
-                .toArray();
-        Arrays.stream(movable)
-                .boxed()
-                .max(Comparator.comparingDouble(i -> tiers.get(i).pull()))
-                .ifPresent(catcher -> {
-                    double neededWatts = 0;
-                    for (int step = FIRST_CAUGHT_STEP; step <= LAST_CAUGHT_STEP; step++) {
-                        double seconds = step * Forecast.STEP_SECONDS;
-                        double powerWatts = forecastWatts[step];
-                        for (int i : movable) {
-                            powerWatts -= shedShares[i]
-                                    * tiers.get(i).levelWatts
-                                    * tiers.get(i).shareAfter(seconds);
-                        }
-                        double pastWatts = -sign * powerWatts - PAST_ZERO_BANDS * aim.bandWatts;
-                        neededWatts = Math.max(
-                                neededWatts,
-                                pastWatts
-                                        / Math.max(
-                                                LEAST_ANSWER, tiers.get(catcher).shareAfter(seconds)));
-                    }
-                    watts[catcher] = sign * neededWatts;
-                });
+        Optional<Tier> catcher =
+                tiers.stream().filter(tier -> tier.swingWatts() > 0).max(Comparator.comparingDouble(Tier::pull));
+        if (catcher.isEmpty()) {
+            return watts;
+        }
+        double slackWatts = STRAY_BANDS * targets.newest().bandWatts;
+        double lowWatts = Math.min(0, targets.firstWatts()) - slackWatts;
+        double highWatts = Math.max(0, targets.firstWatts()) + slackWatts;
+        double neededWatts = 0;
+        for (int step = FIRST_CAUGHT_STEP; step <= LAST_CAUGHT_STEP; step++) {
+            double seconds = step * Forecast.STEP_SECONDS;
+            double powerWatts = forecastWatts[step] - shedWatts(tiers, shedShares, seconds);
+            double backWatts = (Math.clamp(powerWatts, lowWatts, highWatts) - powerWatts)
+                    / Math.max(LEAST_ANSWER, catcher.get().shareAfter(seconds));
+            neededWatts = Math.abs(backWatts) > Math.abs(neededWatts) ? backWatts : neededWatts;
+        }
+        watts[tiers.indexOf(catcher.get())] = neededWatts;
+        return watts;
+    }
+
+    private static double shedWatts(List<Tier> tiers, double[] shedShares, double afterSeconds) {
+        double watts = 0;
+        for (int i = 0; i < shedShares.length; i++) {
+            Tier tier = tiers.get(i);
+            watts += tier.swingWatts() > 0 ? shedShares[i] * tier.levelWatts * tier.shareAfter(afterSeconds) : 0;
+        }
         return watts;
     }
 
     /** The share of its load that each tier sheds now. The sign is that of the last target. */
-    static double[] shedShares(List<Tier> tiers, double[] forecastWatts, Targets.Target aim, int sign) {
+    static double[] shedShares(
+            List<Tier> tiers, double[] forecastWatts, Targets.Target aim, int sign, double leftSeconds) {
+        // Loads that cancel each other come off evenly until the taper, since their errors do not cancel.
+        double opposed = Holds.ROUND_SECONDS / Math.max(Holds.ROUND_SECONDS, leftSeconds - TAPER_SECONDS);
         double quickSeconds = QUICK_LAGS
                 * tiers.stream()
                         .filter(tier -> tier.swingWatts() > 0)
@@ -85,12 +90,12 @@ final class WindDown {
         }
         double soonWatts = sign * (forecastWatts[ANSWER_STEP] - aim.watts);
         double settledWatts = sign * (forecastWatts[Forecast.STEPS] - aim.watts);
-        double carried = share(Math.min(soonWatts, settledWatts) + cancellingWatts, carriedWatts, aim);
+        double carried = share(Math.min(soonWatts, settledWatts) + opposed * cancellingWatts, carriedWatts, aim);
         // Quick units that cancel the load of slow ones may stop only as that load fades.
         double cancelling = share(-soonWatts, cancellingWatts, aim);
         return tiers.stream()
                 .mapToDouble(tier ->
-                        sign * tier.levelWatts > 0 ? carried : tier.lagSeconds() <= quickSeconds ? cancelling : 1)
+                        sign * tier.levelWatts > 0 ? carried : tier.lagSeconds() <= quickSeconds ? cancelling : opposed)
                 .toArray();
     }
 
