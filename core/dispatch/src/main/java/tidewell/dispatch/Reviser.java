@@ -80,7 +80,9 @@ final class Reviser {
         int hushMillis = Math.max(
                 HUSH_MILLIS,
                 Math.min(parts.peers().roundTripMillis(), state.settings().getPeriodMs() / 2));
-        return dueMillis.isPresent() && untilNextMillis <= hushMillis && untilNextMillis > -HUSH_MILLIS / 4;
+        // A target that a follower takes has half a round trip still to go.
+        int lateMillis = HUSH_MILLIS / 4 + Math.min(hushMillis, parts.peers().roundTripMillis()) / 2;
+        return dueMillis.isPresent() && untilNextMillis <= hushMillis && untilNextMillis > -lateMillis;
     }
 
     /** @param grantEndMillis no command of this revision may be applied after this time */
