@@ -5,13 +5,12 @@ import java.util.List;
 import tidewell.planner.estimate.Maker;
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.protocol.log.PoolSettings;
 
 /** Works out a pool's figures for the people who watch it. */
 final class Census {
     private static final double DROPOUT_CHANCE = 0.01;
     private static final double PROBATION_DROPOUT_CHANCE = 0.25;
-    /** A pool that is sold to its last watt has nothing to correct with. See journal/pool-condition.md. */
-    private static final double STEERING_ROOM = 0.03;
 
     private static final double QUARTER_HOUR_SECONDS = 900;
     private static final double COVER_SECONDS = Figures.COVER_MINUTES * 60;
@@ -21,6 +20,13 @@ final class Census {
     private final double nowSeconds;
     private final double listenedSeconds;
     private final double deadlineSeconds;
+
+    /**
+     * A unit is sold for what it reaches in this time. Where targets overlap, a signal builds up over several, and
+     * sleepers are woken ahead of it. See journal/reserve.md.
+     */
+    private final double sellableSeconds;
+
     private final int[] answering;
     private final int[] silent;
     private final int[] setAside;
@@ -55,15 +61,9 @@ final class Census {
             usableWatts += watts;
             Response response = unit.response;
             boolean reverses = sign * (unit.watts() + unit.charge.baselineWatts()) < -3 * response.noiseWatts();
-            double movingSeconds = deadlineSeconds
-                    - unit.link.latencySeconds()
-                    - response.deadSeconds()
-                    - Math.max(unit.wakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
-            double timelyWatts = watts > 0 && movingSeconds > 0
-                    ? Response.approach(0, watts, movingSeconds, response.tauSeconds(), response.rampWattsPerSecond())
-                    : 0;
-            inTimeWatts += timelyWatts;
-            double sellableWatts = (1 - STEERING_ROOM) * timelyWatts;
+            double waitSeconds = Math.max(unit.wakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
+            inTimeWatts += reachedWatts(unit, watts, deadlineSeconds - waitSeconds);
+            double sellableWatts = reachedWatts(unit, watts, sellableSeconds);
             joules += unitJoules;
             now.add(unit.maker.number, watts, dropoutChance);
             quarterHour.add(
@@ -71,6 +71,15 @@ final class Census {
             coverTime.add(unit.maker.number, Math.min(watts, unitJoules * (1 / COVER_SECONDS)), dropoutChance);
             fourHours.add(
                     unit.maker.number, Math.min(sellableWatts, unitJoules * (0.25 / HOUR_SECONDS)), dropoutChance);
+        }
+
+        /** How far a unit gets from rest toward this power, so long after its command leaves. */
+        private static double reachedWatts(TrackedUnit unit, double watts, double afterSeconds) {
+            Response response = unit.response;
+            double movingSeconds = afterSeconds - unit.link.latencySeconds() - response.deadSeconds();
+            return watts > 0 && movingSeconds > 0
+                    ? Response.approach(0, watts, movingSeconds, response.tauSeconds(), response.rampWattsPerSecond())
+                    : 0;
         }
 
         Figures.Direction figures(double targetWatts) {
@@ -82,8 +91,8 @@ final class Census {
                     coverTime.firmWatts(),
                     Math.round(inTimeWatts),
                     Math.round(joules / HOUR_SECONDS),
-                    quarterHour.firmWatts(),
-                    fourHours.firmWatts());
+                    Math.min(quarterHour.firmWatts(), Math.round(inTimeWatts)),
+                    Math.min(fourHours.firmWatts(), Math.round(inTimeWatts)));
         }
     }
 
@@ -92,8 +101,9 @@ final class Census {
             Collection<Maker> makers,
             double nowSeconds,
             double listenedSeconds,
-            double deadlineSeconds) {
-        this.deadlineSeconds = deadlineSeconds;
+            PoolSettings settings) {
+        deadlineSeconds = settings.getDeadlineMs() / 1e3;
+        sellableSeconds = deadlineSeconds + Math.max(0, deadlineSeconds - settings.getPeriodMs() / 1e3);
         this.makers = makers;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;

@@ -308,8 +308,7 @@ final class PredictivePlanner implements Planner {
         double nowSeconds = seconds(nowMillis);
         batch.read();
         makers.judge(listenedSeconds(nowSeconds));
-        var census = new Census(
-                units, makers.byName(), nowSeconds, listenedSeconds(nowSeconds), settings.getDeadlineMs() / 1e3);
+        var census = new Census(units, makers.byName(), nowSeconds, listenedSeconds(nowSeconds), settings);
         boolean calm = Math.max(census.outOfReach(), survey.absentees.all.count()) <= FEW_OUT_OF_REACH * units.size();
         survey(nowSeconds, calm ? FIGURES_SURVEY_SECONDS : OUTLOOK_SURVEY_SECONDS);
         if (nowSeconds > survey.nowSeconds() + OUTLOOK_SURVEY_SECONDS) {

@@ -149,8 +149,7 @@ class PlannerTest {
         assertThat(up.reserveWatts()).isEqualTo(40_000);
         assertThat(up.firmWatts()).isCloseTo(140_080, within(10L));
         assertThat(up.lastingWatts()).isEqualTo(up.firmWatts());
-        assertThat(up.sellableQuarterHourWatts())
-                .isCloseTo(up.firmWatts() * up.inTimeWatts() * 97 / 100 / up.usableWatts(), within(10L));
+        assertThat(up.sellableQuarterHourWatts()).isBetween(up.firmWatts() - 10, up.firmWatts());
         // Each unit can give 4.75 kWh, so a little under 1.2 kW for four hours.
         assertThat(up.sellableFourHoursWatts()).isCloseTo(33_270, within(30L));
     }
