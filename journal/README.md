@@ -62,6 +62,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 
 - [The baseline](baseline.md)
 - [Where a node's CPU goes](cost.md)
+- [Followers that skim](skimming.md)
 - [What the planner costs](planner-cost.md)
 - [What a group costs when it does nothing](cheap-groups.md)
 - [Ticking in step with the operator](ticks.md)

@@ -118,4 +118,4 @@ The lab's table for `calm`, `maker-outage` and `real-three-failures` was the sam
 
 `bench` gave 19,100 units for each busy core before, 21,900 after the first change, and 18,300 with the first four. All had the profiler on, and delivered 86.2%, 93.6% and 98.2% as the machine's load varied.
 They cannot be set against the 32,000 to 37,000 of 0.3.0 on a quiet machine. A run of 0.3.0 and two newer builds side by side overloaded the machine, and was stopped. **Whether this release is as cheap as 0.3.0 is not shown,
-and the aim of 100,000 is missed.** No remaining method has over 3% apart from sending on sockets. The aim needs followers that do not follow every unit, and less work for each pool.
+and the aim of 100,000 is missed.** No remaining method has over 3% apart from sending on sockets. [Followers that skim](skimming.md) came next, with a count of all threads.
