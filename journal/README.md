@@ -52,6 +52,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 ## Shards and scale
 
 - [Shards with logs of their own](shards.md)
+- [Sharded pools under faults, splits and wind-downs](shard-faults.md)
 - [Shards live on the replicas, and all their holders are active](shards-on-replicas.md)
 - [One record over many chains](one-record.md)
 - [A pool of 250,000 units](large-pools.md)

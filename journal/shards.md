@@ -39,8 +39,7 @@ that an entry had grants, and how long they were. Holders needed no change. The 
 The model holds in 1,878,800 states and fails without each of eight safeguards. With both shards under the old token it did not finish in 50 s, so the second shard only stands
 for "some other shard that the successor reaches first", which is all that resuming shard by shard needs.
 
-The price is a window of 1.1 to 1.4 s in place of 1.5, and a failover of the pool that always waits a whole grant. **Not built:** a successor that asks every shard to commit a close,
-and then waits only for their windows. It is the next step for failovers.
+The price is a window of 1.1 to 1.4 s in place of 1.5. A failover at first waited a whole grant, which [a close](shard-faults.md) has mended.
 
 ## Splitting a running pool
 
@@ -52,7 +51,7 @@ and then waits only for their windows. It is the next step for failovers.
 
 The first drill (3,000 units into four shards, on a busy machine) kept all promises and missed 2 of 45 targets, with a notice at each of the four takeovers. The child got its
 whole share at once, and its planner knew no unit's response. A shard's weight now grows from nothing over 10 s, also after it was lost.
-The same drill then missed 1 of 45, but takeovers still drew notices. A split is not yet free of misses.
+The same drill then missed 1 of 45, but takeovers still drew notices. [The causes](shard-faults.md#splits) were others.
 
 A late record could have been stored by the child and joined by readers. But the parent may have stored it already without its receipt getting through, so readers would need to
 merge and drop copies across chains. Passing it back keeps every chain whole by itself.
@@ -79,13 +78,7 @@ Every run was on one 32-core machine that other work kept at a load of 35 to 130
 The last row had a few cores for all its nodes and simulators, which fell up to 9.5 s behind the clock, and only a third of the units counted as answering. It shows that enrolment,
 admission and the export work at that size, and nothing of capacity. **No pool large enough to be split by default has been timed on a quiet machine, or on separate ones.**
 
-The next steps, in order:
-
-1. Time 400,000 and 1,000,000 on a quiet machine. Look first at what a node has only once, whatever it holds: a young generation of 128 MB, and two threads each for MQTT and for peers.
-2. Time 250,000 in one log against the same in 7 shards. The limit of 150,000 comes from the runs of 0.3.0, in which 136,000 was the largest pool that never missed on separate machines.
-3. Close grants at a failover, as above.
-4. Hand what was learned of the units to a new shard, with the messages that teach a restarted replica.
-5. Put the real ledger and catalog into `ShardWorld`, which has stand-ins for both.
+The limit of 150,000 comes from the runs of 0.3.0, in which 136,000 was the largest pool that never missed on separate machines.
 
 One seed of 500 said `met` of a target that was missed by 110 W. The sum was right, but a shard of two units had proved 0 W for one that reported 435 W. The likely cause was
 a meter with no noise that the planner took for a noisy or slow one, which has been mended. That is not confirmed, since the seed now takes another course.
