@@ -2,6 +2,7 @@ package tidewell.planner.control;
 
 import static tidewell.planner.control.Tuning.READYING_BANDS;
 import static tidewell.planner.control.Tuning.READY_SHARE_OF_SOLD;
+import static tidewell.planner.control.Tuning.READY_SHARE_OF_TARGET;
 
 /**
  * Wakes units ahead of need, and takes them through their rest at zero, with a load too small to matter. It does so
@@ -19,7 +20,7 @@ final class Readying {
         table = survey.table;
         leeway = new Leeway(table);
         sign = target.watts >= 0 ? 1 : -1;
-        lackingWatts = READY_SHARE_OF_SOLD * soldWatts - survey.readySoonWatts(sign);
+        lackingWatts = Math.max(READY_SHARE_OF_SOLD * soldWatts, soldWatts > 0 ? READY_SHARE_OF_TARGET * Math.abs(target.watts) : 0) - survey.readySoonWatts(sign);
         budgetWatts = READYING_BANDS * target.bandWatts;
     }
 

@@ -261,6 +261,9 @@ final class Tuning {
     /** Ready units should have this many times the sold power. */
     static final double READY_SHARE_OF_SOLD = 1.3;
 
+    /** And this many times the target, which leaves enough to lose two makers at full activation. */
+    static final double READY_SHARE_OF_TARGET = 1.8;
+
     /** The most that the loads given in one round come to, as a share of the band. Nobody knows just when they come. */
     static final double READYING_BANDS = 0.15;
 
