@@ -2,15 +2,20 @@ package tidewell.planner.control;
 
 import static tidewell.planner.control.Tuning.ALLOCATED_BAND_SHARE;
 import static tidewell.planner.control.Tuning.BEARABLE_RISK;
+import static tidewell.planner.control.Tuning.CALM_ABSENT_SHARE;
+import static tidewell.planner.control.Tuning.CALM_RAMP_RISK;
 import static tidewell.planner.control.Tuning.LASTING_SECONDS;
 import static tidewell.planner.control.Tuning.LEAST_CORRECTION_BANDS;
 import static tidewell.planner.control.Tuning.STEERED_BAND_SHARE;
 import static tidewell.planner.control.Tuning.STILL_BANDS;
+import static tidewell.planner.control.Tuning.TURNING_RISK;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tidewell.planner.Plan;
 import tidewell.planner.estimate.CommandDelays;
 import tidewell.protocol.Shards;
@@ -54,14 +59,17 @@ final class Allocator {
     Plan first(Course course, boolean round) {
         Targets.Target target = targets.newest();
         List<Lever> levers = levers(course, true, round);
-        Steering.Moves free = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+        Steering.Moves free = steer(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
         double gain = meanGain(levers);
         double toTarget = (target.watts - survey.allocatedWatts()) / target.bandWatts * gain;
         boolean leansOnSilentUnits = Math.abs(survey.absentees.heldWatts()) > target.bandWatts;
         Steering.Moves summed = leansOnSilentUnits || Math.abs(free.sum() - toTarget) <= STEERED_BAND_SHARE
                 ? free
-                : Steering.solve(course, levers, toTarget - STEERED_BAND_SHARE, toTarget + STEERED_BAND_SHARE);
-        boolean keepSum = !leansOnSilentUnits && summed.risk() <= free.risk() + BEARABLE_RISK;
+                : steer(course, levers, toTarget - STEERED_BAND_SHARE, toTarget + STEERED_BAND_SHARE);
+        boolean calmRamp = targets.rampWattsPerSecond() != 0
+                && survey.absentees.all.count() < CALM_ABSENT_SHARE * survey.table.rows();
+        double bearable = calmRamp ? CALM_RAMP_RISK : BEARABLE_RISK;
+        boolean keepSum = !leansOnSilentUnits && summed.risk() <= free.risk() + bearable;
         Split.Upkeep upkeep = round ? Split.Upkeep.ROUND : Split.Upkeep.OVERDUE;
         double[] moves = (keepSum ? summed : free).bands();
         double allocatedWatts = share(levers, moves, upkeep);
@@ -99,12 +107,24 @@ final class Allocator {
                                     tier,
                                     catchingWatts[i] - shares[i] * tier.levelWatts,
                                     Split.Upkeep.RENEWALS,
-                                    readying,
+                                    true, readying,
                                     aim.bandWatts,
                                     survey.nowSeconds())
                             .setpointWatts();
         }
         return account(allocatedWatts);
+    }
+
+    /** Each change between charging and discharging is wear, so a tier turns against the target only if that is safer. */
+    private Steering.Moves steer(Course course, List<Lever> levers, double leastSum, double mostSum) {
+        Steering.Moves free = Steering.solve(course, levers, leastSum, mostSum);
+        int sign = targets.lastSign();
+        if (IntStream.range(0, levers.size()).noneMatch(i -> levers.get(i).turnsAgainst(sign, free.bands()[i]))) {
+            return free;
+        }
+        List<Lever> kept = levers.stream().map(lever -> lever.keptTo(sign)).toList();
+        Steering.Moves moves = Steering.solve(course, kept, leastSum, mostSum);
+        return moves.risk() <= free.risk() + TURNING_RISK ? moves : free;
     }
 
     private static double meanGain(List<Lever> levers) {
@@ -140,7 +160,7 @@ final class Allocator {
     /** A later split of the same target. Unless units are to be renewed anyway, a small one is left out. */
     Optional<Plan> correction(Course course, boolean round, boolean renewing) {
         List<Lever> levers = levers(course, false, round);
-        Steering.Moves moves = Steering.solve(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+        Steering.Moves moves = steer(course, levers, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
         if (!course.needsSteering()
                 && Arrays.stream(moves.bands()).map(Math::abs).sum() < STILL_BANDS) {
             Arrays.fill(moves.bands(), 0);
@@ -156,23 +176,25 @@ final class Allocator {
         var readying = new Readying(survey, target, soldWatts);
         double allocatedWatts = survey.allocatedWatts();
         double leftWatts = 0;
-        int lever = moves.length - 1;
-        // The quickest free units come last, so that they take up what the hardware of the others did not allow.
-        for (Tier tier : Arrays.asList(survey.tiers).reversed()) {
-            boolean steered = lever >= 0 && levers.get(lever).tier == tier;
-            double moveWatts = steered ? moves[lever--] * target.bandWatts : 0;
-            if (tier.count > 0) {
-                boolean takesUp = lever < 0;
-                Split.Outcome outcome = split.share(
-                        tier,
-                        moveWatts + (takesUp ? leftWatts : 0),
-                        upkeep,
-                        readying,
-                        target.bandWatts,
-                        survey.nowSeconds());
-                leftWatts = outcome.leftWatts() + (takesUp ? 0 : leftWatts);
-                allocatedWatts += outcome.setpointWatts();
-            }
+        List<Tier> steered = levers.stream().map(lever -> lever.tier).toList();
+        // The tier with most pull comes last, and takes up what the hardware of the others did not allow.
+        List<Tier> tiers = Arrays.asList(survey.tiers).reversed().stream()
+                .filter(tier -> tier.count > 0)
+                .sorted(Comparator.comparingDouble(tier -> steered.contains(tier) ? tier.pull() : 0))
+                .toList();
+        for (Tier tier : tiers) {
+            double moveWatts = steered.contains(tier) ? moves[steered.indexOf(tier)] * target.bandWatts : 0;
+            boolean takesUp = tier == tiers.getLast();
+            Split.Outcome outcome = split.share(
+                    tier,
+                    moveWatts + (takesUp ? leftWatts : 0),
+                    upkeep,
+                    takesUp,
+                    readying,
+                    target.bandWatts,
+                    survey.nowSeconds());
+            leftWatts += outcome.leftWatts();
+            allocatedWatts += outcome.setpointWatts();
         }
         return allocatedWatts;
     }

@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
 final class Lever {
 
     final Tier tier;
-    private final double firstMoveSeconds;
+    private final double[] moveSeconds;
+    private final int side;
     private final double bandWatts;
 
     private final double least;
@@ -29,14 +30,15 @@ final class Lever {
     private final double effortWeight;
     private final double drift;
 
-    private Lever(Tier tier, double[] moveSeconds, double bandWatts, double effortWeight, double drift) {
+    private Lever(Tier tier, double[] moveSeconds, double bandWatts, double effortWeight, double drift, int side) {
         this.tier = tier;
         this.bandWatts = bandWatts;
-        firstMoveSeconds = moveSeconds[0];
+        this.side = side;
 
         this.effortWeight = effortWeight;
-        least = -tier.down.roomWatts / bandWatts;
-        most = Math.max(least, tier.up.roomWatts / bandWatts);
+        this.moveSeconds = moveSeconds;
+        least = -roomWatts(tier, -1, side) / bandWatts;
+        most = Math.max(least, roomWatts(tier, 1, side) / bandWatts);
         this.drift = within(drift);
         settling = -Math.expm1(-STEP_SECONDS / tier.tauSeconds());
         rampPerStep = tier.rampWattsPerSecond() * STEP_SECONDS / bandWatts;
@@ -53,6 +55,12 @@ final class Lever {
         System.arraycopy(still, 0, unmoved, 0, still.length);
     }
 
+    /** How far a tier can go in the direction of the sign. If it is kept to a side, it goes the other way only to zero. */
+    private static double roomWatts(Tier tier, int sign, int side) {
+        double roomWatts = tier.side(sign).roomWatts;
+        return sign == -side ? Math.min(roomWatts, Math.max(0, side * tier.levelWatts)) : roomWatts;
+    }
+
     /** A lever for each of these tiers. In a round of renewals each also drifts toward where it should rest. */
     static List<Lever> of(
             List<Tier> tiers, Course course, Targets targets, Duties duties, boolean first, boolean round) {
@@ -65,7 +73,7 @@ final class Lever {
                         course.moveSeconds(),
                         bandWatts,
                         EFFORT * pull / tiers.get(i).pull(),
-                        drifts[i]))
+                        drifts[i], 0))
                 .toList();
     }
 
@@ -92,9 +100,19 @@ final class Lever {
         return all * Math.pow(Math.max(pull / all, 1e-4), FULL_PRICE_EXPONENT);
     }
 
+    /** The same tier, if it may not work against a target of this sign any more than it does. */
+    Lever keptTo(int sign) {
+        return new Lever(tier, moveSeconds, bandWatts, effortWeight, drift, sign);
+    }
+
+    /** Whether a move would have it do that. */
+    boolean turnsAgainst(int sign, double bands) {
+        return -sign * bands * bandWatts > Math.max(0, sign * tier.levelWatts) + 1;
+    }
+
     /** The same tier, if no move follows the first. */
     Lever abandoned() {
-        return new Lever(tier, new double[] {firstMoveSeconds}, bandWatts, effortWeight, drift);
+        return new Lever(tier, new double[] {moveSeconds[0]}, bandWatts, effortWeight, drift, side);
     }
 
     /** Adds to the path what these offsets, one for each move from {@code first} on, change in the tier's power. */

@@ -4,6 +4,7 @@ import static tidewell.planner.control.Tuning.EXCESS_SHARE;
 import static tidewell.planner.control.Tuning.FEWEST_MOVED;
 import static tidewell.planner.control.Tuning.LEAST_MOVE_BANDS;
 import static tidewell.planner.control.Tuning.LEVELLING_BANDS;
+import static tidewell.planner.control.Tuning.PASSED_ON_BANDS;
 import static tidewell.planner.control.Tuning.PRUDENT_BANDS;
 import static tidewell.planner.control.Tuning.PRUDENT_MIN_WATTS;
 import static tidewell.planner.control.Tuning.RATIONED_EXCESS_SHARE;
@@ -58,7 +59,8 @@ final class Split {
         draft = new Draft(table, commands, holds);
     }
 
-    Outcome share(Tier next, double moveWatts, Upkeep upkeep, Readying readying, double band, double nowSeconds) {
+    /** @param last whether no tier follows that could take up what this one leaves */
+    Outcome share(Tier next, double moveWatts, Upkeep upkeep, boolean last, Readying readying, double band, double nowSeconds) {
         tier = next;
         bandWatts = band;
         draft.begin(tier);
@@ -71,7 +73,7 @@ final class Split {
             leftWatts -= level() + readying.wake(tier, draft);
         }
         int sign = leftWatts > 0 ? 1 : -1;
-        leftWatts = sign * move(sign, Math.abs(leftWatts));
+        leftWatts = sign * move(sign, Math.abs(leftWatts), last);
         return new Outcome(draft.send(nowSeconds), leftWatts);
     }
 
@@ -134,7 +136,7 @@ final class Split {
     }
 
     /** Returns what is left of the move. Both are positive. */
-    private double move(int sign, double moveWatts) {
+    private double move(int sign, double moveWatts, boolean last) {
         boolean inSteps = tier.kind == Tier.Kind.RATIONED || moveWatts < strideShare * tier.swingWatts() / 4;
         double fewest = tier.kind == Tier.Kind.RATIONED ? 1 : FEWEST_MOVED;
         double stepWatts = Math.max(leastMoveWatts(), moveWatts / Math.min(fewest, Math.max(1, tier.count / 2)));
@@ -153,7 +155,7 @@ final class Split {
                 && tier.kind != Tier.Kind.RATIONED) {
             return placeRemainder(sign, leftWatts);
         }
-        return leftWatts > PRUDENT_BANDS * bandWatts ? spread(sign, leftWatts, Limit.ANY) : leftWatts;
+        return leftWatts > (last ? PRUDENT_BANDS : PASSED_ON_BANDS) * bandWatts ? spread(sign, leftWatts, Limit.ANY) : leftWatts;
     }
 
     /**

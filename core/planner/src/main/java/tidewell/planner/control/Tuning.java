@@ -142,6 +142,15 @@ final class Tuning {
     /** How much more {@link Course#risk} is borne to spare the operator a notice. */
     static final double BEARABLE_RISK = 0.05;
 
+    /** On a ramp the sum always runs ahead of slow units, and the next revision undoes a dip before it matters. */
+    static final double CALM_RAMP_RISK = 0.4;
+
+    /** That holds while fewer than this share of the units are out of reach. */
+    static final double CALM_ABSENT_SHARE = 0.05;
+
+    /** How much is borne to spare a tier a change of direction. */
+    static final double TURNING_RISK = 0.05;
+
     /** What has been asked for this long is a base that slow units can carry. */
     static final double LASTING_SECONDS = 25;
 
@@ -234,6 +243,9 @@ final class Tuning {
 
     /** A remainder of under this share of the band is left to the next tier or revision. */
     static final double PRUDENT_BANDS = 0.2;
+
+    /** A tier passes on this much of its move before it turns any unit against the others. */
+    static final double PASSED_ON_BANDS = 1;
 
     /** A setpoint this share of nameplate beyond usable power is lowered when it is renewed. */
     static final double EXCESS_SHARE = 0.01;
