@@ -107,7 +107,8 @@ final class Allocator {
                                     tier,
                                     catchingWatts[i] - shares[i] * tier.levelWatts,
                                     Split.Upkeep.RENEWALS,
-                                    true, readying,
+                                    true,
+                                    readying,
                                     aim.bandWatts,
                                     survey.nowSeconds())
                             .setpointWatts();

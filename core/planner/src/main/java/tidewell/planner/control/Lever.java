@@ -73,7 +73,8 @@ final class Lever {
                         course.moveSeconds(),
                         bandWatts,
                         EFFORT * pull / tiers.get(i).pull(),
-                        drifts[i], 0))
+                        drifts[i],
+                        0))
                 .toList();
     }
 

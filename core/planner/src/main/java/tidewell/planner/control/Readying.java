@@ -20,7 +20,10 @@ final class Readying {
         table = survey.table;
         leeway = new Leeway(table);
         sign = target.watts >= 0 ? 1 : -1;
-        lackingWatts = Math.max(READY_SHARE_OF_SOLD * soldWatts, soldWatts > 0 ? READY_SHARE_OF_TARGET * Math.abs(target.watts) : 0) - survey.readySoonWatts(sign);
+        lackingWatts = Math.max(
+                        READY_SHARE_OF_SOLD * soldWatts,
+                        soldWatts > 0 ? READY_SHARE_OF_TARGET * Math.abs(target.watts) : 0)
+                - survey.readySoonWatts(sign);
         budgetWatts = READYING_BANDS * target.bandWatts;
     }
 

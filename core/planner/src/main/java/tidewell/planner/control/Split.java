@@ -60,7 +60,14 @@ final class Split {
     }
 
     /** @param last whether no tier follows that could take up what this one leaves */
-    Outcome share(Tier next, double moveWatts, Upkeep upkeep, boolean last, Readying readying, double band, double nowSeconds) {
+    Outcome share(
+            Tier next,
+            double moveWatts,
+            Upkeep upkeep,
+            boolean last,
+            Readying readying,
+            double band,
+            double nowSeconds) {
         tier = next;
         bandWatts = band;
         draft.begin(tier);
@@ -155,7 +162,9 @@ final class Split {
                 && tier.kind != Tier.Kind.RATIONED) {
             return placeRemainder(sign, leftWatts);
         }
-        return leftWatts > (last ? PRUDENT_BANDS : PASSED_ON_BANDS) * bandWatts ? spread(sign, leftWatts, Limit.ANY) : leftWatts;
+        return leftWatts > (last ? PRUDENT_BANDS : PASSED_ON_BANDS) * bandWatts
+                ? spread(sign, leftWatts, Limit.ANY)
+                : leftWatts;
     }
 
     /**

@@ -6,8 +6,8 @@ package tidewell.planner.estimate;
  * changes when the damping does.
  */
 public final class Damping {
-    /** From this ratio up a step overshoots by under 1%, and the response is taken to be of first order. */
-    static final double NONE = 0.84375;
+    /** From this ratio up a step overshoots by under 3%, and the response is taken to be of first order. */
+    static final double NONE = 0.75;
 
     /** An overshoot of 53%. */
     static final double LEAST = 0.2;

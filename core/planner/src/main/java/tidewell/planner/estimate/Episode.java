@@ -61,6 +61,8 @@ final class Episode {
     /** Whether only its response stands between a unit and this setpoint, as far as its reports show. */
     static boolean isFree(TrackedUnit unit, double setpointWatts) {
         return unit.delivery.isUnbroken()
+                && unit.link.ageSeconds() < UnitLink.REPORT_PERIOD_SECONDS
+                && !unit.link.isDeaf()
                 && !unit.isSetAside()
                 && !unit.meter.hasCeiling()
                 && unit.charge.allows(0.97 * setpointWatts)

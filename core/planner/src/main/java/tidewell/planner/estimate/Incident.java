@@ -125,9 +125,9 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
         boolean struck = unit.lostSeconds() >= onsetSeconds - UnitLink.REPORT_PERIOD_SECONDS / 2;
         double before = stated ? (unit.link.reportSeconds() < onsetSeconds ? 1 : 0) : shareBefore(unit);
         // A follower that skims is told at once of a unit that fails, and only seconds later of one that does not.
-        boolean skimmed = unit.link.isSlowedDown() && !unit.register.isLate();
+        boolean skimmed = unit.canBePrompt() && !unit.isPrompt();
         boolean spared = (before == 0 || skimmed) && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
-        if ((stated || skimmed || unit.isPrompt()) && (struck || spared)) {
+        if ((stated || unit.canBePrompt()) && (struck || spared)) {
             sample.seen++;
             sample.struck += struck ? 1 : 0;
         } else if (struck) {

@@ -13,6 +13,7 @@ import static tidewell.planner.estimate.Tuning.NEW_READINGS_SHARE;
 import static tidewell.planner.estimate.Tuning.OUTLYING_MISFIT;
 import static tidewell.planner.estimate.Tuning.PROMPT_EPISODES;
 import static tidewell.planner.estimate.Tuning.REST_PRICE;
+import static tidewell.planner.estimate.Tuning.RINGING_PRICE;
 import static tidewell.planner.estimate.Tuning.ROUNDS_PER_FIT;
 import static tidewell.planner.estimate.Tuning.SLOWER_PER_SECOND_LATER;
 import static tidewell.planner.estimate.Tuning.TAUGHT_WEIGHT;
@@ -78,6 +79,7 @@ final class KindFit {
     // What is believed without the episodes, and how firmly.
     private Shape guess;
     private double guessWeight = 1;
+    private double ringingPrice;
 
     private int readings;
     private int fittedReadings;
@@ -111,6 +113,7 @@ final class KindFit {
     /** Says whether the episode gets a place. */
     boolean admits(Episode next, boolean promptMeter) {
         double nowSeconds = next.beganSeconds();
+        ringingPrice = promptMeter ? RINGING_PRICE : 0;
         if (episodes.size() >= (promptMeter ? PROMPT_EPISODES : EPISODES)) {
             Optional<Episode> spare = episodes.stream()
                     .filter(episode -> !episode.isOpen(nowSeconds))
@@ -192,6 +195,7 @@ final class KindFit {
                         + square((wider - WIDER_WITH_TAU * slower) / GUESSED_LOG_LINEAR_SHARE)
                         + square((trial.gain() - guess.gain()) / GUESSED_GAIN)
                         + DAMPING_PRICE * Math.abs(trial.damping() - guess.damping())
+                        + (Damping.rings(trial.damping()) == Damping.rings(guess.damping()) ? 0 : ringingPrice)
                         + REST_PRICE * Math.abs(trial.restSeconds() - guess.restSeconds()));
         for (Episode episode : episodes) {
             cost += OUTLYING_MISFIT * Math.log1p(episode.misfit(trial, scratch) / OUTLYING_MISFIT);

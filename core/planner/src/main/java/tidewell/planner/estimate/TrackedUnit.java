@@ -96,7 +96,7 @@ public final class TrackedUnit {
                 && kind.fit.wants(Math.abs(setpointWatts - watts) / nameplateWatts, atSeconds)
                 && Episode.mayBegin(this, atSeconds)) {
             var next = new Episode(Episode.Start.of(this, atSeconds), setpointWatts, atSeconds);
-            episode = kind.fit.admits(next, isPrompt()) ? next : null;
+            episode = kind.fit.admits(next, canBePrompt()) ? next : null;
         }
         if (commands.sent(stamp, setpointWatts, holdSeconds, atSeconds, link.latencySeconds())) {
             double baselineWatts = charge.baselineWatts();
@@ -134,7 +134,7 @@ public final class TrackedUnit {
         }
         maker.unitHeard(link);
         stalls.followKind(kind);
-        response.followKind(isPrompt());
+        response.followKind(canBePrompt());
         Register.News news = register.read(report, link, kind);
         readingLate = news == Register.News.LATE;
         boolean unbroken = delivery.isUnbroken();
@@ -401,6 +401,11 @@ public final class TrackedUnit {
     /** Whether it reports an instant reading as often as any unit may. */
     public boolean isPrompt() {
         return staleSeconds() < 1.5 * UnitLink.REPORT_PERIOD_SECONDS;
+    }
+
+    /** Whether it would, if it were not paced or skimmed. */
+    boolean canBePrompt() {
+        return isPrompt() || (link.isSlowedDown() && !register.isLate());
     }
 
     /** How long a change of power takes to show in the reports, at most. */

@@ -86,10 +86,13 @@ final class Tuning {
     /** The ramp limits of slow units are lower, but not in proportion. */
     static final double WIDER_WITH_TAU = 0.3;
 
-    /** Most kinds neither ring nor rest. An overshoot of 10% must explain 4 squared deviations, and a rest of 1 s three. */
+    /** Most kinds neither ring nor rest. These are in squared deviations, for a ratio of 1 and a second. */
     static final double DAMPING_PRICE = 15;
 
     static final double REST_PRICE = 3;
+
+    /** A ringing unit costs several times as much to forecast, and prompt readings of one leave no doubt. */
+    static final double RINGING_PRICE = 5;
 
     /** A fit that another replica made counts as this many first guesses. */
     static final double TAUGHT_WEIGHT = 10;
