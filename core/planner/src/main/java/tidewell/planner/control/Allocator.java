@@ -178,10 +178,10 @@ final class Allocator {
         double allocatedWatts = survey.allocatedWatts();
         double leftWatts = 0;
         List<Tier> steered = levers.stream().map(lever -> lever.tier).toList();
-        // The tier with most pull comes last, and takes up what the hardware of the others did not allow.
+        // The free tier with most pull comes last, and takes up what the hardware of the others did not allow.
         List<Tier> tiers = Arrays.asList(survey.tiers).reversed().stream()
                 .filter(tier -> tier.count > 0)
-                .sorted(Comparator.comparingDouble(tier -> steered.contains(tier) ? tier.pull() : 0))
+                .sorted(Comparator.comparingDouble(tier -> tier.followsFreely() ? tier.pull() : 0))
                 .toList();
         for (Tier tier : tiers) {
             double moveWatts = steered.contains(tier) ? moves[steered.indexOf(tier)] * target.bandWatts : 0;

@@ -186,6 +186,11 @@ final class Tier {
         return up.makerWatts.length;
     }
 
+    /** Whether it takes any small move, at any time. */
+    boolean followsFreely() {
+        return swingWatts > 0 && (kind == Kind.FREE || kind == Kind.SELDOM_HEARD);
+    }
+
     /** The tier's claim on a move, against the others'. */
     double pull() {
         return swingWatts / Math.pow(lagSeconds(), LAG_EXPONENT) / kind.price;
