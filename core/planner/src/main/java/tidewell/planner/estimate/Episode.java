@@ -29,6 +29,10 @@ final class Episode {
     private int reversal = -1;
 
     private int side;
+
+    /** It began idle and has not yet moved, which says nothing of its dead time. */
+    private boolean mayBeAsleep;
+
     private boolean open = true;
 
     /** Where the unit stood. */
@@ -48,6 +52,7 @@ final class Episode {
         beganSeconds = atSeconds;
         furthestWatts = Math.abs(askedWatts - start.setpointWatts);
         side = sideOf(start.watts);
+        mayBeAsleep = side == 0;
     }
 
     /** Whether a unit stands still, with nothing known that would hold it back. */
@@ -82,7 +87,7 @@ final class Episode {
         }
         double nearWatts = NOISE_DEVIATIONS * start.noiseWatts;
         boolean stalled = steps > 0
-                && ageSeconds - span > stepSeconds[0] + Shape.LONGEST_DEAD_SECONDS
+                && ageSeconds - span / 2 > stepSeconds[0] + Shape.LONGEST_DEAD_SECONDS
                 && Math.abs(watts + start.baselineWatts) < nearWatts
                 && Math.abs(stepWatts[0] + start.baselineWatts) > nearWatts;
         if (stalled) {
@@ -93,6 +98,7 @@ final class Episode {
             return;
         }
         spanSeconds = span;
+        mayBeAsleep &= Math.abs(watts + start.baselineWatts) < 2 * nearWatts;
         readingSeconds[readings] = (float) ageSeconds;
         readingWatts[readings++] = (float) watts;
         open = readings < MOST_READINGS && ageSeconds < EPISODE_SECONDS;
@@ -158,6 +164,9 @@ final class Episode {
 
     /** The sum of the squared errors, in deviations, with which a response explains the readings. */
     double misfit(Shape shape, Trajectory trajectory) {
+        if (mayBeAsleep) {
+            return 0;
+        }
         double rampWattsPerSecond = shape.rampWattsPerSecond(start.nameplateWatts);
         writeSchedule(shape, trajectory);
         double watts = shape.gain() * start.setpointWatts;
