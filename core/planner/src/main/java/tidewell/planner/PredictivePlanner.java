@@ -149,7 +149,9 @@ final class PredictivePlanner implements Planner {
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
         batch.read();
         commandedSeconds = seconds(nowMillis);
-        judgeLoss(commandedSeconds);
+        if (suddenLoss.isFresh(commandedSeconds)) {
+            judgeLoss(commandedSeconds);
+        }
         controller.committed(commandedSeconds);
         table.inUse(commandedSeconds < ledSeconds + LEADS_SECONDS);
         delays.sent(setpoints.getFenceMs(), commandedSeconds);

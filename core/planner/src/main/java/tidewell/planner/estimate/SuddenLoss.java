@@ -64,6 +64,11 @@ public final class SuddenLoss {
                 incident == null || incident.isOver(nowSeconds) ? 0 : incident.judge(units, makers, nowSeconds, capped);
     }
 
+    /** Ceilings are presumed within moments of a loss, or not at all. */
+    public boolean isFresh(double nowSeconds) {
+        return incident != null && nowSeconds < incident.onsetSeconds() + 3 * UnitLink.REPORT_PERIOD_SECONDS;
+    }
+
     /** It is the start of the span in which losses stand out most against the reports. */
     private void lookForOnset() {
         Incident likeliest = null;
