@@ -121,8 +121,12 @@ final class ShardLeader implements Leader {
 
     @Override
     public void tick() {
-        steer(true);
-        reporter.tick();
+        long startMillis = world.nowMillis();
+        if (!parts.strain().wantsRest(startMillis)) {
+            steer(true);
+            reporter.tick();
+            parts.strain().worked(startMillis, world.nowMillis());
+        }
     }
 
     @Override
@@ -146,6 +150,10 @@ final class ShardLeader implements Leader {
         }
         Allocation last = parts.state().last();
         boolean newEpoch = share.epoch() > last.getEpoch();
+        if (!correcting && !newEpoch && !reviser.fullPlanDue() && parts.strain().isFelt(nowMillis)) {
+            // Shares are amended at every grant while units seem to come and go, and each costs a whole plan.
+            return;
+        }
         PoolSettings shard = parts.state().settings();
         Aim aim = TargetInForce.followed(shard, share.grant().getRevision())
                 .share(share.grant().getShareW(), shard.getShard().getModulus());

@@ -3,8 +3,8 @@ package tidewell.dispatch;
 import tidewell.protocol.log.Setpoints;
 
 /**
- * Asks units for half as many reports while a replica's machine is full, which shows as ticks that run late. Dropping
- * reports instead saves only their last step, and makes units look absent, which brings more work.
+ * Relieves a replica whose machine is full, which shows as ticks that run late. Units are asked for half as many
+ * reports, and a shard's corrections leave time to read them. Dropping reports instead saves only their last step, and makes units look absent, which brings more work.
  */
 final class Strain {
     static final int FIRST_RELIEF_MILLIS = 30_000;
@@ -23,7 +23,11 @@ final class Strain {
     /** Any slower, and a target could not be proved by its deadline. */
     private static final int SLOWEST_PACE_MILLIS = 2_000;
 
+    /** A shard's grants are counted from its news, which must not wait much longer. */
+    private static final int LONGEST_REST_MILLIS = 250;
+
     private double lateMillis;
+    private long restEndsMillis = Long.MIN_VALUE;
     private long reliefMillis = FIRST_RELIEF_MILLIS;
     private long reliefEndsMillis = Long.MIN_VALUE;
 
@@ -40,8 +44,22 @@ final class Strain {
         reliefEndsMillis = nowMillis + reliefMillis;
     }
 
+    boolean isFelt(long nowMillis) {
+        return nowMillis < reliefEndsMillis;
+    }
+
+    /** Work that walks all units is followed by twice as long for reports, or a slow tick would run into the next. */
+    void worked(long fromMillis, long toMillis) {
+        restEndsMillis =
+                Math.max(restEndsMillis, toMillis + Math.min(2 * (toMillis - fromMillis), LONGEST_REST_MILLIS));
+    }
+
+    boolean wantsRest(long nowMillis) {
+        return isFelt(nowMillis) && nowMillis < restEndsMillis;
+    }
+
     Setpoints paced(Setpoints planned, long nowMillis) {
-        if (nowMillis >= reliefEndsMillis) {
+        if (!isFelt(nowMillis)) {
             return planned;
         }
         var paced = planned.toBuilder();

@@ -35,6 +35,19 @@ class StrainTest {
         assertThat(paces()).isEqualTo(PLANNED);
     }
 
+    @Test
+    void onlyUnderStrainIsWorkFollowedByARestWhichIsShort() {
+        strain.worked(nowMillis - 60, nowMillis);
+        assertThat(strain.wantsRest(nowMillis)).isFalse();
+
+        tick(10, 100);
+        strain.worked(nowMillis - 60, nowMillis);
+        assertThat(strain.wantsRest(nowMillis + 119)).isTrue();
+        assertThat(strain.wantsRest(nowMillis + 120)).isFalse();
+        strain.worked(nowMillis - 9_000, nowMillis);
+        assertThat(strain.wantsRest(nowMillis + 250)).isFalse();
+    }
+
     private void tick(int times, int lateMillis) {
         for (int tick = 0; tick < times; tick++) {
             long plannedMillis = nowMillis + 100;
