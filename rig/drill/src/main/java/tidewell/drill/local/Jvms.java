@@ -14,10 +14,7 @@ record Jvms(Sizing sizing) {
     private static final int SIMULATOR_YOUNG_KIB_PER_UNIT = 6;
 
     private static final int MIN_YOUNG_MIB = 128;
-    /** On a full machine a collection gets cores in proportion to its threads. */
-    private static final int CORES_PER_GC_THREAD = 2;
-
-    private static final int LEAST_GC_THREADS = 4;
+    private static final int MAX_GC_THREADS = 4;
     /** With no core to spare, the optimising compiler and G1's threads cost more during a drill than they save. */
     private static final List<String> WITHOUT_BACKGROUND_WORK = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
@@ -37,16 +34,12 @@ record Jvms(Sizing sizing) {
     ProcessBuilder simulator(List<String> arguments) {
         long held = sizing.units() / sizing.simulators();
         long youngMib = Math.max(MIN_YOUNG_MIB, held * SIMULATOR_YOUNG_KIB_PER_UNIT / 1_024);
-        var young = List.of("-Xmn" + youngMib + "m", "-Xms" + (BASE_HEAP_MIB - MIN_YOUNG_MIB + youngMib) + "m");
+        // The fleet lives for good, so it is promoted at once and not copied in 15 collections.
+        var young = List.of(
+                "-XX:MaxTenuringThreshold=1",
+                "-Xmn" + youngMib + "m",
+                "-Xms" + (BASE_HEAP_MIB - MIN_YOUNG_MIB + youngMib) + "m");
         return java(held * SIMULATOR_HEAP_KIB_PER_UNIT, young, "TIDEWELL_SIMULATOR_JAVA_OPTS", arguments);
-    }
-
-    private int gcThreads() {
-        int cores = sizing.machine().cores();
-        return Math.clamp(
-                sizing.mayStarveSimulators() ? cores / CORES_PER_GC_THREAD : 1,
-                Math.min(cores, LEAST_GC_THREADS),
-                cores);
     }
 
     private ProcessBuilder java(
@@ -59,9 +52,7 @@ record Jvms(Sizing sizing) {
                         + Path.of(System.getProperty("tidewell.home", "."), "jvm.options")
                                 .toAbsolutePath(),
                 "-Xmx" + (BASE_HEAP_MIB + heapKibForUnits / 1_024) + "m",
-                "-XX:ConcGCThreads=1",
-                "-XX:G1ConcRefinementThreads=" + Math.min(gcThreads(), LEAST_GC_THREADS),
-                "-XX:ParallelGCThreads=" + gcThreads()));
+                "-XX:ParallelGCThreads=" + Math.min(sizing.machine().cores(), MAX_GC_THREADS)));
         command.addAll(options);
         AotCache.jvmOption().ifPresent(command::add);
         if (!sizing.machine().hasCoresToSpare()) {
