@@ -131,6 +131,9 @@ final class PredictivePlanner implements Planner {
         }
         surprisedWatts += unit.heard(report, atSeconds, trajectory, prediction, prover.evidence(), suddenLoss);
         table.changed(unit, atSeconds);
+        if (suddenLoss.isJudgementDue(heardSeconds)) {
+            judgeLoss(heardSeconds);
+        }
     }
 
     @Override
@@ -149,9 +152,6 @@ final class PredictivePlanner implements Planner {
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
         batch.read();
         commandedSeconds = seconds(nowMillis);
-        if (suddenLoss.isFresh(commandedSeconds)) {
-            judgeLoss(commandedSeconds);
-        }
         controller.committed(commandedSeconds);
         table.inUse(commandedSeconds < ledSeconds + LEADS_SECONDS);
         delays.sent(setpoints.getFenceMs(), commandedSeconds);

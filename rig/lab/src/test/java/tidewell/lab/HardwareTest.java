@@ -56,4 +56,20 @@ class HardwareTest {
         assertThat(changes).isNotEmpty();
         assertThat(run.tally().misses()).isZero();
     }
+
+    /** Homes show the drain seconds late, and the successor has only skimmed their reports. */
+    @Test
+    void aHiddenDrainCostsARealFleetOnlyTheTargetsThatHomesCannotReachInTime() {
+        Recipe recipe = Recipe.parse("""
+                {hardware: real, seed: 4, units: 1200, pools: 1, duration_s: 62,
+                 activations: [{from_s: 35, to_s: 85, level: 1}],
+                 events: [{at_s: 38, do: freeze, units: {maker: m3}}, {at_s: 41.3, do: silence, units: {maker: m1}},
+                          {at_s: 44.7, do: drain, units: {maker: m3}, to_pct: 1},
+                          {at_s: 50.7, do: pause, node: 0, for_s: 10}]}""");
+
+        Tally tally = Run.of(recipe, Contender.TIDEWELL).tally();
+
+        assertThat(tally.misses()).isLessThanOrEqualTo(2);
+        assertThat(tally.silentMisses()).isZero();
+    }
 }

@@ -18,11 +18,17 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
     /** By then the slowest reports and meters have shown it. */
     private static final double LASTS_SECONDS = 12;
 
+    /** By then the prompt units have shown it, even to a follower that skims. */
+    private static final double FRESH_SECONDS = 2.5;
+
     /** The first reports of one incident are this far apart at most. */
     private static final double SAME_SECONDS = 0.75;
 
     /** A unit shows that it was spared only by delivering this share of nameplate more than the struck ones do. */
     private static final double TELLING_SHARE = 0.05;
+
+    /** A follower that skims is surely told of a unit that delivers under this share of its setpoint. */
+    private static final double TOLD_BELOW_SHARE = 0.7;
 
     /** A maker has a fault of its own if the others' rate of failure leaves its own less likely than this. */
     private static final double BY_CHANCE = 0.01;
@@ -69,6 +75,10 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
         }
     }
 
+    boolean isFresh(double nowSeconds) {
+        return nowSeconds < onsetSeconds + FRESH_SECONDS;
+    }
+
     boolean isOver(double nowSeconds) {
         return nowSeconds > onsetSeconds + LASTS_SECONDS;
     }
@@ -91,7 +101,7 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
         Arrays.setAll(samples, _ -> new Sample());
         for (TrackedUnit unit : all) {
             if (unit.isAnswering(nowSeconds)) {
-                add(unit, samples[unit.maker.number]);
+                add(unit, samples[unit.maker.number], nowSeconds);
             }
         }
         var whole = new Sample();
@@ -120,13 +130,15 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
         return sign * (watts + rest.unseenWatts());
     }
 
-    private void add(TrackedUnit unit, Sample sample) {
+    private void add(TrackedUnit unit, Sample sample, double nowSeconds) {
         double atStakeWatts = Math.max(0, sign * unit.watts() - unit.keptWatts(sign, keptShare));
         boolean struck = unit.lostSeconds() >= onsetSeconds - UnitLink.REPORT_PERIOD_SECONDS / 2;
         double before = stated ? (unit.link.reportSeconds() < onsetSeconds ? 1 : 0) : shareBefore(unit);
         // A follower that skims is told at once of a unit that fails, and only seconds later of one that does not.
         boolean skimmed = unit.canBePrompt() && !unit.isPrompt();
-        boolean spared = (before == 0 || skimmed) && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
+        double askedWatts = sign * unit.commands.newestWatts(nowSeconds);
+        boolean wouldBeTold = skimmed && TOLD_BELOW_SHARE * askedWatts > unit.keptWatts(sign, keptShare);
+        boolean spared = (before == 0 || wouldBeTold) && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
         if ((stated || unit.canBePrompt()) && (struck || spared)) {
             sample.seen++;
             sample.struck += struck ? 1 : 0;
@@ -142,8 +154,7 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
     private boolean isInDoubt(TrackedUnit unit, double nowSeconds) {
         double tellingWatts = unit.keptWatts(sign, keptShare) + TELLING_SHARE * unit.nameplateWatts;
         return unit.meter.shownWatts(sign) > tellingWatts
-                && (shareBefore(unit) > 0
-                        || (sign * unit.delivery.watts() < tellingWatts && nowSeconds < onsetSeconds + 1));
+                && (shareBefore(unit) > 0 || (sign * unit.delivery.watts() < tellingWatts && isFresh(nowSeconds)));
     }
 
     /** How much of the time that the unit's newest reading describes lies before the onset. */

@@ -20,6 +20,8 @@ public final class SuddenLoss {
 
     private static final double LEAST_SHARE = 0.01;
 
+    private static final double JUDGE_EVERY_SECONDS = 0.4;
+
     // By when the reports were made.
     private final int[] reports = new int[BINS];
     private final int[] losses = new int[BINS];
@@ -27,6 +29,7 @@ public final class SuddenLoss {
     private final double[] keptShares = new double[BINS];
     private final double[] lostWatts = new double[BINS];
     private long newestBin = Long.MIN_VALUE / 2;
+    private double judgedSeconds = Double.NEGATIVE_INFINITY;
     private double unseenWatts;
     private @Nullable Incident incident;
 
@@ -60,13 +63,14 @@ public final class SuddenLoss {
 
     /** Brings that up to date, and tells the slot of each unit that gets a ceiling by it. */
     public void judge(List<TrackedUnit> units, int makers, double nowSeconds, IntConsumer capped) {
+        judgedSeconds = nowSeconds;
         unseenWatts =
                 incident == null || incident.isOver(nowSeconds) ? 0 : incident.judge(units, makers, nowSeconds, capped);
     }
 
-    /** Ceilings are presumed within moments of a loss, or not at all. */
-    public boolean isFresh(double nowSeconds) {
-        return incident != null && nowSeconds < incident.onsetSeconds() + 3 * UnitLink.REPORT_PERIOD_SECONDS;
+    /** A replica that makes no plans must judge by the clock, since ceilings are presumed soon after a loss or never. */
+    public boolean isJudgementDue(double nowSeconds) {
+        return incident != null && incident.isFresh(nowSeconds) && nowSeconds > judgedSeconds + JUDGE_EVERY_SECONDS;
     }
 
     /** It is the start of the span in which losses stand out most against the reports. */
