@@ -16,6 +16,9 @@ Each trial took three minutes on real processes, so the lab first learned shards
 We had taken the second row for a fault of sharing. But five shards did better than one log of their size. A planner of 1,000 real units has about 70 quick ones, and no other
 shard's can help it. Shards that a pool gets by its size have 30,000 units or more, so nothing was built for this.
 
+On real processes, `real-three-failures` with 5,000 units gave 96.4% both in one log and in five shards (30c89256, one run each). Notices stayed higher with shards, 49% against 36%.
+A shard's last proof is a tick older than the pool's last call, and the sum ends with the oldest of them. That is the likely cause, and it is open.
+
 **Evidence about a maker is not pooled**, though the design asked for it. A shard needs eight missed reports to call a maker quiet, and hears its cloud's heartbeats itself.
 At 30,000 units the smallest maker's eight are due within milliseconds, and pooling would add two hops. Even at 1,000 a shard, `maker-outage` gave 100% and `share-trip` 95.5%, both as in one log.
 
@@ -73,7 +76,8 @@ We had blamed the child's ignorance of its units. Handing it the parent's lesson
 | into three, 600 units, 6 seeds | 96.3% (with the ramp alone) | 99.7% |
 
 A handover takes 35 s for this, and not 20. On real processes a split into five, two drains and a rebalance of six nodes on three sites missed none of 110 targets.
-That drill showed all five shards placed on the three nodes that did not hold the parent, whose units still counted there.
+That drill showed all five shards placed on the three nodes that did not hold the parent, whose units still counted there. A cluster of 0.3.0 was also upgraded in turn under the audit's load, and its pools
+then split into three. 57 checks were kept. One notice stream was silent for 1.3 s, on two busy cores.
 
 ## Winding down
 
