@@ -253,6 +253,8 @@ public final class Delivery {
             believe(reading);
             // A meter that counts in kilowatts looks just like a battery that has stopped.
             allow(expected.watts());
+            // A mean hides most of a loss that came in its last second.
+            allow(sign * Math.max(0, sign * (reading + unit.register.spanSeconds() * surpriseWatts)));
             return 0;
         }
         // A reading under a ceiling, or just through one, may show the ceiling and not the response.

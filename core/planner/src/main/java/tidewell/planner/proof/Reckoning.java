@@ -28,6 +28,10 @@ final class Reckoning {
     private final KnownCommands commands;
     private final Ticks ticks;
     private final Samples samples;
+
+    /** All kinds together. A fault that strikes a few units of each can show here and in none of theirs. */
+    private final Sample whole;
+
     private final Envelope envelope;
     private final Trajectory trajectory = new Trajectory();
 
@@ -43,6 +47,7 @@ final class Reckoning {
         this.commands = commands;
         ticks = metered.ticks;
         samples = metered.samples;
+        whole = new Sample(ticks);
         envelope = new Envelope(commands, ticks);
     }
 
@@ -56,6 +61,8 @@ final class Reckoning {
             add(unit, listenedSeconds);
         }
         samples.forEach(Sample::sumUp);
+        whole.clear();
+        samples.forEach(whole::merge);
         double[] variance = column(metered.sums.variance, single.variance, onward.variance);
         for (int i = 0; i < variance.length; i++) {
             allowForSamples(ticks.oldest() + i, variance[i]);
@@ -205,18 +212,21 @@ final class Reckoning {
         double aboveWatts = 0;
         double unseenBelowWatts = 0;
         double unseenAboveWatts = 0;
+        double surprisedBelowWatts = 0;
+        double surprisedAboveWatts = 0;
         for (Sample sample : samples) {
             double surpriseWatts = sample.surpriseWatts(tick);
+            surprisedBelowWatts += Math.max(0, -surpriseWatts);
+            surprisedAboveWatts += Math.max(0, surpriseWatts);
             double frozenWatts = sample.frozenWatts(tick);
-            belowWatts += sample.failedShare(tick) * sample.belowWatts(tick)
-                    + Math.max(0, -surpriseWatts)
-                    + Math.max(0, frozenWatts);
-            aboveWatts += sample.failedShare(tick) * sample.aboveWatts(tick)
-                    + Math.max(0, surpriseWatts)
-                    + Math.max(0, -frozenWatts);
+            belowWatts += sample.failedShare(tick) * sample.belowWatts(tick) + Math.max(0, frozenWatts);
+            aboveWatts += sample.failedShare(tick) * sample.aboveWatts(tick) + Math.max(0, -frozenWatts);
             unseenBelowWatts = Math.max(unseenBelowWatts, sample.unseenShare(tick) * sample.belowWatts(tick));
             unseenAboveWatts = Math.max(unseenAboveWatts, sample.unseenShare(tick) * sample.aboveWatts(tick));
         }
+        double wholeSurpriseWatts = whole.surpriseWatts(tick);
+        belowWatts += Math.max(surprisedBelowWatts, -wholeSurpriseWatts);
+        aboveWatts += Math.max(surprisedAboveWatts, wholeSurpriseWatts);
         // These three are independent, so they add as squares. The proof's reader adds the units' own errors again.
         double ownWatts = Proof.SURE_DEVIATIONS * Math.sqrt(Math.max(0, variance));
         double errorWatts = Math.hypot(ownWatts, sharedErrorWatts(tick));

@@ -95,6 +95,15 @@ final class Sample {
         }
     }
 
+    /** Takes in another kind's columns, once they are summed up. */
+    void merge(Sample other) {
+        for (int column = 0; column < columns.length; column++) {
+            for (int index = 0; index < Ticks.KEPT; index++) {
+                columns[column][index] += other.columns[column][index];
+            }
+        }
+    }
+
     private double at(Column column, long tick) {
         return columns[column.ordinal()][index(tick)];
     }
