@@ -57,4 +57,4 @@ fleet. The real fleet never gets to 99.9%, and falls off above 55%. The status m
 | with each unit limited to what it reaches by the deadline | 65.3% | 55.5% |
 | **and 3% kept for steering** (worked out from the row above) | 63.3% | 53.8% |
 
-The 3% is fitted to these two fleets, and has not been tried on a third.
+The 3% was fitted to these two fleets. It went when the planner improved: see [the reserve](reserve.md#safe-to-sell-again).
