@@ -34,7 +34,7 @@ Its price is that a lone spike which a pool is too slow to reach within one peri
 
 ## A higher price on abandonment
 
-`peak-failover` overshot by 17% in one of five runs at 60,000 units, and by 26% on the real fleet. The real fleet's overshoot came as large with no failover near, so it was the forecast's. The ideal one's did not show in the lab, nor on 9,000 units with
+`peak-failover` overshot by 17% in one of five runs at 60,000 units, and by 26% on the real fleet. The real fleet overshot as much (24%) on a sharp signal with no fault, so that was the forecast's. With the later estimator the lab gave 7% on that recipe. The ideal one's did not show in the lab, nor on 9,000 units with
 cores to spare (0%). Pricing the abandoned path for all 4 s, at three times the weight, was tried in the lab:
 
 | | 23 coordinators lost just after a target, three seeds | only slow units, sharp | real fleet, sharp |
