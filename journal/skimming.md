@@ -48,6 +48,8 @@ Delivered in the lab, pools of 3,000:
 | `real-failovers`, 9 seeds; 4 s, and 8 s | 95.56% | 95.06%, 94.94% |
 | the same at a694b324; 8 s, and with lessons every 5 s that always prevail | 94.78% | 95.22%, 95.44% |
 
+The inference of a maker's sudden loss came later, and had to be taught twice that a unit may be skimmed (9132ad73, 26a717d1). Any new evidence that rests on quick reports will need the same care.
+
 The last two rows differ in opposite directions, so half a point is noise there. A drill of `peak-failover` with 15,000 units in 3 pools at a694b324 delivered 100%,
 with 2.7% notices and the five promises kept, by both scorers.
 
@@ -67,6 +69,21 @@ Pairs of drills on the same 6 cores, side by side unless stated, with `bench`'s 
 In the sharded run, fitting kinds, ringing and inferring a sudden loss took 12% of the pool threads, on a fleet that is ideal. None of them was in 30fed920.
 Reports cost 71 s in both, those included, and figures fell from 11.5 to 3.9 s. Both runs gave 26,700 units for each core.
 **So skimming paid for the better estimator, and no more.**
+
+`bench` itself, on those 6 cores, one run each. They were full: in the 60,000 the simulator fell 1.6 to 3.5 s behind, and one build's cost varied by a tenth between runs.
+
+| | units for each busy core | pool threads, s | delivered | p99 away from faults |
+| --- | --- | --- | --- | --- |
+| 60,000 at 30fed920, twice | 22,400 and 24,700 | 215 and 194 | 98.2 and 97.0% | 154 and 90 ms |
+| 60,000 at 19c7da2f | 22,700 | 221 | 98.0% | 365 ms |
+| the same without skimming | 20,600 | 259 | 98.2% | 116 ms |
+| 20,000 at 26a717d1, beside the next | 14,100 | 96 | 97.3% | 527 ms |
+| the same without skimming | 13,300 | 101 | 96.8% | 1,420 ms |
+| 20,000 at 26a717d1, beside the next, both profiled | 12,800 | 105 | 98.2% | 203 ms |
+| 20,000 at 30fed920 | 12,300 | 109 | 98.2% | 94 ms |
+
+Skimming alone is worth 6 to 10% of a node there, with the leader's figures in both. We had reckoned a fifth. **The aim is missed, and no gain over 30fed920 stands out from the noise.**
+No quiet machine was measured.
 
 ## The compilers
 
