@@ -64,10 +64,40 @@ A register's first readings after a fault show a third of it, and not two thirds
 A meter that reads 3.5% low looks just like a weak inverter, and steering then overshoots by more than the band: 10 to 13 silent misses in 15 targets. A kind whose better units all meter up to 6% less than they are asked now
 counts as giving anything up to its setpoints. The price is notices for a fleet that really is weak by that much throughout. Steering to the middle of that doubt would deliver in both cases, and was not built.
 
+## Holes that a new estimator opened
+
+The estimate was rebuilt on the same day, and each sweep after it found something. All three holes were of one kind: the proof trusted an explanation that the estimate had fitted to the very readings in doubt.
+
+| what happened | now |
+| --- | --- |
+| A sleep of 20 s was fitted as a dead time of 4 s. The response said that nothing had moved yet, so there was no margin, and a bound was 13 bands false. | A kind with a large misfit may be anywhere up to its setpoints. That costs up to 2 points of notices on calm pools of 600 to 2,500 units. |
+| Meters that froze at rest were fitted as a rest before a reversal: five false `met` in 8 runs. | A noisy meter that repeats a value short of an order proves nothing, whatever explains it. None in 12 runs. |
+| Three units of each kind stopped following, which was significant in no kind. And a mean over 3 s bounded a unit that had stopped in its last second. | The pool is a sample too, and such a reading counts by its span. False bounds went from 23 to 6 in 2,520 targets of that scene. |
+
+## Sweeps
+
+Random lab scenes: pools of 50 to 2,500 units, real, ideal, polled or with up to several properties at once, on sharp, RegD, smooth and steady targets, with no fault or one of about 20 four times.
+The last two add nine pools each of `peak-failover`'s real fleet, of up to 10,000 units. The seeds were new each time, but for the pool of seed 7303.
+
+| build | targets | silent misses | lapses told late | false `met` | false bounds |
+| --- | --- | --- | --- | --- | --- |
+| 30fed920, for comparison | 9,970 | 0 | 0 | 1, in the warm-up | 189 of 13,240 |
+| cedde8ae | 9,952 | 0 | 0 | 0 | 17 of 13,542 |
+| a581dea8 | 12,419 | 0 | 0 | 0 | 23 of 17,294 |
+| 495a7e2b, faults of meters and trips only | 9,955 | 0 | 0 | 0 | 61 of 13,503 |
+| 19c7da2f | 12,013 | 0 | 0 | 0 | 17 of 16,574 |
+| e4f7b745, a third with faults of meters | 13,502 | 0 | 0 | 1 | 37 of 18,373 |
+
+That false `met` was in a pool of 100 units, some of whose meters began to read 8% low. The target had a notice too. Most false bounds in the sweep of meter faults came from such meters. A unit's own
+best gain could bound them, which was not built. A set aimed at units that stop following behind meters of up to 3 s still had 2 lapses told late in 140 runs, before the last of the changes above.
+
+On real processes, one run of `peak-failover` with 4,500 real units in two pools had no silent miss, and 53% notices.
+
 ## What the audit had found
 
 | finding | cause |
 | --- | --- |
 | No `restored` after a recovery | A unit with a ceiling and an exact meter counted as anything between its records, even while it metered just its setpoint. A closed loop of 40 such units stayed unproved for up to 8 s, and now for none. |
 | A `short` for a target that had been held, with a size of 554 kW | The forecast at the deadline was on its way to the next target. `short` now needs bounds that rule the band out. |
+| A false `short` from a follower that had just started | It took the units that it had not yet heard for lost. It says `unconfirmed` now. |
 | A streamed notice that was not in the record | Found by reading, since the histories were gone. A second entry for an epoch dropped its unlogged notices. That is right if the first target was never accepted, and was wrong for a retry of the same one. |
