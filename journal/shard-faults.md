@@ -99,3 +99,4 @@ One unit of 200 kW is 40% of such a pool's sold power, and a unit in its command
 
 It now has the catalog's own handover, and the real ledger in one run of eight. Moves had been there all along, and are now counted. Its recovery check had been eased to one steady target that is proved,
 since eight meters cannot prove most. It now also needs true power to reach three moving targets in a row. `LogWorld`'s set-up had been given 5 s for its new slow links: it has 2 s again, and ten trips more on those.
+None of 2,700 fresh seeds with shards failed (1,500 at 3b1c0395, and 1,200 at 26a717d1).
