@@ -25,6 +25,9 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [The agent, and how a maker's is tested](agent.md)
 - [A stock inverter](sunspec.md)
 - [Inverters that ring](ringing.md)
+- [Fitting a kind's response](fitting-a-kind.md)
+- [A loss that late meters have yet to show](hidden-losses.md)
+- [Every family of the lab](lab-families.md)
 
 ## Verdicts and notices
 

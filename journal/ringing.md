@@ -3,6 +3,8 @@
 With 30% overshoot on every unit the planner delivered 83% of targets, and a plain proportional split 98.8%. So the fleet could follow, and the planner was at fault.
 All figures are the lab's, with 3,000 units in 3 pools, and seed 1 (165 targets) unless said.
 
+Of what follows, only stopping short is left. The overshoot now comes from [a fit of each kind](fitting-a-kind.md), with a second-order response.
+
 ## Causes
 
 1. Misses came on steep ramps, where a step is several bands. Power went past each new target, and so out of the corridor. The forecast is first order, and cannot show that.
