@@ -87,6 +87,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [A cluster that is 60 days old](old-archives.md)
 - [The archive's figures](archive-figures.md)
 - [Awards as steps in a pool's settings](awards.md)
+- [The energy schedule, and what to propose](energy-schedule.md)
 
 ## Operating
 
