@@ -55,6 +55,15 @@ def _told_otherwise(history: History, pool: str, start: float) -> bool:
             or any(span.fault == "earlier_release" and start < span.end for span in history.spans))
 
 
+def _winds_down(history: History, last: Attempt, start: float, end: float) -> bool:
+    """The operator was told earlier that this target is given up, and power lies between it and none."""
+    low_kw, high_kw = sorted([last.scheduled_kw, last.sum_kw])
+    band = band_kw(history, last.pool, 0)
+    return (any((each.pool, each.seq, each.kind) == (last.pool, last.seq, "operator_silent") and each.received < start
+                for each in history.notices)
+            and all(low_kw - band <= kw <= high_kw + band for kw in powers_kw(history, last.pool, start, end)))
+
+
 def lapses_are_told(history: History) -> Cases:
     for pool, taken in targets_by_pool(history).items():
         for start, end in _lapses(history, taken):
@@ -62,7 +71,8 @@ def lapses_are_told(history: History) -> Cases:
             told = [each for each in history.notices
                     if each.pool == pool and each.epoch in near and each.received >= start - DEADLINE_S]
             in_time = any(each.received <= start + DEADLINE_S for each in told)
-            if in_time or not _told_otherwise(history, pool, start):
+            last = _in_force(taken, start, start)[-1]
+            if in_time or not (_told_otherwise(history, pool, start) or _winds_down(history, last, start, end)):
                 yield in_time, (pool, start, end, told[:1], own_stall(history, start, start + DEADLINE_S))
 
 
