@@ -267,3 +267,44 @@ Both kept the five promises, and each broke one lesser check. Neither was run ag
 | --- | --- |
 | `paid` | One pool was paid 0.75% more than its true downward energy. |
 | `standing` | In two scenes the pool recovered from a shortfall, and `restored` did not come in time. The warning stood, so this errs on the safe side. It is not traced. The audit's meters have no noise, so units that are left with a ceiling may prove nothing. |
+
+## Real hardware, steps, moves and schedules
+
+Until now the audit's units had prompt meters, so it could not see what a late one hides. Its own batteries, meters and agents were written
+from the unit protocol, with figures of their own.
+
+| question | chosen | why not the other |
+| --- | --- | --- |
+| True power | A closed form for each move, with a complex pole where it rings | Stepping would tie the truth to the audit's own stalls, and a late register needs the energy of past instants. |
+| A pool with no current meter | One of the two, by the seed | Quick units with exact meters carry most of a signal, and would prove it alone. |
+| Links in `steps` | All quick, and no chance mishap | With 8% of the links slow, 1 of 152 reached targets was `met` (seed 901). A false verdict cannot show among notices. |
+| The schedule | The checks of power take each epoch's from the record, and one check holds that against the trades | A model of the ramp is unsure by a failover's length, which is more than a band. |
+
+**The checks of `met` stay weak on real hardware.** In the pool with only late meters, 13 of 119 reached targets were `met` even with calm links and 300 units (seed 908).
+That no miss was silent there says little about pools of thousands, whose verdicts are bolder. The drills judge those.
+
+### What it found
+
+@FOUND@
+
+### Checks that were changed
+
+| check | why | what it asks now |
+| --- | --- | --- |
+| `3h` | It asked for a second notice when power came back to zero after `operator_silent` (seed 907). | Power between the last target and none is no lapse then. Any other still is, and the other lapse of that run stays broken. |
+| `1a` to `1c`, `3a` to `3h`, `paid` | A pool may have a schedule. | The same of the sum. A `carried_on` epoch needs no attempt, in a pool with trades only. |
+| `figures` | The docs give an owner's share of a schedule only in outline. | The same, but for `requested_*_kwh` in a pool with trades. |
+| `4a`, `rate` | Keep-alives have no row. | `4g` asks that of them. `rate` counts them. |
+
+### Wrong guesses
+
+- Seed 905 seemed to leave a dead node's replicas where they were. The audit had asked a drained node for the coordinator, got no answer, and killed a node that held nothing.
+- Faults in a split were first timed from each shard's listing. All are listed at once, and take their units in turn, so only the first handover was hit.
+
+### Runs
+
+On three cores of a shared machine, with TLS, and 300 or 600 simulated units as load.
+
+@RUNS@
+
+**Separate machines and a real power loss were not tried for this release**, since none could be had. The last such run is seed 411, of 0.3.0.
