@@ -285,7 +285,18 @@ That no miss was silent there says little about pools of thousands, whose verdic
 
 ### What it found
 
-@FOUND@
+| fault | seeds | outcome |
+| --- | --- | --- |
+| `short` was told of a target that power had held for up to 3.6 s, sized by the way toward the next one. | 902, 903, 905 | Mended: not seen in 907 to 909. |
+| A follower that had just restarted told `short` by all the power that it had not yet heard: 769 kW of 1,060, with the pool on its target. | 908 | Changed to `unconfirmed`, and not yet audited again. |
+| A pool near zero stands on units that oppose each other. They come off at different times as it winds down, and power strays by up to 5.3% of what was sold. | 901, 902, 907 | Open. It came again after the first fix, in 907, where it also left the corridor for 4.2 s after `operator_silent`. 908 and 909 kept `stray`. |
+| When all units fail without saying so, `short` gives 36 to 64% of the true lack 10 s later. | 903, 909 | Open. |
+| `restored` does not come within 8 s of a recovery. | 903, 909 | Open with late meters and 120 units. A fix for exact meters (seed 802) is not yet audited. |
+| With shards, at a round trip of 0.8 s, 1 of 16 periods got `unknown`. Its neighbours were accepted after 3.4 s. | 909 | Open. |
+| A dead node's replicas stopped moving for three minutes when other nodes restarted meanwhile. It still held three logs 8 minutes after its death. | 911 | Open. A restarted catalog leader counts the three minutes anew. |
+| The stream's comment came every second, and so 4 in 10 came later than promised. | most | Now every 0.5 s, and not yet audited again. |
+| 24 copies of commands had a hold of over 10,000 ms, such as 10,060, in a pool with shards on starved cores. An agent that keeps the rule `hold` ends them at 10 s. | 912 | Open. |
+| A pool was paid 1.4% over its true energy. | 901 | Mended: `paid` was kept in 905 to 909. |
 
 ### Checks that were changed
 
@@ -305,6 +316,31 @@ That no miss was silent there says little about pools of thousands, whose verdic
 
 On three cores of a shared machine, with TLS, and 300 or 600 simulated units as load.
 
-@RUNS@
+| seed | build | mode | hardware | faults | stall | broken, beside `heartbeat` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 901 | `30fed920` | `local` | real | 26 | 0.4 s | `paid`, `stray` |
+| 902 | `30fed920` | `steps`, slow links | real | 24 | 0.1 s | `stray`, `3i` |
+| 903 | `30fed920` | `answers` | real | 23 | 0.3 s | `1f` (up to 4.3 s, just after a restart of all), `standing`, `status` (a sound unit as `not_following`), `3i` |
+| 904 | `30fed920` | `steps`, 400 units | real | 24 | 1.4 s | |
+| 910 | `4195cb19` | `remote` on loopback, shards | real | 0 | 1.4 s | `stray`, `3i` |
+| 905 | `4195cb19` | `moves` | real | 13 | 0.8 s | `3i`; the wrong victim |
+| 906 | `cd9fd72d` | `schedule` | ideal | 7 | 0.8 s | |
+| 907 | `cd9fd72d` | `upgrade` from 0.3.0 | real | 7 | 0.2 s | `stray`, `3h` |
+| 908 | `dc7e2177` | `steps`, 300 units | real | 24 | 0.3 s | `3i` |
+| 909 | `9bc9f810` | `answers`, shards | real | 23 | 0.3 s | `standing`, `slow-links` |
+| 911 | `fd52a862` | `moves` | ideal | | | No verdict: stopped after 23 minutes, as it compared the record. The mending had timed out. |
+| 912 | `fd52a862` | `upgrade` from `30fed920`, shards | ideal | 7 | 3.7 s | `hold`, `1f`, `3f`, `3i`, `upgrade` (2 of 57) |
 
-**Separate machines and a real power loss were not tried for this release**, since none could be had. The last such run is seed 411, of 0.3.0.
+901 and 904 were judged before `3i` was written. 911 and 912 shared their cores, which was a mistake: 912 took 20 minutes, and says nothing of timing.
+Its stored data, backup and exports opened whole. The two probes that broke wait for new targets of the load, whose 400 s had run out. Its six false `short` were not traced.
+
+| promise | verdict in seeds 901 to 909, with 171 faults |
+| --- | --- |
+| 1. An accepted target is kept | Kept. |
+| 2. Order and the fence | Kept, for keep-alives too: 13,600 had a successor in 906 and 908 alone. |
+| 3. Allocated, or told in time | No silent miss and no false `met`. One lapse was not told (907), and some `short` were false. |
+| 4. The record | Kept. `4f` did not break again, and no run was aimed at it. |
+| 5. A minority refuses | Kept. |
+| What 0.3.0 stored opens, and its programs work | Kept in 907, in 57 probes: its data, backup, exports, configs, agent, operator, simulator, commands and lines for `curl`. |
+
+**Separate machines and a real power loss were not tried for this release**, since no machines could be had. The last such run is seed 411, of 0.3.0.
