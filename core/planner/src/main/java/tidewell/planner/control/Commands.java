@@ -2,6 +2,7 @@ package tidewell.planner.control;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.log.Setpoints;
 
 /** Gathers one revision's commands, which come in any order and leave by rising slot. */
@@ -20,7 +21,8 @@ final class Commands {
         slots.set(slot);
         watts[slot] = setpointWatts;
         // Whole hundredths of a second are as good, and take less room in the record.
-        holdMillis[slot] = Math.max(SHORTEST_HOLD_MILLIS, 10 * (int) Math.rint(holdSeconds * 100));
+        holdMillis[slot] =
+                Math.clamp(10 * Math.round(holdSeconds * 100), SHORTEST_HOLD_MILLIS, Commanding.LONGEST_HOLD_MILLIS);
     }
 
     double wattsOr(int slot, double uncommandedWatts) {
