@@ -22,7 +22,7 @@ public final class Holds {
     private static final double SHORT_CYCLE_SECONDS = 1;
 
     /** For a maker that nothing could replace. An early end of its holds would only begin the shortfall sooner. */
-    private static final double LONG_CYCLE_SECONDS = 6.5;
+    private static final double LONG_CYCLE_SECONDS = 6.25;
 
     /** A renewal that is this late does not wait for a round. */
     static final double OVERDUE_SECONDS = 0.35;
@@ -31,17 +31,15 @@ public final class Holds {
     private static final double JITTER_SHARE = 0.03;
 
     static {
-        assert ROUND_SECONDS + LONG_CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
+        assert ROUND_SECONDS + (1 + JITTER_SHARE) * LONG_CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
     }
 
     private final CommandDelays delays;
-
     private final Survey survey;
     private BitSet makersBeyondCover = new BitSet();
 
     Holds(Survey survey, CommandDelays delays) {
         this.survey = survey;
-
         this.delays = delays;
     }
 

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import tidewell.planner.estimate.Makers;
 
 class CommandsTest {
-    /** A long cycle and the widest fence window add up to more than the protocol allows. */
     @Test
     void noHoldIsLongerThanTenSeconds() {
         var commands = new Commands();
