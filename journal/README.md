@@ -75,6 +75,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [Relaying each batch once](relaying-once.md)
 - [Why a node's memory grew](memory.md)
 - [Surviving the first targets](cold-start.md)
+- [Towards three million, in shards](three-million.md)
 
 ## The record and money
 

@@ -16,7 +16,7 @@ A loaded unit on its own link therefore still reports twice a second.
 
 ## Huge pools take the sample after all
 
-On full machines the price of quick reports was not a point or two of one family, but a third of all targets. So from 150,000 units a pool
+[On full machines](three-million.md) the price of quick reports was not a point or two of one family, but a third of all targets. So from 150,000 units a pool
 uses the first row. With the planner of today, eight families of faults and five seeds on 3,000 units, it delivers 96.89% against 97.07%, with no silent miss. The worst
 is still `stalls-down`, at 96.7% against 97.5%.
 
