@@ -19,10 +19,10 @@ abstract class ClusterCommand implements Subcommand, Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    abstract void run(NodeClient client) throws IOException;
+    abstract void run(NodeClient client) throws IOException, InterruptedException;
 
     @Override
-    public final Integer call() throws IOException {
+    public final Integer call() throws IOException, InterruptedException {
         try (NodeClient client = node.client()) {
             run(client);
         }

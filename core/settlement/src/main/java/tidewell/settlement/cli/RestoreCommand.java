@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,7 +50,7 @@ public final class RestoreCommand extends ClusterCommand {
     private @Nullable Path unitsNow;
 
     @Override
-    void run(NodeClient client) throws IOException {
+    void run(NodeClient client) throws IOException, InterruptedException {
         List<Backup> backups = Backup.readAll(folder);
         Optional<Upload> pools = upload("/v1/pools?", poolsNow);
         Optional<Upload> units = upload("/v1/units?move=true&", unitsNow);
@@ -61,7 +60,7 @@ public final class RestoreCommand extends ClusterCommand {
             restore(new RemotePool(client, backup.pool()), backup);
         }
         pools.ifPresent(table -> table.send(client));
-        LockSupport.parkNanos(SLOT_RECALL.toNanos());
+        Thread.sleep(SLOT_RECALL);
         units.ifPresent(table -> table.send(client));
         say("Restored. The operator may send targets. Keep the backup until every node is ready.");
     }
