@@ -115,7 +115,9 @@ class ReleasedDataTest {
         byte[] answer = body.replaceAll("(,[^,\\n]*){" + added + "}\\n", "\n").getBytes(UTF_8);
         String digest =
                 HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(answer));
-        assertThat(Files.readAllLines(folder.resolve("answers.sha256"))).as(body).contains(digest + "  " + noted);
+        assertThat(Files.readAllLines(folder.resolve("answers.sha256")))
+                .as(body)
+                .contains(digest + "  " + noted);
     }
 
     private String lastReleasedColumn(String table) {

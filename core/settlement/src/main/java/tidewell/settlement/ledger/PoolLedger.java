@@ -138,7 +138,12 @@ public final class PoolLedger implements Ledger {
     @Override
     public void record(Entry entry, ByteString encoded) {
         long nowMillis = around.clock().nowMillis();
+        boolean wasBlank = entry.hasLedger() && book.isBlank();
         book.apply(entry, encoded, nowMillis);
+        if (wasBlank && book.head().number() > 0) {
+            // A restore has brought a chain, which is still to be traced on this disk.
+            whole = false;
+        }
         offenders.check(entry.getDeliveries(), book.roster(), nowMillis);
         if (entry.hasLedger()) {
             book.pending().ifPresent(pending -> rollCaller.logged(pending.cut()));
