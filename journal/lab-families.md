@@ -84,7 +84,46 @@ Over those 39 the means are 96.5 and 96.7%. There was no silent miss and no fals
 | loss-of-coordinators | 100.0 | 70.5 |  |
 | slow-commits | 100.0 | 70.0 |  |
 
-`derate-to-the-limit` is lost by design. An even split leaves every unit at 42% of its power, under any of the derates. The reserve puts load on slow units, and a derate cuts those at once.
-The families with late commands were not worked on. [Short windows](short-windows.md) are the known cause of part of their gap.
-
 Over eight separate hours of RegD, 500 real units delivered every target, with a notice on 1.3%. They travelled 1.6 times as far as the target, and the worst 1% turned 36 times an hour (24 to 49), against an aim of 30.
+
+## The four largest gaps
+
+The same command at 38373a2f, with more seeds. Seeds 701 to 706 are 330 targets of a family. None of the trials below is in the product.
+
+| seeds 701 to 706 | `stalls-down` | `long-stall` | `pool-silent` | `derate-to-the-limit` |
+| --- | --- | --- | --- | --- |
+| Tidewell | 95.2 | 86.1 | 58.8 | 90.0 |
+| 0.3.0 | 98.8 | 88.8 | 61.2 | 89.7 |
+| plain split | 100.0 | 58.2 | 46.1 | 94.9 |
+| no reserve | 95.8 | 85.5 | 59.7 | 89.4 |
+| whole windows always | 98.5 | 88.5 | 59.4 | |
+| a first part of at least 0.8 s | 93.3 | 85.5 | 59.7 | |
+
+**`stalls-down` and `long-stall`.** [Short windows](short-windows.md) are the cause: with whole ones both are 0.3 points under 0.3.0. In three of four traces `long-stall` misses at the start of its first stall, where 0.3.0 misses in none.
+In the one read closely, power dips by a quarter, and holds with whole windows. In a trace of `stalls-down` the misses are overshoots of 6 to 7%. That fits units being taken for deaf and replaced while they still deliver.
+
+**`pool-silent`.** Short windows were a wrong guess, since they explain 0.6 of its 2.4 points. In four traces both versions miss nearly the same targets. The extra misses are at the edges of an outage, and on one seed in the 15 s after the trip. Their cause is not known.
+
+**`derate-to-the-limit`.** The reserve was a wrong guess too, since the family is no better without it. Uneven load is the cause: in one trace the first derate takes 17% of the pool's power, and none of the plain split's.
+Sharing load by power and not by energy, within tiers and between them, cut the loss at the third derate from 14% to 3%, and gave 92.7% on four seeds. Between tiers alone it gave nothing. Neither helps at the first derate, which comes
+before the target has lasted 25 s, while load still stays on the quick units. Sharing by power gives up even charge, so it was dropped. The plain split's 100% in the first table was the luck of two seeds.
+
+### Designs for stalls
+
+| | `stalls-down`, 701 to 706 | 801 to 812 | `long-stall`, 701 to 706 | 801 to 812 |
+| --- | --- | --- | --- | --- |
+| as it is | 95.2 | 96.2 | 86.1 | 85.8 |
+| no unit is deaf before 0.8 s | 94.9 | | 85.8 | |
+| nor before 1.5 s | 94.2 | | 84.6 | |
+| a delay is common once 10% of applied commands were slow | 95.5 | | 84.6 | |
+| once 30% of all commands are late, and not 60% | 97.6 | 97.6 | 85.5 | 85.8 |
+| once 15% are | | 96.4 | | 85.6 |
+| whole windows for 60 s after trouble, and not 10 s | 98.5 | 99.2 | 86.4 | 85.6 |
+| the same, only after applied commands were slow | | 99.2 | | |
+
+The 30% and the last row are worth taking further. On seeds 801 to 803 neither changed delivery, silent misses or false `met` in `calm`, `three-failures`, `real-three-failures`, `loss-of-coordinators`, `loss-of-quick-makers` or `loss-trips`.
+
+- **A common delay from 30%** also took `real-blinks` from 97.3 to 99.6% and `large-one-way-in-steps` from 98.6 to 98.2%, and left six other families of link faults as they were (four seeds).
+  But it puts off calling a unit deaf, and the proof's `Reckoning` reads that. So it needs the proof's checks run again.
+- **A minute of whole windows** helps only from the second stall on. A failover within that minute would wait the whole 1.5 s, and a starved node can make commands slow too.
+  That price was not measured. It needs dispatch latency from real processes at full size.
