@@ -288,15 +288,15 @@ That no miss was silent there says little about pools of thousands, whose verdic
 | fault | seeds | outcome |
 | --- | --- | --- |
 | `short` was told of a target that power had held for up to 3.6 s, sized by the way toward the next one. | 902, 903, 905 | Mended: not seen in 907 to 909. |
-| A follower that had just restarted told `short` by all the power that it had not yet heard: 769 kW of 1,060, with the pool on its target. | 908 | Changed to `unconfirmed`, and not yet audited again. |
+| A follower that had just restarted told `short` by all the power that it had not yet heard: 769 kW of 1,060, with the pool on its target. | 908 | Mended: it says `unconfirmed`, and the same seed has since kept `3i`. |
 | A pool near zero stands on units that oppose each other. They come off at different times as it winds down, and power strays by up to 5.3% of what was sold. | 901, 902, 907 | Open. It came again after the first fix, in 907, where it also left the corridor for 4.2 s after `operator_silent`. 908 and 909 kept `stray`. |
 | When all units fail without saying so, `short` gives 36 to 64% of the true lack 10 s later. | 903, 909 | Open. |
-| `restored` does not come within 8 s of a recovery. | 903, 909 | Open with late meters and 120 units. A fix for exact meters (seed 802) is not yet audited. |
+| `restored` does not come within 8 s of a recovery. | 903, 909 | Open with late meters and 120 units. Mended for exact meters (seed 802). |
 | With shards, at a round trip of 0.8 s, 1 of 16 periods got `unknown`. Its neighbours were accepted after 3.4 s. | 909 | Open. |
 | A dead node's replicas stopped moving for three minutes when other nodes restarted meanwhile. It still held three logs 8 minutes after its death. | 911 | Open. A restarted catalog leader counts the three minutes anew. |
-| The stream's comment came every second, and so 4 in 10 came later than promised. | most | Now every 0.5 s, and not yet audited again. |
-| 24 copies of commands had a hold of over 10,000 ms, such as 10,060, in a pool with shards on starved cores. An agent that keeps the rule `hold` ends them at 10 s. | 912 | Open. |
-| A pool was paid 1.4% over its true energy. | 901 | Mended: `paid` was kept in 905 to 909. |
+| The stream's comment came every second, and so 4 in 10 came later than promised. | most | Mended: it comes every 0.5 s. |
+| 24 copies of commands had a hold of over 10,000 ms, such as 10,060, in a pool with shards on starved cores. An agent that keeps the rule `hold` ends them at 10 s. | 912 | Mended (`ba7b78ce`). The longest hold left out its jitter, so with the widest window it could be 10.2 s on any machine. |
+| A pool was paid 1.4% over its true energy. | 901 | Kept in 905 to 909, but it came again on the release's build. |
 
 ### Checks that were changed
 
@@ -334,13 +334,77 @@ On three cores of a shared machine, with TLS, and 300 or 600 simulated units as 
 901 and 904 were judged before `3i` was written. 911 and 912 shared their cores, which was a mistake: 912 took 20 minutes, and says nothing of timing.
 Its stored data, backup and exports opened whole. The two probes that broke wait for new targets of the load, whose 400 s had run out. Its six false `short` were not traced.
 
-| promise | verdict in seeds 901 to 909, with 171 faults |
-| --- | --- |
-| 1. An accepted target is kept | Kept. |
-| 2. Order and the fence | Kept, for keep-alives too: 13,600 had a successor in 906 and 908 alone. |
-| 3. Allocated, or told in time | No silent miss and no false `met`. One lapse was not told (907), and some `short` were false. |
-| 4. The record | Kept. `4f` did not break again, and no run was aimed at it. |
-| 5. A minority refuses | Kept. |
-| What 0.3.0 stored opens, and its programs work | Kept in 907, in 57 probes: its data, backup, exports, configs, agent, operator, simulator, commands and lines for `curl`. |
+## The build of 0.4.0, on one machine and on eight
 
-**Separate machines and a real power loss were not tried for this release**, since no machines could be had. The last such run is seed 411, of 0.3.0.
+Fourteen runs on `904277c3`, all with TLS, each run once and judged by unchanged checks. Two changes to restoring came later (`0b63ef8d`, `7bb572ca`), and are not audited.
+
+| promise | verdict, through 256 faults |
+| --- | --- |
+| 1. An accepted target is kept | Kept: 8,366 acceptances. |
+| 2. Order and the fence | Kept: 2.3 million commands had a successor, and 113,314 keep-alives. |
+| 3. Allocated, or told in time | No silent miss in 436, no false `met` or `restored` in 1,586, no untold lapse in 81. **One verdict of 3,435 was 0.11 s late, and 19 `short` of 350 were false**, 14 of them while an earlier build still ran. |
+| 4. The record | Kept: 1.9 million commands and 928,408 deliveries. **One notice of 3,384 is missing from it, and the paid energy was off in 4 sums of 56.** |
+| 5. A minority refuses | Kept: 1,826 cases. |
+| What 0.3.0 stored opens whole | Kept in 907: its data, backup and exports. So did those of `30fed920`, with shards, in 912. |
+| Programs for 0.3.0 keep working | Kept in 907, through an upgrade in turn that cost no target. All 57 probes of the two promises held. |
+
+The faults were 98 pauses, 49 kills, 30 partitions, 13 power losses, 22 empty, old or damaged disks, 4 slow or full ones, 10 wrong clocks, 18 failures of units,
+4 slow links, 6 rolling restarts and 2 spells of mixed builds. An outage that reached the machines over more than 0.5 s counts as two.
+
+### Runs
+
+On one machine each run had three cores of its own, and 300 simulated units as load.
+
+| seed | mode | hardware | faults | stall | broken |
+| --- | --- | --- | --- | --- | --- |
+| 802 | `answers` | ideal | 23 | 0.2 s | `1f`, `3i`, `status` |
+| 901 | `local` | real | 23 | 0.2 s | `1f`, `stray` |
+| 906 | `schedule` | ideal | 7 | 0.2 s | `1f`, `scheduled` |
+| 907 | `upgrade` from 0.3.0 | real | 7 | 0.3 s | `1f`, `paid`, `stray` |
+| 908 | `steps`, 300 units | real | 24 | 0.3 s | |
+| 909 | `answers`, shards | real | 23 | 0.3 s | `1f`, `paid`, `stray`, `standing`, `status`, `awards` |
+| 912 | `upgrade` from `30fed920`, shards | ideal | 7 | 0.8 s | `3i`, `restart`, `upgrade` |
+| 913 | `staged`, shards | real | 33 | 0.2 s | `3f`, `stray` |
+| 914 | `rejoin`, shards | ideal | 35 | 0.2 s | `3i` |
+| 915 | `schedule`, shards | ideal | 7 | 0.2 s | `scheduled` |
+| 916 | `local`, 5 founders, shards | ideal | 21 | 0.6 s | `1f`, `4f` |
+| 917 | `steps`, shards | ideal | 24 | 0.2 s | `3i` |
+| 921 | `remote`, 3 replicas, shards, 200 units | real | 13 | 0.1 s | `paid` |
+| 922 | `remote`, 5 replicas, a split | real | 9 | 0.02 s | `3i`, `stray` |
+
+921 and 922 had eight virtual machines: five founders, a spare, the audit, and 3,000 simulated units. Two nodes had 2 cores, and the other machines 8.
+A power loss there kills the programs without closing their connections, and drops every write that was not synced. There were ten outages.
+Three took all six nodes within a second, and two more took three. After two of them one and two disks were lost.
+In each run the spare was added and a founder drained meanwhile. In 921 two nodes also sent 150 ms late and lost 2% of their packets, for 20 s, which is not counted.
+
+### What broke
+
+All of it is open.
+
+| check | seeds | what happened |
+| --- | --- | --- |
+| `3f` | 913 | All nodes were paused for 5.3 s, and the target came 1.3 s before they woke. Its `short` was raised at 2.0 s. It was read at 3.8 s among the notices, but at 4.11 s among the verdicts. |
+| `3i` | 802, 914, 917, 922 | Five `short` for targets that power had held for 1.4 to 1.9 s. In 802 a node had woken from a pause 0.05 s before, and the others had said `met`. In 922 it had left a partition a second before. The others are not traced. |
+| `3i` | 912 | Fourteen, all before the last node was upgraded. `30fed920` is known to tell them. |
+| `4f` | 916 | An `unconfirmed` was streamed by a healthy coordinator, and the record has only that epoch's `short`. Seeds 637 and 715 had the same. |
+| `paid` | 907, 909 | Downward energy was paid 0.6%, 0.8% and 1.6% over the truth. |
+| `paid` | 921 | One pool was paid 88% of its 4.16 kWh upward, and 97% of its 22.2 kWh downward. No record is missing, and the net is within 1.1%. Not traced. |
+| `stray` | 901, 907, 909, 913, 922 | 1.2 to 1.4% of what was sold beyond the target, and in 922 2.5% past zero. It was up to 5.3%. Only real hardware shows it, in five runs of seven. |
+| `standing` | 909 | `restored` stayed away, and a `short` gave 158 kW of 271. With exact meters (802) all eleven probes held. |
+| `scheduled` | 906, 915 | The statement is 0.09 kWh under the audit's sum. In 915 a restart of all left 12.8 s with no revision. A statement ends the schedule 10 s after the last one, and the audit counts on, which is just that much. True power was zero by then, so the statement is the nearer. The docs do not give the rule. |
+| `1f` | 802, 901, 906, 907, 909, 916 | 27 of 12,506 answers took over 3.5 s, one of them 5.8 s. None did on separate machines. |
+| `status` | 802, 909 | One unit that never follows was not listed, and one sound unit was. |
+| `awards` | 909 | Power was at -136 kW under an award of -131 kW, in the one sample that the probe takes. |
+| `restart` | 912 | One target got `unknown` as the second rolling restart began. |
+| `upgrade` | 912 | The earlier example agent got no further command. It was asked about when the load's 400 s of targets had run out, which is the likely cause. |
+
+In 921 `backup` again waited two minutes for a node that had lost power, and then blamed the port or `--tls`.
+
+`heartbeat` and `hold` were kept in every run. `slow-links` was kept in 802 and 909, with no change aimed at it, so one lost period in 16 may come again.
+
+### What these runs do not show
+
+- `moves` was not run. A dead node's mending still pauses when the catalog's leader restarts.
+- In 921 and 922 one of 326 first verdicts of reached targets was `met`. So separate machines say nearly nothing of false ones.
+- No machine of its own had a wrong clock, a slow disk or an upgrade.
+- `1a` to `1c` do not compare a `carried_on` epoch's target with the one before it, and `figures` leaves out an owner's requested energy in a pool with trades.
