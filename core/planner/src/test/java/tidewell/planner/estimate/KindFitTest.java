@@ -30,7 +30,7 @@ class KindFitTest {
         Shape shape = kind.response.mean();
         assertThat(shape.deadSeconds() + shape.tauSeconds())
                 .isCloseTo(deadSeconds + 0.5 + tauSeconds, within(0.1 + 0.05 * tauSeconds));
-        assertThat(kind.overshootShare()).isLessThan(0.03);
+        assertThat(kind.overshootShare()).isZero();
     }
 
     @ParameterizedTest
