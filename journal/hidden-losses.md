@@ -32,3 +32,10 @@ coordinator had already unloaded for spared. It now leaves them out of the sampl
 
 Moving load to the homes sooner, so that commercial units could save the target of 46 s too. At up to five times the pace it saved it in none of 10 pools, cost two points on the sharp signal, and raised
 the notice share of calm pools from 12 to 17%.
+
+## A reversal hid the units that were spared
+
+On real processes, a pool once stood at half its target for 14 s. Three in ten of its units had stopped following just as the target reversed, and the coordinator changed. The sound units were being
+steered the other way, so none could show that it was spared, and every maker's sample held only struck units. All were given up whole. The lab never met that timing.
+
+A unit that is steered the other way now counts as seen and not struck. And a maker is given up without standing out only if the others show next to nothing. Four families of the lab delivered the same before and after.

@@ -36,7 +36,10 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
     /** A maker with this share of its sample struck is taken to be struck whole. */
     private static final double WHOLE_SHARE = 0.65;
 
-    /** With so many struck, that needs no comparison with other makers, of which there may be none. */
+    /**
+     * With so many struck, that needs no comparison if the other makers show fewer units than this. If they show more and
+     * fare no better, the spared are more likely hidden, as by a reversal, than every maker struck.
+     */
     private static final int MANY_UNITS = 9;
 
     /** The units of one maker, or of many. */
@@ -112,7 +115,8 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
         for (int maker = 0; maker < makers; maker++) {
             Sample sample = samples[maker];
             boolean standsOut = sample.standsOutFrom(whole);
-            if (!stated && sample.share() > WHOLE_SHARE && (standsOut || sample.struck >= MANY_UNITS)) {
+            boolean alone = sample.struck >= MANY_UNITS && whole.seen - sample.seen < MANY_UNITS;
+            if (!stated && sample.share() > WHOLE_SHARE && (standsOut || alone)) {
                 struckWhole.set(maker);
             } else if (standsOut) {
                 watts += sample.unseenWatts();
@@ -139,7 +143,10 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
         double askedWatts = sign * unit.commands.newestWatts(nowSeconds);
         boolean wouldBeTold = skimmed && TOLD_BELOW_SHARE * askedWatts > unit.keptWatts(sign, keptShare);
         boolean spared = (before == 0 || wouldBeTold) && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
-        if ((stated || unit.canBePrompt()) && (struck || spared)) {
+        // A unit that is steered the other way cannot show that it was spared, and leaving it out would leave the
+        // struck.
+        boolean turned = !stated && Math.min(askedWatts, sign * unit.watts()) < -TELLING_SHARE * unit.nameplateWatts;
+        if ((stated || unit.canBePrompt()) && (struck || spared || turned)) {
             sample.seen++;
             sample.struck += struck ? 1 : 0;
         } else if (struck) {

@@ -62,6 +62,15 @@ class SuddenLossTest {
         assertThat(suddenLoss.unseenWatts()).isZero();
     }
 
+    /** A reversal makes every maker's sample look like this, and the pool would be left with no unit to call on. */
+    @Test
+    void noMakerIsGivenUpWhenAllSeemToFareAlike() {
+        reportUntil(LOSS_SECONDS + 0.5, 4_000, _ -> true, unit -> unit % 7 > 0);
+
+        assertThat(capped).isEmpty();
+        assertThat(suddenLoss.unseenWatts() / (6.0 / 7 * UNITS * 4_000)).isBetween(0.9, 1.0);
+    }
+
     /** The limits that units report never change, so only their meters can show the loss. */
     private void reportUntil(double endSeconds, int unitWatts, IntPredicate hit, IntPredicate late) {
         var makers = new Makers();
