@@ -408,3 +408,13 @@ In 921 `backup` again waited two minutes for a node that had lost power, and the
 - In 921 and 922 one of 326 first verdicts of reached targets was `met`. So separate machines say nearly nothing of false ones.
 - No machine of its own had a wrong clock, a slow disk or an upgrade.
 - `1a` to `1c` do not compare a `carried_on` epoch's target with the one before it, and `figures` leaves out an owner's requested energy in a pool with trades.
+
+### After the last fixes
+
+Three fixes came after those runs: two to restoring, and [one to the inference of a loss](hidden-losses.md#a-reversal-hid-the-units-that-were-spared). Three more runs followed, on one machine. Each kept the five promises, with no false verdict.
+
+| seed | commit | mode | faults | broken |
+| --- | --- | --- | --- | --- |
+| 931 | 540a25cf | `local` | 23 | `1f`, in 8 of 848 answers, on three cores |
+| 932 | bce34e11 | `local`, real hardware | 30 | `1f` once; `stray`, 2.3% of the sold power |
+| 933 | bce34e11 | `steps`, real hardware | 24 | `paid`, 1.0% high downward |

@@ -129,6 +129,9 @@ between -1.9 and +2.7% to between -3.2 and +0.1%, with many trips in three minut
 Tried and dropped: a prior that a unit's gain is near 1, to tell a slow unit from a weak one with few records. It gained 0.2 points on the audit's slow units, and overpaid a flapping real fleet by 1.6%.
 With every link down half of the time, errors stay between -1.2 and +1.0%. Only an energy counter in the record that also covers the gaps would end the estimating.
 
+That did not end it. On the audit's real hardware, later runs were still paid up to 1.6% too much in one direction, and one pool 12% too little, with 379 records lost to trips. Neither is traced.
+Keep-alives make a lost record up to four times as long, and leave fewer records to fit.
+
 ### Cost, and what is left
 
 A fit costs about a millisecond of CPU for each unit, so it is made once for a statement, on the decoders' threads, and from fewer changes in a large log.
