@@ -7,6 +7,9 @@ public final class Commanding {
     /** No setpoint lasts longer without a new command, whatever its hold says and whatever keeps it alive. */
     public static final int LONGEST_HOLD_MILLIS = 10_000;
 
+    /** The most that a unit's clock may run fast or slow, as a share. */
+    public static final double CLOCK_DRIFT = 0.001;
+
     private Commanding() {}
 
     /** Whether it only extends the lease of an earlier command. It then has no row and no delivery record. */

@@ -11,7 +11,12 @@ public final class Pools {
 
     /** The age of a silent operator's last target at which every setpoint is zero. */
     public static long releasedAfterMillis(PoolSettings pool) {
-        return (long) pool.getKeepTargetMs() + pool.getRampDownMs() + SETTLING_MILLIS;
+        return woundDownAfterMillis(pool) + SETTLING_MILLIS;
+    }
+
+    /** The age at which a target that none followed has been ramped to zero. */
+    public static long woundDownAfterMillis(PoolSettings pool) {
+        return (long) pool.getKeepTargetMs() + pool.getRampDownMs();
     }
 
     public static PoolSettings defaults(String name, long soldWatts) {

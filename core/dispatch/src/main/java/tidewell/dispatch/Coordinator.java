@@ -230,14 +230,9 @@ final class Coordinator implements Leader {
         var first = Allocation.newBuilder()
                 .setSeq(last.getSeq())
                 .setDeadlineMs(state.settings().getDeadlineMs());
-        carryOn(first, Math.max(leastAgeMillis, windDownMillis() + 1));
+        carryOn(first, Math.max(leastAgeMillis, Pools.woundDownAfterMillis(state.settings()) + 1));
         parts.target().aim(first.getEpoch(), new Aim(0, first.getScheduledW()), nowMillis);
         propose(first, parts.planner().plan(nowMillis), nowMillis, 0);
-    }
-
-    /** The age at which nothing is left of a target. */
-    private long windDownMillis() {
-        return (long) state.settings().getKeepTargetMs() + state.settings().getRampDownMs();
     }
 
     private long nextEpoch() {
@@ -256,7 +251,7 @@ final class Coordinator implements Leader {
 
     /** An epoch has only so many revisions, and one scheduled power. A target that outlasts either goes on as the next. */
     private void carryOn(Allocation.Builder revision, long ageMillis) {
-        if (ageMillis > windDownMillis()) {
+        if (ageMillis > Pools.woundDownAfterMillis(state.settings())) {
             revision.clearTargetW().clearBeyondAwardW();
         }
         revision.setEpoch(nextEpoch())

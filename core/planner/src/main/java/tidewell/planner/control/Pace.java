@@ -19,7 +19,7 @@ final class Pace {
     static final int FEWEST_UNITS = 2_500;
 
     /** In the whole pool, over all its shards. */
-    static final int FEWEST_UNITS_TO_SAMPLE = 150_000;
+    private static final int FEWEST_UNITS_TO_SAMPLE = 150_000;
 
     private static final double SAMPLE_SHARE = 0.125;
 

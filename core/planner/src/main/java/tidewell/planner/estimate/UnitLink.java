@@ -1,5 +1,7 @@
 package tidewell.planner.estimate;
 
+import static tidewell.protocol.Commanding.CLOCK_DRIFT;
+
 import tidewell.protocol.unit.Report;
 
 /** What is known of the way to and from one unit: its delays, whether it works, and how far it can be trusted. */
@@ -31,7 +33,6 @@ public final class UnitLink {
 
     private static final double SKEW_SHARE = 0.35;
     private static final double TIMED_SECONDS = 1;
-    private static final double CLOCK_DRIFT = 0.001;
     private static final double FIRST_PROBATION_SECONDS = 3;
     private static final double LONGEST_PROBATION_SECONDS = 48;
     private static final double FORGIVEN_SECONDS = 60;

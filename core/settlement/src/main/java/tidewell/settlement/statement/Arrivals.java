@@ -1,5 +1,7 @@
 package tidewell.settlement.statement;
 
+import static tidewell.protocol.Commanding.CLOCK_DRIFT;
+
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
 
@@ -13,9 +15,6 @@ final class Arrivals {
 
     /** A command may reach its unit as late as the widest fence allows, and half a second is added for clock drift. */
     private static final long LATEST_ARRIVAL_MILLIS = 3_500;
-
-    /** The most that the protocol lets a unit's clock be off. Unless allowed for, it adds up to seconds in an hour. */
-    private static final double CLOCK_DRIFT = 0.001;
 
     private Arrivals() {}
 
@@ -49,6 +48,7 @@ final class Arrivals {
         return starts;
     }
 
+    /** The earliest that it can have ended. A fast clock would otherwise add up to seconds in an hour. */
     static double endMillis(Block block, int row, double startMillis) {
         return startMillis + block.inForceMillis()[row] * (1 - CLOCK_DRIFT);
     }

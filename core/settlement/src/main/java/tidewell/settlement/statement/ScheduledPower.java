@@ -2,12 +2,13 @@ package tidewell.settlement.statement;
 
 import java.util.ArrayList;
 import java.util.List;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.log.Allocation;
 
 /** The energy schedule as a pool's revisions show it to have been dispatched. */
 final class ScheduledPower {
     /** No setpoint outlasts its revision by more, so a pool that has made none since has stopped dispatching. */
-    static final long LONGEST_HOLD_MICROS = 10_000_000;
+    static final long LONGEST_HOLD_MICROS = Commanding.LONGEST_HOLD_MILLIS * 1_000L;
 
     record Stretch(long fromMicros, long toMicros, long watts) {}
 
