@@ -21,5 +21,11 @@
       <artifactId>tidewell-web</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

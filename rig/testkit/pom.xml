@@ -8,13 +8,19 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidewell-testkit</artifactId>
-  <description>Stand-ins for the protocol's ports, for tests. It is not shipped.</description>
+  <description>Stand-ins for the protocol's ports, and the mark of a known bug, for tests. It is not shipped.</description>
 
   <dependencies>
     <dependency>
       <groupId>tidewell</groupId>
       <artifactId>tidewell-protocol</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <version>${junit.version}</version>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>
