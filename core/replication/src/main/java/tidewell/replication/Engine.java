@@ -21,7 +21,6 @@ import io.microraft.report.RaftGroupMembers;
 import io.microraft.transport.Transport;
 import java.time.ZoneOffset;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -210,7 +209,7 @@ final class Engine implements RaftNodeExecutor, Transport {
         node.transferLeadership(new Peer(member));
     }
 
-    void reconcile(List<Integer> wanted) {
+    void reconcile(Lineup wanted) {
         if (roster().getIndex() != state.committedGroupMembers().getLogIndex()
                 || state.leadershipTransferState() != null) {
             return;

@@ -18,7 +18,7 @@ import tidewell.replication.format.Roster;
 record Membership(
         int self,
         Roster roster,
-        List<Integer> wanted,
+        Lineup wanted,
         Predicate<Integer> alive,
         Predicate<Integer> current,
         Predicate<Integer> dead) {
@@ -29,7 +29,7 @@ record Membership(
     }
 
     Optional<Step> next() {
-        if (wanted.isEmpty()) {
+        if (wanted.voters().isEmpty()) {
             return Optional.empty();
         }
         return dropLearner()
@@ -41,21 +41,21 @@ record Membership(
 
     private Optional<Step> dropLearner() {
         return learners()
-                .filter(dead.or(node -> !wanted.contains(node)))
+                .filter(dead.or(node -> !wanted.members().contains(node)))
                 .findFirst()
                 .map(this::without);
     }
 
     private Optional<Step> promote() {
         return learners()
-                .filter(alive.and(current))
+                .filter(alive.and(current).and(wanted.voters()::contains))
                 .findFirst()
                 .map(node -> new Step.Change(roster.getMembersList(), plus(roster.getVotersList(), node)));
     }
 
     /** Only a node that runs is added, since every restart waits for every member. */
     private Optional<Step> addLearner() {
-        return wanted.stream()
+        return wanted.members().stream()
                 .filter(alive.and(dead.negate())
                         .and(node -> !roster.getMembersList().contains(node)))
                 .findFirst()
@@ -64,18 +64,30 @@ record Membership(
 
     private Optional<Step> dropVoter() {
         List<Integer> voters = roster.getVotersList();
-        if (!voters.containsAll(wanted)) {
-            return Optional.empty();
-        }
-        Optional<Integer> leaving = voters.stream()
-                .filter(node -> node != self && !wanted.contains(node))
-                .min(Comparator.comparing(alive::test));
+        Optional<Integer> leaving =
+                voters.stream().filter(node -> node != self && mayGo(node)).min(Comparator.comparing(alive::test));
         if (leaving.isPresent()) {
             return leaving.filter(node -> hasLiveMajority(minus(voters, node))).map(this::without);
         }
-        return wanted.contains(self)
-                ? Optional.empty()
-                : wanted.stream().filter(alive.and(current)).findFirst().map(Step.HandOver::new);
+        return mayGo(self)
+                ? wanted.voters().stream()
+                        .filter(alive.and(current).and(voters::contains))
+                        .findFirst()
+                        .map(Step.HandOver::new)
+                : Optional.empty();
+    }
+
+    /** A leaver waits for every wanted voter that runs, and leaves a commit as hard as it is among all of those. */
+    private boolean mayGo(int voter) {
+        List<Integer> voters = roster.getVotersList();
+        List<Integer> missing =
+                wanted.voters().stream().filter(node -> !voters.contains(node)).toList();
+        if (missing.isEmpty()) {
+            return !wanted.members().contains(voter);
+        }
+        return wanted.leavers().contains(voter)
+                && missing.stream().noneMatch(alive)
+                && (voters.size() - 1) / 2 >= wanted.voters().size() / 2;
     }
 
     /**

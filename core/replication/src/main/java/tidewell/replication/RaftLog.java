@@ -71,6 +71,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final Set<Integer> unreadablePeers = new HashSet<>();
     private Optional<String> damage;
     private List<Integer> wanted = List.of();
+    private Lineup lineup = Lineup.of(wanted);
+
+    /** It was kept from voting, and has not voted since. */
+    private boolean heldBack;
+
     private boolean appliedFloor;
     private boolean floorDurable;
     private long tickDueMillis;
@@ -143,7 +148,13 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     /** Sets the voters to aim for. Tell every replica, since it is whichever leads that makes the changes. */
     public void reconcileMembers(List<Integer> voters) {
-        wanted = List.copyOf(voters);
+        reconcileMembers(Lineup.of(voters));
+    }
+
+    public void reconcileMembers(Lineup next) {
+        lineup = next;
+        wanted = next.voters();
+        heldBack |= next.learners().contains(group.self);
         rollCall.expect(wanted);
     }
 
@@ -229,11 +240,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         return engine != null && !steps.stopped() && !deadlock.standsIn() && engine.leads();
     }
 
-    /** A replica that should vote has not caught up until it does, since the group cannot spare another before then. */
+    /** A replica that should vote has not caught up until it does, since the group cannot spare another before then.
+     * One that was kept from voting serves units already, and goes on while it is promoted. */
     @Override
     public boolean caughtUp() {
         Engine engine = rollCall.engine();
-        return floorDurable && engine != null && (engine.votes() || !wanted.contains(group.self));
+        return floorDurable && engine != null && (engine.votes() || heldBack || !wanted.contains(group.self));
     }
 
     @Override
@@ -313,15 +325,18 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         rollCall.tick();
         if (engine != null) {
             engine.tick(lateMillis);
+            heldBack &= !engine.votes();
             reads.askAgain();
             deadlock.tick(engine);
             if (engine.leads() || (engine.leader() == NOBODY && voters().size() % 2 == 0)) {
                 // The question shows a newcomer where the group is, and the answer shows that it runs.
                 List<Integer> settled = engine.leads() ? members() : List.of(group.self);
-                wanted.stream().filter(node -> !settled.contains(node)).forEach(rollCall::ask);
+                lineup.members().stream()
+                        .filter(node -> !settled.contains(node))
+                        .forEach(rollCall::ask);
             }
             if (engine.leads()) {
-                engine.reconcile(wanted);
+                engine.reconcile(lineup);
             }
         }
     }
