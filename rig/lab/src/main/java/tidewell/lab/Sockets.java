@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import tidewell.dispatch.UnitLink;
 import tidewell.protocol.Layout;
 import tidewell.protocol.log.Unit;
@@ -18,6 +19,9 @@ import tidewell.simulator.Network;
 /** The connections between a fleet's clients and the lab's nodes. The fleet adds its own delays and losses. */
 final class Sockets implements Network {
     private record End(int shard, int machine) {}
+
+    /** Stands for firmware that sends something else than the agent has made. */
+    UnaryOperator<Reports> firmware = UnaryOperator.identity();
 
     private final String pool;
     private final Map<String, Integer> slotByName = new HashMap<>();
@@ -42,7 +46,7 @@ final class Sockets implements Network {
 
     @Override
     public void send(Client from, String pool, Reports reports) {
-        ByteString payload = reports.toByteString();
+        ByteString payload = firmware.apply(reports).toByteString();
         Layout.Bucket bucket = cluster.layout()
                 .buckets()
                 .get(reports.getShard() % cluster.layout().buckets().size());
