@@ -33,6 +33,9 @@ final class Diagnosis {
         if (unit.identity.isShared(listenedSeconds)) {
             return Trouble.NAME_SHARED;
         }
+        if (unit.identity.hasMisreported(listenedSeconds)) {
+            return Trouble.REPORTS_WRONG;
+        }
         if (!unit.isAnswering(listenedSeconds)) {
             if (unit.identity.hasWrapped(listenedSeconds)) {
                 return Trouble.CLOCK_WENT_BACK;

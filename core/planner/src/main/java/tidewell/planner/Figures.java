@@ -53,6 +53,8 @@ public record Figures(
         NAME_SHARED,
         /** Its clock started again under the same boot id, so no command to it could be fenced. It gets none. */
         CLOCK_WENT_BACK,
+        /** It has reported what cannot be true, such as a command that was never sent. It gets no load. */
+        REPORTS_WRONG,
         /** The meter repeats one value. The unit gets no load. */
         METER_STUCK,
         /** The meter has the wrong sign or scale. The unit gets no load. */

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 
@@ -64,6 +65,27 @@ class PlannerTest {
                 .isCloseTo(80_000, within(2_400L));
         assertThat(plan.shortWatts()).isZero();
         assertThat(plan.setpoints().getSlotsList()).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aSetpointThatAUnitClaimsIsNotSentBackBeyondItsRatings() {
+        planner.commanded(Stamp.of(1, 0), planFor(80_000).setpoints(), START_MILLIS + 10);
+        planner.commanded(Stamp.of(1, 1), Setpoints.getDefaultInstance(), START_MILLIS + 20);
+        Report.Builder claim =
+                idle(0).setClockMs(500).setEpoch(1).setRevision(1).setSetpointW(1_000_000);
+        planner.heard(claim.setHoldLeftMs(9_000).build(), START_MILLIS + 500);
+        var lost = Setpoints.newBuilder().addSlots(0).addWatts(1_000).addHoldMs(4_000);
+        planner.commanded(Stamp.of(1, 2), lost.build(), START_MILLIS + 1_000);
+        for (int millis = 1_000; millis <= 3_000; millis += 500) {
+            for (int slot = 1; slot < UNITS; slot++) {
+                planner.heard(idle(slot).setClockMs(millis).build(), START_MILLIS + millis);
+            }
+        }
+
+        Setpoints sent = planner.plan(START_MILLIS + 3_010).setpoints();
+
+        assertThat(sent.getSlotsList()).contains(0);
+        assertThat(sent.getWatts(0)).isLessThanOrEqualTo(5_000);
     }
 
     @Test

@@ -16,6 +16,7 @@ const TROUBLES = {
   meter_wrong: "Meter has the wrong sign or scale",
   not_following: "Does not follow",
   commands_lost: "Commands do not reach it",
+  reports_wrong: "Reports cannot be true",
   reports_late: "Reports come too late",
   meter_high: "Meter reads high",
   charge_stale: "Charge reading is stale",

@@ -1096,7 +1096,7 @@ components:
         unit: {type: string}
         trouble:
           type: string
-          enum: [name_shared, clock_went_back, meter_stuck, meter_wrong, not_following, commands_lost, reports_late,
+          enum: [name_shared, clock_went_back, reports_wrong, meter_stuck, meter_wrong, not_following, commands_lost, reports_late,
             meter_high, charge_stale, silent, never_heard]
     Troubles:
       type: object

@@ -12,6 +12,7 @@ public final class Identity {
     private int returns;
     private double returnedSeconds = Double.NEGATIVE_INFINITY;
     private double wentBackSeconds = Double.NEGATIVE_INFINITY;
+    private double misreportedSeconds = Double.NEGATIVE_INFINITY;
 
     void bootChanged(long fromBootId, long toBootId, double atSeconds) {
         if (toBootId == formerBootId || toBootId == earlierBootId) {
@@ -24,6 +25,15 @@ public final class Identity {
 
     void clockWentBack(double atSeconds) {
         wentBackSeconds = atSeconds;
+    }
+
+    /** A report said what cannot be true. */
+    public void misreported(double atSeconds) {
+        misreportedSeconds = atSeconds;
+    }
+
+    public boolean hasMisreported(double nowSeconds) {
+        return nowSeconds < misreportedSeconds + REMEMBERED_SECONDS;
     }
 
     /** Two or three devices take turns under this name. */

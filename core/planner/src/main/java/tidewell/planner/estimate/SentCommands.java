@@ -19,16 +19,15 @@ public final class SentCommands {
     /** The longest hold, with the longest fence window that a pool may have. */
     public static final double LONGEST_HOLD_SECONDS = LONGEST_RENEWAL_SECONDS + CommandDelays.WIDEST_FENCE_MILLIS / 1e3;
 
-    private static final int STAMP = 0;
-    private static final int SENT = 1;
-    private static final int START = 2;
-    private static final int END = 3;
-    private static final int WATTS = 4;
+    private static final int SENT = 0;
+    private static final int START = 1;
+    private static final int END = 2;
+    private static final int WATTS = 3;
 
     /** 1 for a command that comes too soon after the last change for the unit's maker, and so is not counted on. */
-    private static final int TOO_SOON = 5;
+    private static final int TOO_SOON = 4;
 
-    private static final int FIELDS = 6;
+    private static final int FIELDS = 5;
 
     /** A change leaves this long after a gap has ended, since it may travel quicker than the last did. */
     private static final double GAP_MARGIN_SECONDS = 0.05;
@@ -38,11 +37,13 @@ public final class SentCommands {
 
     private static final int LONGEST_GAP_MILLIS = 900_000;
 
-    /** A report cannot make a setpoint out to be more than this many times the nameplate. */
-    private static final int MOST_NAMEPLATES = 4;
-
-    private final float mostWatts;
+    private final float dischargeWatts;
+    private final float chargeWatts;
     private double[] rows = new double[3 * FIELDS];
+
+    /** Apart from the rows, since a double cannot tell neighbouring revisions of a high epoch apart. */
+    private long[] stamps = new long[3];
+
     private int count;
     private int confirmed;
     private long confirmedStamp = Stamp.NONE;
@@ -55,15 +56,16 @@ public final class SentCommands {
     private float gapSeconds;
     private double gapEndsSeconds = Double.NEGATIVE_INFINITY;
 
-    SentCommands(double nameplateWatts, double gapSeconds) {
-        mostWatts = (float) (MOST_NAMEPLATES * nameplateWatts);
+    SentCommands(double dischargeWatts, double chargeWatts, double gapSeconds) {
+        this.dischargeWatts = (float) dischargeWatts;
+        this.chargeWatts = (float) chargeWatts;
         this.gapSeconds = (float) gapSeconds;
     }
 
     /** Says whether the command is expected to be applied. */
     boolean sent(long stamp, int watts, double holdSeconds, double atSeconds, double latencySeconds) {
         // A replica can hear a report of a command before it learns that the command was committed.
-        if (stamp <= confirmedStamp || (count > 0 && stamp <= get(count - 1, STAMP))) {
+        if (stamp <= confirmedStamp || (count > 0 && stamp <= stamps[count - 1])) {
             return true;
         }
         double startSeconds = atSeconds + latencySeconds;
@@ -96,10 +98,15 @@ public final class SentCommands {
 
     /** A reboot ends the setpoint, and voids every command on its way. */
     void rebooted(double fenceSeconds) {
-        forgottenUntilSeconds = Math.max(forgottenUntilSeconds, allEndedSeconds(fenceSeconds));
+        forgotten(allEndedSeconds(fenceSeconds));
         count = 0;
         confirmed = 0;
         confirmedStamp = Stamp.NONE;
+    }
+
+    /** Commands that are not in this list may be in force up to a time. */
+    void forgotten(double untilSeconds) {
+        forgottenUntilSeconds = Math.max(forgottenUntilSeconds, untilSeconds);
     }
 
     /** Takes in what a report says of its last command, and tells the link how commands are getting through. */
@@ -119,16 +126,16 @@ public final class SentCommands {
             if (get(i, TOO_SOON) > 0) {
                 continue;
             }
-            if (atSeconds > get(i, SENT) + link.overdueSeconds() && get(i, STAMP) > lostStamp) {
+            if (atSeconds > get(i, SENT) + link.overdueSeconds() && stamps[i] > lostStamp) {
                 if (link.presumeSlowBothWays(atSeconds - get(i, SENT))) {
                     expectAnew(confirmed, link.latencySeconds());
                 } else {
-                    lostStamp = (long) get(i, STAMP);
+                    lostStamp = stamps[i];
                     link.commandLost();
                 }
             }
             double lateSeconds = atSeconds + link.latencySeconds() / 4 - get(i, START);
-            if (lateSeconds > 0 && get(i, STAMP) > lostStamp) {
+            if (lateSeconds > 0 && stamps[i] > lostStamp) {
                 postpone(i, lateSeconds);
             }
         }
@@ -149,7 +156,7 @@ public final class SentCommands {
 
     private void confirm(long stamp, Report report, UnitLink link) {
         double startSeconds = link.appliedSeconds(report);
-        while (confirmed < count && get(confirmed, STAMP) < stamp) {
+        while (confirmed < count && stamps[confirmed] < stamp) {
             if (!isExpected(confirmed)) {
                 remove(confirmed);
             } else {
@@ -158,7 +165,7 @@ public final class SentCommands {
             }
         }
         double endSeconds = link.reportSeconds() + Math.clamp(report.getHoldLeftMs(), 0, LONGEST_HOLD_MILLIS) / 1e3;
-        if (confirmed < count && get(confirmed, STAMP) == stamp) {
+        if (confirmed < count && stamps[confirmed] == stamp) {
             if (link.commandApplied(startSeconds - get(confirmed, SENT))) {
                 expectAnew(confirmed + 1, link.latencySeconds());
             }
@@ -168,7 +175,10 @@ public final class SentCommands {
             put(confirmed, stamp, get(confirmed, SENT), startSeconds, endSeconds, get(confirmed, WATTS));
         } else {
             link.unknownCommandApplied();
-            double watts = Math.clamp((double) report.getSetpointW(), -mostWatts, mostWatts);
+            // This is the only setpoint that rests on the unit's word, and it may be sent back to it.
+            double baselineWatts = Math.clamp((double) report.getBaselineW(), -chargeWatts, dischargeWatts);
+            double watts = Math.clamp(
+                    (double) report.getSetpointW(), -chargeWatts - baselineWatts, dischargeWatts - baselineWatts);
             put(insert(confirmed), stamp, startSeconds, startSeconds, endSeconds, watts);
         }
         if (gapSeconds > 0 && isChange(get(confirmed, WATTS), confirmed - 1, startSeconds)) {
@@ -239,7 +249,7 @@ public final class SentCommands {
     }
 
     private boolean isExpected(int order) {
-        return get(order, STAMP) > lostStamp && get(order, TOO_SOON) == 0;
+        return stamps[order] > lostStamp && get(order, TOO_SOON) == 0;
     }
 
     /** The place of the newest command that is confirmed or expected to be applied before a time, or -1. */
@@ -321,7 +331,7 @@ public final class SentCommands {
     }
 
     public double touchRows() {
-        return rows[FIELDS + 1] + rows[Math.max(1, count) * FIELDS - 1];
+        return (double) stamps[0] + rows[FIELDS + 1] + rows[Math.max(1, count) * FIELDS - 1];
     }
 
     private double get(int order, int field) {
@@ -329,7 +339,7 @@ public final class SentCommands {
     }
 
     private void put(int order, long stamp, double sentSeconds, double startSeconds, double endSeconds, double watts) {
-        rows[order * FIELDS + STAMP] = (double) stamp;
+        stamps[order] = stamp;
         rows[order * FIELDS + SENT] = sentSeconds;
         rows[order * FIELDS + START] = startSeconds;
         rows[order * FIELDS + END] = endSeconds;
@@ -346,13 +356,16 @@ public final class SentCommands {
             at -= spare < order ? 1 : 0;
         } else if (count * FIELDS == rows.length) {
             rows = Arrays.copyOf(rows, 2 * rows.length);
+            stamps = Arrays.copyOf(stamps, 2 * stamps.length);
         }
+        System.arraycopy(stamps, at, stamps, at + 1, count - at);
         System.arraycopy(rows, at * FIELDS, rows, (at + 1) * FIELDS, (count++ - at) * FIELDS);
         return at;
     }
 
     private void remove(int order) {
         System.arraycopy(rows, (order + 1) * FIELDS, rows, order * FIELDS, (--count - order) * FIELDS);
+        System.arraycopy(stamps, order + 1, stamps, order, count - order);
         confirmed -= order < confirmed ? 1 : 0;
     }
 }

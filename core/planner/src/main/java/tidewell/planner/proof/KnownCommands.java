@@ -1,5 +1,7 @@
 package tidewell.planner.proof;
 
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import tidewell.planner.control.Holds;
 import tidewell.planner.estimate.SentCommands;
 import tidewell.protocol.Stamp;
@@ -16,9 +18,30 @@ public final class KnownCommands {
     private double currentSeconds = Double.NEGATIVE_INFINITY;
     private double missedSeconds = Double.POSITIVE_INFINITY;
 
-    // A command that a unit has applied and that is newer than any known here, and when it was applied.
-    private long awaitedStamp = Stamp.NONE;
-    private double awaitedSeconds;
+    private double committedSeconds = Double.NEGATIVE_INFINITY;
+
+    /** One unit's word that it has applied a command which is newer than any known here. */
+    private static final class Claim {
+        final int slot;
+        final long stamp;
+        final double appliedSeconds;
+        final double heardSeconds;
+
+        /** Since when after it this replica has led without a pause. */
+        double ledSeconds = Double.POSITIVE_INFINITY;
+
+        boolean refuted;
+
+        Claim(int slot, long stamp, double appliedSeconds, double heardSeconds) {
+            this.slot = slot;
+            this.stamp = stamp;
+            this.appliedSeconds = appliedSeconds;
+            this.heardSeconds = heardSeconds;
+        }
+    }
+
+    private @Nullable Claim claim;
+    private double coordinatedSeconds = Double.NEGATIVE_INFINITY;
 
     /** What was sent before a planner's first moment is unknown to it. */
     void listening(double nowSeconds) {
@@ -38,32 +61,53 @@ public final class KnownCommands {
         missedSeconds = nowSeconds;
     }
 
+    /** The log would have brought a claimed command within the longest hold. */
     public void committed(long stamp, double nowSeconds) {
         newestStamp = stamp;
-        currentSeconds = nowSeconds;
+        currentSeconds = committedSeconds = nowSeconds;
+        if (claim != null && !claim.refuted && isKnown(claim.stamp)) {
+            claim = null;
+        } else if (claim != null) {
+            claim.refuted |= nowSeconds > claim.heardSeconds + SentCommands.LONGEST_HOLD_SECONDS;
+        }
     }
 
-    /** This replica leads and has nothing in flight, so no other can be sending. */
+    /**
+     * This replica leads and has nothing in flight, so no other can be sending. If it has also committed a revision of its
+     * own since a claim, no other had sent that command.
+     */
     public void coordinating(double nowSeconds) {
         if (nowSeconds < currentSeconds + LONGEST_PAUSE_SECONDS) {
             currentSeconds = nowSeconds;
         }
+        if (claim != null) {
+            boolean unbroken = nowSeconds < coordinatedSeconds + LONGEST_PAUSE_SECONDS;
+            claim.ledSeconds = unbroken ? Math.min(claim.ledSeconds, nowSeconds) : nowSeconds;
+            claim.refuted |= committedSeconds > claim.ledSeconds;
+        }
+        coordinatedSeconds = nowSeconds;
     }
 
-    /** Takes a unit's word of the last command that it applied, and says whether that one is known here. */
-    boolean applied(long stamp, double atSeconds) {
-        if (stamp > newestStamp && !isBehind()) {
-            awaitedStamp = stamp;
-            awaitedSeconds = atSeconds;
-        }
+    public boolean isKnown(long stamp) {
         return stamp <= newestStamp;
     }
 
-    /**
-     * The log would have brought the command by now, so one unit's false word is not held against the pool for long.
-     */
-    private boolean isBehind() {
-        return awaitedStamp > newestStamp && currentSeconds < awaitedSeconds + SentCommands.LONGEST_HOLD_SECONDS;
+    /** Takes a unit's word of the last command that it applied, and says whether that one is known here. */
+    boolean applied(int slot, long stamp, double appliedSeconds, double heardSeconds) {
+        if (claim == null && !isKnown(stamp)) {
+            claim = new Claim(slot, stamp, appliedSeconds, heardSeconds);
+        }
+        return isKnown(stamp);
+    }
+
+    /** The slot of a unit whose claim has turned out false. It is given once. */
+    public OptionalInt takeFalseWitness() {
+        if (claim == null || !claim.refuted) {
+            return OptionalInt.empty();
+        }
+        int slot = claim.slot;
+        claim = null;
+        return OptionalInt.of(slot);
     }
 
     /** A report that cannot be dated does not show which commands came since. Only a log that keeps up does. */
@@ -73,7 +117,7 @@ public final class KnownCommands {
 
     /** Commands that are unknown here may have left after this time. */
     double completeUntilSeconds() {
-        return isBehind() ? Math.min(currentSeconds, awaitedSeconds) : currentSeconds;
+        return claim == null ? currentSeconds : Math.min(currentSeconds, claim.appliedSeconds);
     }
 
     /** Commands that are unknown here may have left up to this time. */

@@ -10,7 +10,7 @@ import tidewell.protocol.unit.Report;
 class SentCommandsTest {
     @Test
     void aChangeWithinTheMakersGapIsRefusedAndNotLost() {
-        var commands = new SentCommands(5_000, 10);
+        var commands = new SentCommands(5_000, 5_000, 10);
         var link = new UnitLink(new CommandDelays());
         assertThat(commands.sent(Stamp.of(1, 0), 1_000, 9, 0, 0.1)).isTrue();
         assertThat(commands.sent(Stamp.of(1, 1), 2_000, 9, 1, 0.1)).isFalse();
@@ -38,7 +38,7 @@ class SentCommandsTest {
         var schedule = new Schedule();
         int steadySpans = 0;
         for (int trial = 0; trial < 2_000; trial++) {
-            var commands = new SentCommands(5_000, 0);
+            var commands = new SentCommands(5_000, 5_000, 0);
             double sentSeconds = 0;
             for (int revision = random.nextInt(4); revision < 3; revision++) {
                 sentSeconds += random.nextDouble(3);

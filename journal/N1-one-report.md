@@ -1,0 +1,13 @@
+# N1: One report of one unit stopped every replica of its pool
+
+**Showed.** A unit that had sent `meter_age_ms` sent a changed value without it. Every replica threw on that report, again after each restart.
+
+**Cause.** `Register.learnRefresh` clamped to a range whose top had become 0. Nothing stood between one unit's report and the replica.
+
+**Fix.** The clamp is mended. For the kind, `PredictivePlanner.read` catches whatever a report throws, and tracks that unit afresh. It gets no load
+for 45 s, is listed as `reports_wrong`, and counts in proofs as anything within its nameplate until its commands have run out.
+
+**Tests.** `UndatedReportTest`. `FalseReportsTest` scrambles each field of one unit's reports and records, alone and together, through whole
+replicas, and asks that every target is still delivered and `met`. 11 of its 31 cases failed before, 2 by this exception and the rest by N16.
+
+**Cost.** One more value of `trouble` in the API.

@@ -1,0 +1,138 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.planner.Figures;
+import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+
+/** Whatever one unit reports costs that unit alone. */
+class FalseReportsTest {
+    private static final long[] EDGES = {
+        0,
+        1,
+        -1,
+        99,
+        500,
+        10_000,
+        60_000,
+        Integer.MAX_VALUE,
+        Integer.MIN_VALUE,
+        1L << 53,
+        Long.MAX_VALUE,
+        Long.MIN_VALUE
+    };
+
+    /** A report of another slot is no word of this unit's, and is refused before it is read. */
+    private static final List<FieldDescriptor> FIELDS = Report.getDescriptor().getFields().stream()
+            .filter(field -> field.getNumber() != Report.SLOT_FIELD_NUMBER)
+            .toList();
+
+    private Unit liar = Unit.getDefaultInstance();
+
+    private Hearing withLiar(int seed, Consumer<Report.Builder> lie) {
+        Hearing run = Hearing.of("seed: " + seed + ", units: 150, duration_s: 30, drops_per_h: 0", _ -> 0.6);
+        liar = run.pool.roster().stream()
+                .filter(unit -> unit.getDischargeW() <= 6_000)
+                .findFirst()
+                .orElseThrow();
+        run.trial.sockets.firmware = reports -> {
+            var changed = reports.toBuilder();
+            changed.getReportsBuilderList().stream()
+                    .filter(report -> report.getSlot() == liar.getSlot())
+                    .forEach(lie);
+            return changed.build();
+        };
+        return run;
+    }
+
+    private static void scramble(Message.Builder message, FieldDescriptor field, SplittableRandom random) {
+        long value =
+                random.nextBoolean() ? EDGES[random.nextInt(EDGES.length)] : random.nextLong() >> random.nextInt(64);
+        if (random.nextInt(5) == 0) {
+            message.clearField(field);
+        } else if (field.isRepeated()) {
+            Message.Builder part = message.newBuilderForField(field);
+            part.getDescriptorForType().getFields().forEach(inner -> scramble(part, inner, random));
+            message.addRepeatedField(field, part.build());
+        } else {
+            message.setField(
+                    field,
+                    switch (field.getJavaType()) {
+                        case INT -> (Object) (int) value;
+                        case LONG -> (Object) value;
+                        case BOOLEAN -> (Object) (value > 0);
+                        default -> throw new IllegalStateException("teach this test the type of " + field);
+                    });
+        }
+    }
+
+    private void assertThePoolIsUnharmed(Hearing run) {
+        assertThat(run.score.verdicts()).allMatch(verdict -> !verdict.scored() || verdict.delivered(true));
+        assertThat(IntStream.range(5, run.pool.targets().size()))
+                .as("targets that are met")
+                .allMatch(target ->
+                        run.told.stream().anyMatch(told -> told.target() == target && told.is(Notice.Kind.MET)));
+        for (Recording.Revision revision : run.recording.revisions) {
+            Setpoints sent = revision.allocation().getSetpoints();
+            int row = sent.getSlotsList().indexOf(liar.getSlot());
+            assertThat(row < 0 ? 0 : Math.abs(sent.getWatts(row)))
+                    .isLessThanOrEqualTo(liar.getDischargeW() + liar.getChargeW());
+        }
+    }
+
+    static List<FieldDescriptor> fields() {
+        return FIELDS;
+    }
+
+    @ParameterizedTest
+    @MethodSource("fields")
+    void oneFieldMayHoldAnything(FieldDescriptor field) {
+        var random = new SplittableRandom(field.getNumber());
+
+        assertThePoolIsUnharmed(
+                withLiar(1, report -> scramble(report, field, random)).run());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void soMayAnyOfThemTogether(int seed) {
+        var random = new SplittableRandom(seed);
+        Hearing run = withLiar(
+                seed,
+                report -> FIELDS.stream()
+                        .filter(_ -> random.nextInt(1 + 2 * seed) == 0)
+                        .forEach(field -> scramble(report, field, random)));
+
+        assertThePoolIsUnharmed(run.run());
+    }
+
+    @Test
+    void aUnitThatClaimsAnEpochWhichNeverWasIsNamed() {
+        Hearing run = withLiar(1, report -> report.setEpoch(5_000));
+        var listed = new AtomicReference<List<Figures.Suspect>>();
+        run.at(25_000, () -> {
+            Node node = run.trial.coordinator();
+            listed.set(node.planner.troubles(node.nowMillis(), 0, 1_000).page());
+        });
+
+        assertThePoolIsUnharmed(run.run());
+        assertThat(listed.get())
+                .filteredOn(suspect -> suspect.trouble() == Figures.Trouble.REPORTS_WRONG)
+                .extracting(Figures.Suspect::unit)
+                .containsExactly(liar.getName());
+    }
+}
