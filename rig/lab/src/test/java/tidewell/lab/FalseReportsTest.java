@@ -81,7 +81,7 @@ class FalseReportsTest {
     }
 
     private void assertThePoolIsUnharmed(Hearing run) {
-        assertThat(run.score.verdicts()).allMatch(verdict -> !verdict.scored() || verdict.delivered(true));
+        assertThat(run.score().verdicts()).allMatch(verdict -> !verdict.scored() || verdict.delivered(true));
         assertThat(IntStream.range(5, run.pool.targets().size()))
                 .as("targets that are met")
                 .allMatch(target ->
