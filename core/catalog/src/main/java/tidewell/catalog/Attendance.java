@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.ReplicaReport;
 import tidewell.protocol.Clock;
@@ -35,7 +34,17 @@ final class Attendance {
         heard.values().removeIf(last -> now - last.atMillis() > Census.ABSENT_MILLIS);
     }
 
-    /** Nodes poll only the leader, so none is absent to one that has not led for long. */
+    /** Nodes poll only the leader, so a new one counts on from what those before it have logged. */
+    void beginTerm(Directory directory) {
+        long now = clock.nowMillis();
+        for (var node : directory.nodeRows()) {
+            boolean fresh = heard.containsKey(node.getId())
+                    && now - silentSinceMillis.getOrDefault(node.getId(), now) <= Census.FRESH_MILLIS;
+            silentSinceMillis.put(node.getId(), fresh ? now : now - node.getSilentMs());
+        }
+    }
+
+    /** None is absent to a leader that has not led for long enough to be found. */
     Census census(Directory directory, List<Integer> seated, long ledMillis) {
         var polls = new HashMap<Integer, Poll>();
         var reports = new HashMap<Integer, Map<String, ReplicaReport>>();
@@ -46,15 +55,14 @@ final class Attendance {
                 reports.put(node, last.reports());
             }
         });
-        var absent = directory.nodeRows().stream()
-                .map(NodeRow::getId)
-                .filter(node -> ledMillis > Census.ABSENT_MILLIS && !heard.containsKey(node))
-                .collect(Collectors.toSet());
-        var dead = absent.stream()
-                .filter(node -> Math.min(ledMillis, now - silentSinceMillis.computeIfAbsent(node, _ -> now))
-                        > Census.DEAD_MILLIS)
-                .collect(Collectors.toSet());
-        return new Census(now, polls, reports, absent, dead, List.copyOf(seated));
+        var absent = new HashMap<Integer, Long>();
+        for (var node : directory.nodeRows()) {
+            long silentMillis = now - silentSinceMillis.computeIfAbsent(node.getId(), _ -> now);
+            if (ledMillis >= Census.FRESH_MILLIS && silentMillis > Census.ABSENT_MILLIS) {
+                absent.put(node.getId(), silentMillis);
+            }
+        }
+        return new Census(now, polls, reports, absent, List.copyOf(seated));
     }
 
     boolean anyKnowsLaterThan(long version) {

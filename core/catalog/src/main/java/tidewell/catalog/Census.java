@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tidewell.catalog.wire.NodeReport;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
@@ -18,16 +19,14 @@ import tidewell.catalog.wire.ReplicaReport;
  *
  * @param polls of the nodes that were heard within {@link #FRESH_MILLIS}
  * @param reports what those polls say, by node and group
- * @param absent the nodes that this leader has not heard for {@link #ABSENT_MILLIS}
- * @param dead those that it has not heard for {@link #DEAD_MILLIS}
+ * @param silentMillis how long this leader, and those before it, have missed each node that is absent
  * @param seated the members of the catalog's own Raft group
  */
 record Census(
         long nowMillis,
         Map<Integer, Poll> polls,
         Map<Integer, Map<String, ReplicaReport>> reports,
-        Set<Integer> absent,
-        Set<Integer> dead,
+        Map<Integer, Long> silentMillis,
         List<Integer> seated) {
     static final long FRESH_MILLIS = 2_000;
 
@@ -41,8 +40,28 @@ record Census(
         return polls.containsKey(node);
     }
 
+    /** It has not been heard for {@link #ABSENT_MILLIS}. */
+    boolean absent(int node) {
+        return silentMillis.containsKey(node);
+    }
+
+    boolean dead(int node) {
+        return silentMillis.getOrDefault(node, 0L) >= DEAD_MILLIS;
+    }
+
+    /** The nodes that may be given a replica now. */
+    Set<Integer> homes(Directory directory) {
+        return directory.nodeRows().stream()
+                .filter(node -> Directory.stays(node) && heard(node.getId()))
+                .map(NodeRow::getId)
+                .collect(Collectors.toSet());
+    }
+
+    /** A dead node is taken to be what it last was. */
     boolean allKnowShards(Directory directory) {
-        return notKnownTo(Poll::getKnowsShards, directory).isEmpty();
+        return notKnownTo(Poll::getKnowsShards, directory).stream()
+                .allMatch(node ->
+                        dead(node) && directory.nodeRow(node).orElseThrow().getKnowsShards());
     }
 
     /** The nodes that lack an ability, or that have not been heard to have it. */
@@ -66,6 +85,12 @@ record Census(
         return report(pool, node)
                 .filter(report -> report.getReady() && report.getWhole())
                 .isPresent();
+    }
+
+    /** The node runs and knows the pool's row, and yet its replica is not ready. */
+    boolean failing(PoolRow pool, int node) {
+        return polls.getOrDefault(node, Poll.getDefaultInstance()).getVersion() >= pool.getVersion()
+                && !ready(pool, node);
     }
 
     /** The report of the replica that says it coordinates. */

@@ -85,7 +85,8 @@ final class Coordinators {
 
     private static Optional<Integer> successor(
             Lead lead, Directory directory, Census census, Map<Integer, Long> loads) {
-        return lead.pool().getReplicasList().stream()
+        return census.coordinator(lead.pool()).orElseThrow().getVotersList().stream()
+                .sorted(Comparator.comparingInt(lead.pool().getReplicasList()::indexOf))
                 .filter(node ->
                         node != lead.node() && fit(directory, lead.pool(), node) && census.ready(lead.pool(), node))
                 .min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.Delta;
-import tidewell.catalog.wire.Move;
+import tidewell.catalog.wire.Founding;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Layout;
@@ -60,7 +60,7 @@ public final class Directory {
         return largestOddUpTo(Math.min(MAX_SEATS, nodes));
     }
 
-    static int largestOddUpTo(int count) {
+    public static int largestOddUpTo(int count) {
         return (count - 1) | 1;
     }
 
@@ -165,13 +165,12 @@ public final class Directory {
     }
 
     Placement placement(PoolRow pool) {
-        boolean releasing = pool.getMove().getStage() == Move.Stage.RELEASING;
         return new Placement(
                 pool.getSettings(),
                 layout(pool),
                 pool.getFoundersList(),
-                releasing ? pool.getReplicasList() : hosts(pool),
-                pool.getDepartedFoundersList());
+                Lineups.of(pool),
+                pool.getFounding() == Founding.HALTED ? pool.getFoundersList() : pool.getDepartedFoundersList());
     }
 
     private Layout layout(PoolRow group) {

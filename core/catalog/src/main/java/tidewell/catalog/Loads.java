@@ -123,7 +123,7 @@ public final class Loads {
     }
 
     /** The lightest. One that would run out of sockets comes only for lack of others, and one in a full site last. */
-    private Optional<Integer> bestHome(PoolRowOrBuilder pool, List<Integer> fellows, Set<Integer> candidates) {
+    Optional<Integer> bestHome(PoolRowOrBuilder pool, List<Integer> fellows, Set<Integer> candidates) {
         Optional<Integer> best = Optional.empty();
         int leastFlaws = Integer.MAX_VALUE;
         for (var nodes = lightestFirst.iterator(); leastFlaws > 0 && nodes.hasNext(); ) {
@@ -141,7 +141,7 @@ public final class Loads {
         return best;
     }
 
-    private static boolean copying(PoolRow pool) {
+    static boolean copying(PoolRow pool) {
         return pool.hasMove() && pool.getMove().getStage() == Move.Stage.COPYING;
     }
 

@@ -1,7 +1,6 @@
 package tidewell.catalog;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -145,16 +144,13 @@ final class PoolEditor {
 
     private void place(List<PoolRow.Builder> created) {
         var loads = new Loads(directory);
-        var present =
-                homes.stream().filter(node -> !census.absent().contains(node)).collect(Collectors.toSet());
         created.sort(Comparator.comparingLong(Loads::weight).reversed());
         for (var pool : created) {
-            var nodes = loads.place(pool, present.size() >= pool.getWantedReplicas() ? present : homes);
-            if (!Collections.disjoint(nodes, census.absent())) {
+            var nodes = Founders.place(pool, directory, loads, census);
+            if (nodes.stream().anyMatch(census::absent)) {
                 tally.warn("pool %s starts only once all of nodes %s run"
                         .formatted(pool.getSettings().getName(), nodes));
             }
-            pool.addAllFounders(nodes).addAllReplicas(nodes);
             if (!pool.getSettings().hasShard()) {
                 tally.changed("created", () -> "create " + pool.getSettings().getName() + " on nodes " + nodes);
             }

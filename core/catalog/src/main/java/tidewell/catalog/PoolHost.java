@@ -6,10 +6,10 @@ import tidewell.protocol.log.Unit;
 
 /** The node, as the catalog steers it. Calls come in order on the catalog's loop, and must not wait for long. */
 public interface PoolHost {
-    /** The cluster's nodes. It comes before any placement that names a new one. */
+    /** Where these nodes are. It comes before any placement that names a new one. */
     void nodes(List<NodeAddress> nodes);
 
-    /** Starts this node's replica of the pool, or updates the one that runs. */
+    /** Starts this node's replica of the pool, or updates the one that runs. See {@link Placement#continues}. */
     void host(Placement placement);
 
     /**

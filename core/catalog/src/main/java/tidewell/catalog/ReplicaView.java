@@ -13,6 +13,7 @@ import tidewell.catalog.wire.ReplicaReport;
  * @param enrolmentVersion the version of the last definition that it has applied
  * @param answering the units that it hears, itself or through other holders
  * @param epoch the newest that it has applied
+ * @param blank its log has no entry
  */
 public record ReplicaView(
         String pool,
@@ -23,7 +24,8 @@ public record ReplicaView(
         boolean whole,
         long enrolmentVersion,
         int answering,
-        long epoch) {
+        long epoch,
+        boolean blank) {
 
     ReplicaReport report() {
         return ReplicaReport.newBuilder()
@@ -36,6 +38,7 @@ public record ReplicaView(
                 .setEnrolmentVersion(enrolmentVersion)
                 .setAnswering(answering)
                 .setEpoch(epoch)
+                .setBlank(blank)
                 .build();
     }
 }

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
-import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ReplicaReport;
 import tidewell.protocol.Shards;
@@ -46,17 +44,10 @@ final class Splits {
             return;
         }
         var directory = draft.directory();
-        var homes = directory.nodeRows().stream()
-                .filter(Directory::stays)
-                .map(NodeRow::getId)
-                .collect(Collectors.toSet());
         var rows = split(draft, tree.pool().getSettings().getName(), children);
         // The parents will soon have no units, so their nodes take their part of the children.
         var loads = new Loads(draft.directory());
-        for (var row : rows) {
-            var nodes = loads.place(row, homes);
-            row.addAllFounders(nodes).addAllReplicas(nodes);
-        }
+        rows.forEach(row -> Founders.place(row, directory, loads, census));
     }
 
     /** Into how many each of the pool's logs should be split now. */

@@ -37,6 +37,19 @@ final class Edits {
         return CatalogRequest.newBuilder().setPools(PoolEdits.newBuilder().addEdits(edit));
     }
 
+    static CatalogRequest.Builder shards(String pool, int count) {
+        var edit = PoolEdit.newBuilder()
+                .setSettings(PoolSettings.newBuilder().setName(pool))
+                .setShards(count);
+        return CatalogRequest.newBuilder().setPools(PoolEdits.newBuilder().addEdits(edit));
+    }
+
+    static CatalogRequest.Builder replace(int old, int node) {
+        var request = add(node);
+        request.getNodesBuilder().putStates(old, NodeRow.State.LEAVING);
+        return request;
+    }
+
     static UnitEdit.Builder unit(String name, String pool) {
         return UnitEdit.newBuilder()
                 .setName(name)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.catalog.wire.Poll;
@@ -26,6 +25,6 @@ class MixedReleasesTest {
                 .mapToObj(id -> new NodeAddress(id, "host" + id, 1, 2, 3))
                 .toList();
         ScheduleEditor.requireAllCanFollow(
-                Directory.founding(nodes), new Census(0, polls, Map.of(), Set.of(), Set.of(), List.of()));
+                Directory.founding(nodes), new Census(0, polls, Map.of(), Map.of(), List.of()));
     }
 }

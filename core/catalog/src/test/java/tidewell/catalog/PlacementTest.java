@@ -24,11 +24,7 @@ class PlacementTest {
 
     private static Contents after(Contents base, CatalogRequest.Builder request, int usualReplicas) {
         var draft = new Draft(base);
-        Requests.judge(
-                request.build(),
-                draft,
-                new Census(0, Map.of(), Map.of(), Set.of(), Set.of(), List.of()),
-                usualReplicas);
+        Requests.judge(request.build(), draft, new Census(0, Map.of(), Map.of(), Map.of(), List.of()), usualReplicas);
         return base.with(draft.delta().orElseThrow());
     }
 

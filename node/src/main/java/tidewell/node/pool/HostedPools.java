@@ -88,9 +88,12 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     @Override
     public void host(Placement placement) {
         HostedPool running = pools.get(placement.pool());
-        if (running != null) {
+        if (running != null && placement.continues(running.placement(), premises.node())) {
             running.place(placement);
         } else {
+            if (running != null) {
+                running.stop();
+            }
             var pool = new HostedPool(premises, placement, index(Shards.poolOf(placement.pool())));
             pool.start();
             pools.put(placement.pool(), pool);
@@ -144,7 +147,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.whole(),
                 seen.pool().map(PoolStatus::enrolmentVersion).orElse(0L),
                 seen.pool().map(status -> status.figures().answering()).orElse(0),
-                seen.pool().map(PoolStatus::epoch).orElse(0L));
+                seen.pool().map(PoolStatus::epoch).orElse(0L),
+                seen.log().lastIndex() == 0);
     }
 
     @Override

@@ -120,7 +120,7 @@ public final class CatalogApi {
         json.put("replicas", pool.getWantedReplicas());
         json.put("common_address", pool.getCommonAddress());
         json.put("shards", Directory.shardCount(pool));
-        json.put("nodes", pool.getReplicasList());
+        json.put("nodes", pool.getReplicasList().subList(0, Directory.largestOddUpTo(pool.getReplicasCount())));
         json.put("units", pool.getUnits());
         json.put("direct_units", pool.getDirectUnits());
         json.put("moving_units", pool.getTransfers());

@@ -1,0 +1,87 @@
+package tidewell.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidewell.catalog.wire.Founding;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.ReplicaReport;
+
+/**
+ * Chooses the nodes that found a group. It starts only once all of them run, so one that is missing is exchanged. That
+ * takes two steps: the others are halted, and only when they still have no log then is it sure that nothing was committed.
+ */
+final class Founders {
+    private Founders() {}
+
+    /** Places a new group, on nodes that are not absent if there are enough. */
+    static List<Integer> place(PoolRow.Builder group, Directory directory, Loads loads, Census census) {
+        Set<Integer> homes = directory.nodeRows().stream()
+                .filter(Directory::stays)
+                .map(NodeRow::getId)
+                .collect(Collectors.toSet());
+        var present = homes.stream().filter(node -> !census.absent(node)).collect(Collectors.toSet());
+        var nodes = loads.place(group, present.size() >= group.getWantedReplicas() ? present : homes);
+        group.addAllFounders(nodes).addAllReplicas(nodes).setFounding(Founding.PENDING);
+        return nodes;
+    }
+
+    static void step(Draft draft, Census census) {
+        for (var group : draft.base().directory().poolRows()) {
+            if (group.getFounding() != Founding.FOUNDED) {
+                step(draft, group, census);
+            }
+        }
+    }
+
+    private static void step(Draft draft, PoolRow group, Census census) {
+        String name = group.getSettings().getName();
+        List<Integer> founders = group.getReplicasList();
+        List<ReplicaReport> reports = founders.stream()
+                .flatMap(node -> census.report(group, node).stream())
+                .toList();
+        List<Integer> missing = founders.stream().filter(census::absent).toList();
+        if (reports.stream().anyMatch(report -> report.hasBlank() ? !report.getBlank() : report.getReady())) {
+            draft.pool(name).setFounding(Founding.FOUNDED);
+        } else if (missing.isEmpty()) {
+            if (group.getFounding() == Founding.HALTED && reports.size() == founders.size()) {
+                draft.pool(name).setFounding(Founding.PENDING);
+            }
+        } else if (reports.stream().filter(ReplicaReport::getBlank).count() == founders.size() - missing.size()
+                && canSpare(missing, group, draft.base().directory())) {
+            exchange(draft, group, missing, census);
+        }
+    }
+
+    /** A majority could have committed by itself, so it takes a person's word that those nodes are gone. */
+    private static boolean canSpare(List<Integer> missing, PoolRow group, Directory directory) {
+        return 2 * missing.size() < group.getReplicasCount()
+                || missing.stream()
+                        .allMatch(node -> directory.nodeRow(node).orElseThrow().getState() == NodeRow.State.LEAVING);
+    }
+
+    private static void exchange(Draft draft, PoolRow group, List<Integer> missing, Census census) {
+        var directory = draft.directory();
+        var loads = new Loads(directory);
+        var homes = census.homes(directory);
+        var next = new ArrayList<>(group.getReplicasList());
+        next.removeAll(missing);
+        missing.forEach(_ -> loads.bestHome(group, next, homes).ifPresent(next::add));
+        if (next.size() < group.getReplicasCount()) {
+            return;
+        }
+        var changed = draft.pool(group.getSettings().getName());
+        if (group.getFounding() == Founding.PENDING) {
+            changed.setFounding(Founding.HALTED);
+        } else {
+            changed.setFounding(Founding.PENDING)
+                    .clearFounders()
+                    .addAllFounders(next)
+                    .clearReplicas()
+                    .addAllReplicas(next)
+                    .setLayoutVersion(draft.version());
+        }
+    }
+}

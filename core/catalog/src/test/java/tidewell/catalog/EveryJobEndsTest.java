@@ -1,0 +1,152 @@
+package tidewell.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.NodeRow.State;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.protocol.log.Shard;
+
+/** A job is asked for, and any one node dies for good at a drawn step of it. {@code -Djobs.seeds} runs more seeds. */
+class EveryJobEndsTest {
+    private static final int FOUNDERS = 6;
+    private static final int NEWCOMER = FOUNDERS;
+    private static final List<String> SITES = List.of("a", "b", "c", "a", "b", "c", "a");
+
+    enum Job {
+        ADD,
+        DRAIN,
+        REMOVE,
+        REPLACE,
+        GROW,
+        SHRINK,
+        SPLIT,
+        CREATE
+    }
+
+    @TempDir
+    Path root;
+
+    static Stream<Arguments> cases() {
+        return Stream.of(Job.values())
+                .flatMap(job -> IntStream.range(0, Integer.getInteger("jobs.seeds", 6))
+                        .mapToObj(seed -> Arguments.of(job, seed)));
+    }
+
+    @ParameterizedTest(name = "{0} {1}")
+    @MethodSource("cases")
+    void itEndsAndNothingCommittedIsLost(Job job, int seed) {
+        var random = new SplittableRandom(31L * seed + job.name().hashCode());
+        var cluster = new Cluster(root, FOUNDERS, seed, random.nextBoolean() ? SITES : List.of());
+        cluster.realLogs = true;
+        cluster.insist(0, Edits.pools(4000, 3000, 2000));
+        cluster.insist(0, Edits.fleet(30, 3));
+        if (job == Job.SHRINK || (job != Job.GROW && random.nextInt(4) == 0)) {
+            cluster.insist(0, Edits.replicas("p0", 5));
+            cluster.await(() -> settled(cluster), 60_000);
+        }
+        assertThat(cluster.commits("p0", 10_000)).isTrue();
+        cluster.run(3_000);
+        List<ByteString> committed = List.copyOf(logs(cluster).findFirst().orElseThrow().applied);
+        int subject = random.nextInt(FOUNDERS);
+        cluster.start(NEWCOMER);
+        if (job != Job.ADD && job != Job.REPLACE && job != Job.GROW) {
+            cluster.insist(0, Edits.add(NEWCOMER));
+            cluster.await(() -> settled(cluster), 120_000);
+        }
+        cluster.lossShare = random.nextBoolean() ? 0.01 : 0;
+
+        long steps = random.nextInt(-1, job == Job.CREATE ? 2 : 10);
+        int dead = random.nextInt(job == Job.GROW || job == Job.REPLACE ? FOUNDERS : FOUNDERS + 1);
+        int desk = (dead + 1) % FOUNDERS;
+        Runnable death = random.nextBoolean() ? () -> cluster.crash(dead) : () -> cluster.kill(dead);
+        if (steps < 0) {
+            death.run();
+        }
+        Outcome asked = cluster.insist(desk, request(job, subject));
+        assertThat(asked.getStatus()).as(asked.getProblem()).isEqualTo(Outcome.Status.DONE);
+        for (int wait = 0; wait < 2_000 && cluster.directory().version() < asked.getVersion() + steps; wait++) {
+            cluster.run(20);
+        }
+        if (steps >= 0) {
+            cluster.run(random.nextInt(500));
+            death.run();
+        }
+
+        for (int second = 0; second < 600 && !(settled(cluster) && free(cluster, dead)); second++) {
+            cluster.run(1_000);
+        }
+        assertThat(settled(cluster))
+                .as(
+                        "node %d died, and the job of node %d is left at %s",
+                        dead, subject, cluster.directory().since(0))
+                .isTrue();
+        for (var group : cluster.directory().groups()) {
+            assertThat(cluster.commits(group.pool(), 10_000)).as(group.pool()).isTrue();
+        }
+        assertThat(logs(cluster))
+                .allSatisfy(log -> assertThat(log.applied).startsWith(committed.toArray(ByteString[]::new)));
+        if (cluster.insist(desk, Edits.state(dead, State.LEAVING)).getStatus() == Outcome.Status.DONE) {
+            cluster.await(() -> cluster.directory().node(dead).isEmpty() && settled(cluster), 120_000);
+        }
+    }
+
+    private static CatalogRequest.Builder request(Job job, int subject) {
+        return switch (job) {
+            case ADD -> Edits.add(NEWCOMER);
+            case DRAIN -> Edits.state(subject, State.DRAINING);
+            case REMOVE -> Edits.state(subject, State.LEAVING);
+            case REPLACE -> Edits.replace(subject, NEWCOMER);
+            case GROW -> Edits.replicas("p0", 5);
+            case SHRINK -> Edits.replicas("p0", 3);
+            case SPLIT -> Edits.shards("p0", 2);
+            case CREATE -> Edits.pools(4000, 3000, 2000, 1000, 1000, 1000);
+        };
+    }
+
+    private static Stream<PoolLog> logs(Cluster cluster) {
+        return row(cluster).getReplicasList().stream()
+                .map(node -> cluster.node(node).log("p0"))
+                .flatMap(Optional::stream);
+    }
+
+    private static PoolRow row(Cluster cluster) {
+        return cluster.directory().poolRow("p0").orElseThrow();
+    }
+
+    private static boolean free(Cluster cluster, int node) {
+        return cluster.directory().poolRows().stream()
+                .noneMatch(pool -> Directory.hosts(pool).contains(node));
+    }
+
+    /** A node that died while it filled is left waiting for a person. */
+    private static boolean settled(Cluster cluster) {
+        return cluster.directory().poolRows().stream().allMatch(EveryJobEndsTest::settled)
+                && cluster.directory().nodeRows().stream().allMatch(node -> switch (node.getState()) {
+                    case FILLING -> !cluster.node(node.getId()).running;
+                    case LEAVING -> false;
+                    case DRAINING -> free(cluster, node.getId()) && node.getSeatValue() == 0;
+                    default -> true;
+                });
+    }
+
+    private static boolean settled(PoolRow pool) {
+        var shards = pool.getSettings().getShardsList();
+        return !pool.hasMove()
+                && pool.getReplicasCount() == pool.getWantedReplicas()
+                && shards.size() >= pool.getWantedShards()
+                && shards.stream().allMatch(shard -> shard.getStage() == Shard.Stage.OWNING);
+    }
+}

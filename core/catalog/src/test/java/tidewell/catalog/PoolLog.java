@@ -1,0 +1,104 @@
+package tidewell.catalog;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Loop;
+import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.StateMachine;
+import tidewell.protocol.Wire;
+import tidewell.replication.Disk;
+import tidewell.replication.RaftLog;
+
+/** A pool's replica that is a real Raft log and nothing else. */
+final class PoolLog implements StateMachine {
+    final List<ByteString> applied = new ArrayList<>();
+
+    private final RaftLog log;
+    private final RandomGenerator random;
+    private Placement placement;
+    private ByteString proposal = ByteString.EMPTY;
+
+    PoolLog(int node, Placement placement, Disk disk, Clock clock, Loop loop, Wire wire, RandomGenerator random) {
+        this.placement = placement;
+        this.random = random;
+        var group = new RaftLog.Group(placement.pool(), node, placement.founders(), placement.joined(node));
+        log = RaftLog.open(group, disk, clock, loop, wire, this, random);
+        log.reconcileMembers(placement.lineup());
+    }
+
+    Placement placement() {
+        return placement;
+    }
+
+    void place(Placement next) {
+        placement = next;
+        log.reconcileMembers(next.lineup());
+    }
+
+    void receive(int from, ByteString message) {
+        log.receive(from, message);
+    }
+
+    void disconnected(int node) {
+        log.disconnected(node);
+    }
+
+    void handOver(int node) {
+        log.handOver(node);
+    }
+
+    void close() {
+        log.close();
+    }
+
+    List<Integer> voters() {
+        return log.voters();
+    }
+
+    boolean propose() {
+        proposal = ByteString.copyFromUtf8(Long.toString(random.nextLong()));
+        return log.leads() && log.propose(proposal);
+    }
+
+    boolean appliedProposal() {
+        return applied.contains(proposal);
+    }
+
+    ReplicaView view(boolean whole, long enrolmentVersion) {
+        var status = log.status();
+        boolean ready = log.caughtUp() && status.leader() != ReplicatedLog.NOBODY;
+        return new ReplicaView(
+                placement.pool(),
+                status.leader(),
+                log.members(),
+                status.voters(),
+                ready,
+                whole,
+                enrolmentVersion,
+                0,
+                0,
+                status.lastIndex() == 0);
+    }
+
+    @Override
+    public void appended(long term, ByteString entry) {}
+
+    @Override
+    public void apply(long term, ByteString entry) {
+        applied.add(entry);
+    }
+
+    @Override
+    public List<ByteString> snapshot() {
+        return List.copyOf(applied);
+    }
+
+    @Override
+    public void restore(List<ByteString> chunks) {
+        applied.clear();
+        applied.addAll(chunks);
+    }
+}
