@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tidewell.dispatch.wire.AcceptedTarget;
+import tidewell.dispatch.wire.FormerMaker;
 import tidewell.dispatch.wire.PoolSnapshot;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Stamp;
@@ -19,6 +20,7 @@ import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
+import tidewell.protocol.log.Unit;
 
 /** What all replicas of a pool agree on. Only committed entries and snapshots change it. */
 final class PoolState {
@@ -35,6 +37,7 @@ final class PoolState {
     private static final int SCHEDULED_SNAPSHOT_FORMAT = 2;
 
     private final Roster roster = new Roster();
+    private final FormerMakers formerMakers = new FormerMakers();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
     private Allocation last = Allocation.getDefaultInstance();
     private Heirs heirs = Heirs.in(PoolSettings.getDefaultInstance());
@@ -53,9 +56,22 @@ final class PoolState {
     }
 
     void apply(Enrolment enrolment) {
+        enrolment.getUnitsList().forEach(this::noteFormerMaker);
         roster.apply(enrolment);
         heirs = Heirs.in(settings());
         storedThrough = Arrays.copyOf(storedThrough, roster.size());
+    }
+
+    private void noteFormerMaker(Unit next) {
+        int slot = next.getSlot();
+        if (roster.has(slot) && !roster.unit(slot).getMaker().equals(next.getMaker())) {
+            formerMakers.add(FormerMaker.newBuilder()
+                    .setSlot(slot)
+                    .setMaker(roster.unit(slot).getMaker())
+                    .setUntil(lastStamp())
+                    .setStoredThrough(storedThrough[slot])
+                    .build());
+        }
     }
 
     void apply(Allocation allocation) {
@@ -81,11 +97,14 @@ final class PoolState {
 
     void apply(Deliveries deliveries) {
         for (int i = 0; i < deliveries.getSlotsCount(); i++) {
-            storedThrough[deliveries.getSlots(i)] = deliveries.getStamps(i);
+            int slot = deliveries.getSlots(i);
+            storedThrough[slot] = Math.max(storedThrough[slot], deliveries.getStamps(i));
+            formerMakers.stored(slot, deliveries.getStamps(i));
         }
         for (int i = 0; i < deliveries.getInheritedSlotsCount(); i++) {
             int slot = deliveries.getInheritedSlots(i);
             storedThrough[slot] = Math.max(storedThrough[slot], deliveries.getInheritedStamps(i));
+            formerMakers.stored(slot, deliveries.getInheritedStamps(i));
         }
     }
 
@@ -171,9 +190,19 @@ final class PoolState {
         return largestFenceMillis;
     }
 
-    /** The stamp of the unit's newest record in the log. All its earlier records are there too. */
+    /** The stamp of the unit's newest record in the log. All its earlier records are there too, but for {@link FormerMakers}'. */
     long storedThrough(int slot) {
         return storedThrough[slot];
+    }
+
+    /** The same among the records of the maker that the command with this stamp went to. */
+    long storedThrough(int slot, long stamp) {
+        var former = formerMakers.at(slot, stamp);
+        return former.isPresent() ? former.get().getStoredThrough() : storedThrough[slot];
+    }
+
+    FormerMakers formerMakers() {
+        return formerMakers;
     }
 
     List<ByteString> snapshot() {
@@ -181,6 +210,7 @@ final class PoolState {
                 .setFormat(EnergySchedule.exists(settings()) ? SCHEDULED_SNAPSHOT_FORMAT : SNAPSHOT_FORMAT)
                 .setEnrolmentChunks(roster.chunks().size())
                 .setLast(last)
+                .addAllFormerMakers(formerMakers.all())
                 .addAllRecent(recentBySeq.values())
                 .setLargestFenceMs(largestFenceMillis);
         Arrays.stream(storedThrough).forEach(head::addStoredThrough);
@@ -202,6 +232,7 @@ final class PoolState {
         int end = 1 + head.getEnrolmentChunks();
         chunks.subList(1, end).forEach(chunk -> enrol.accept(Messages.trusted(Enrolment.parser(), chunk)));
         last = head.getLast();
+        formerMakers.restore(head.getFormerMakersList());
         recentBySeq.clear();
         head.getRecentList().forEach(this::remember);
         largestFenceMillis = head.getLargestFenceMs();

@@ -3,7 +3,10 @@ package tidewell.dispatch;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
+import tidewell.dispatch.wire.FormerMaker;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -13,13 +16,20 @@ import tidewell.protocol.unit.Report;
  * Delivery records on their way into the log, for one term.
  *
  * <p>A report always starts at the unit's oldest unacknowledged record, and a term's entries commit in order. So one
- * mark for each unit is enough to store every record exactly once. What does not fit is left for the unit to repeat.
+ * mark for each unit, and one for each of its {@link FormerMakers}, is enough to store every record exactly once. What does not fit is left for the unit to repeat.
  */
 final class RecordQueue {
     private static final int LEAST_RECORDS_PER_ENTRY = 32_768;
     private static final int MAX_QUEUED_ENTRIES = 16;
 
+    private record Tenure(int slot, long until) {
+        Tenure(FormerMaker former) {
+            this(former.getSlot(), former.getUntil());
+        }
+    }
+
     private final PoolState state;
+    private final Map<Tenure, Long> queuedOfFormer = new HashMap<>();
     private final Deque<Deliveries.Builder> entries = new ArrayDeque<>();
     private long[] queuedThrough = new long[0];
 
@@ -46,9 +56,17 @@ final class RecordQueue {
     /** @param lastEpoch the unit's later commands are another log's */
     void take(Report report, long lastEpoch) {
         int slot = report.getSlot();
-        long mark = mark(slot);
+        long newest = mark(slot);
+        for (FormerMaker former : state.formerMakers().of(slot)) {
+            // What was on its way at the change is not stored twice.
+            queuedOfFormer.putIfAbsent(new Tenure(former), newest <= former.getUntil() ? newest : Stamp.NONE);
+        }
         for (DeliveryRecord record : report.getRecordsList()) {
             long stamp = Stamp.of(record.getEpoch(), record.getRevision());
+            var tenure = state.formerMakers().at(slot, stamp).map(Tenure::new);
+            long mark = tenure.isEmpty()
+                    ? newest
+                    : Math.max(state.storedThrough(slot, stamp), queuedOfFormer.getOrDefault(tenure.get(), Stamp.NONE));
             if (stamp <= mark) {
                 continue;
             }
@@ -63,9 +81,10 @@ final class RecordQueue {
                     .addDeliveredW(record.getDeliveredW())
                     .addInForceMs(record.getInForceMs())
                     .addFirstSinceBoot(record.getFirstSinceBoot() || mark == Stamp.NONE);
-            mark = stamp;
+            tenure.ifPresent(former -> queuedOfFormer.put(former, stamp));
+            newest = Math.max(newest, stamp);
         }
-        queuedThrough[slot] = mark;
+        queuedThrough[slot] = newest;
     }
 
     private boolean makeRoom() {
