@@ -18,7 +18,6 @@ SETPOINT = struct.Struct("<BBBBH3sfB")
 ACTIVATION, CONFIRMATION, CAUSE_BITS, NEGATIVE_BIT, TEST_BIT = 6, 7, 0x3F, 0x40, 0x80
 SEQUENCE_MODULUS = 1 << 15
 SOLD_KW = 1000
-# New values through different nodes must be a period apart.
 SPACING_S = 2.01
 
 

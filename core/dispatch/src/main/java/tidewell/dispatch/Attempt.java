@@ -29,6 +29,10 @@ final class Attempt {
         return offer.targetWatts();
     }
 
+    long setpointId() {
+        return offer.setpointId();
+    }
+
     /** The earliest that it can have been due. */
     long dueMillis() {
         return arrivedMillis - ageOnArrivalMillis();

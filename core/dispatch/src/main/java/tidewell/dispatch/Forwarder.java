@@ -42,6 +42,7 @@ final class Forwarder {
                 .setId(nextId++)
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
+                .setSetpointId(attempt.setpointId())
                 .setAgeMs(clock.getClockMs() - attempt.dueMillis());
         echo.ifPresent(forward::setEcho);
         world.send(coordinator, PeerMessage.newBuilder().setForward(forward));
@@ -58,7 +59,7 @@ final class Forwarder {
                     Answer.Cause.UNAVAILABLE, "the coordinator cannot tell how old the target is yet: try again"));
             return Optional.empty();
         }
-        var offer = new Offer(forward.getSeq(), forward.getTargetW(), forward.getAgeMs());
+        var offer = new Offer(forward.getSeq(), forward.getTargetW(), forward.getAgeMs(), forward.getSetpointId());
         return Optional.of(new Attempt(offer, nowMillis, Math.max(0, transitMillis), reply));
     }
 

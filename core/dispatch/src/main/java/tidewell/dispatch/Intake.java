@@ -75,7 +75,9 @@ final class Intake {
     }
 
     private Optional<AcceptedTarget> repeated(Attempt attempt) {
-        return state.accepted(attempt.seq()).filter(earlier -> earlier.getTargetW() == attempt.targetWatts());
+        return state.accepted(attempt.seq())
+                .filter(earlier -> earlier.getTargetW() == attempt.targetWatts())
+                .filter(earlier -> attempt.setpointId() == 0 || earlier.getSetpointId() == attempt.setpointId());
     }
 
     boolean hasNewerThan(Attempt attempt) {

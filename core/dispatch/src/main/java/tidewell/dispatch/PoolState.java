@@ -91,6 +91,7 @@ final class PoolState {
                     .setSeq(allocation.getSeq())
                     .setEpoch(allocation.getEpoch())
                     .setTargetW(allocation.getTargetW())
+                    .setSetpointId(allocation.getSetpointId())
                     .build());
         }
     }

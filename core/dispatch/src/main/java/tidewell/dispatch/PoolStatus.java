@@ -47,11 +47,6 @@ public record PoolStatus(
         return Award.at(settings, wallSeconds);
     }
 
-    /** For a protocol that has no seq. It is 0 where the last one leaves no room, since the pool then takes any. */
-    public long seqToCountFrom() {
-        return seq <= PoolState.MAX_SEQ ? seq : 0;
-    }
-
     /** A restart of all replicas drops the target, and only the wall clock then shows how long ago it came. */
     public boolean targetStands() {
         return hadTarget && !operatorSilent && targetAgeMillis <= settings.getKeepTargetMs();

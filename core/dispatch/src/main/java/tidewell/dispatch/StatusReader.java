@@ -57,6 +57,17 @@ final class StatusReader {
                 world.clock().wallSeconds()));
     }
 
+    Optional<LastTarget> lastTarget() {
+        long nowMillis = parts.world().nowMillis();
+        return ofPool().map(status -> new LastTarget(
+                status.seq() <= PoolState.MAX_SEQ ? status.seq() : 0,
+                status.targetWatts(),
+                status.targetAgeMillis(),
+                status.hadTarget() && parts.target().isFollowed(nowMillis),
+                parts.state().last().getSetpointId(),
+                parts.target().loggedForMillis(nowMillis)));
+    }
+
     ShardStatus ofShard() {
         return figures.status(parts.world().nowMillis())
                 .setUnstoredUnits(feed.unitsWithUnstoredRecords())

@@ -105,6 +105,13 @@ final class Bench {
         return answers.getFirst();
     }
 
+    LastTarget lastTarget(int node) {
+        var answers = new ArrayList<LastTarget>();
+        node(node).replica.lastTarget(last -> answers.add(last.orElseThrow()));
+        run(1);
+        return answers.getFirst();
+    }
+
     List<Entry> log() {
         return entries.stream()
                 .map(logged -> Messages.trusted(Entry.parser(), logged.bytes()))

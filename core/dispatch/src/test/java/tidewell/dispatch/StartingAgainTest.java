@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
@@ -67,7 +66,7 @@ class StartingAgainTest {
     @Test
     void aPoolThatAnEarlierReleaseLockedTellsAProtocolWithNoSeqWhereToCountFrom() {
         bench.answer(0, 7, 1_000);
-        assertThat(bench.node(0).status().seqToCountFrom()).isEqualTo(7);
+        assertThat(bench.lastTarget(0).seq()).isEqualTo(7);
         var locking = bench.allocations().getLast().toBuilder()
                 .setEpoch(2)
                 .setRevision(0)
@@ -80,10 +79,7 @@ class StartingAgainTest {
                         .toByteString());
         bench.run(2_000);
 
-        var statuses = new ArrayList<Optional<PoolStatus>>();
-        bench.node(1).replica.currentStatus(statuses::add);
-        bench.run(100);
-        long next = statuses.getFirst().orElseThrow().seqToCountFrom() + 1;
+        long next = bench.lastTarget(1).seq() + 1;
 
         assertThat(bench.answer(1, next, 2_000)).isEqualTo(new Answer.Accepted(3, false));
     }

@@ -67,6 +67,15 @@ final class Monitor {
         }
     }
 
+    /** A read that is under way may have looked too early, so another follows it. */
+    void readAgain(String pool) {
+        views.values().stream()
+                .filter(view -> view.station.pool().name().equals(pool))
+                .forEach(view -> means.whenDone(view.read, _ -> {
+                    var _ = read(view);
+                }));
+    }
+
     /** The values at an address that a pool has left would otherwise stand still, and look good. */
     void retireAllBut(List<Outstation> stations) {
         var left = new HashSet<>(views.keySet());

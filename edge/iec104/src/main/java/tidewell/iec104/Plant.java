@@ -3,7 +3,9 @@ package tidewell.iec104;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import tidewell.dispatch.Answer;
+import tidewell.dispatch.LastTarget;
 import tidewell.dispatch.Offer;
 import tidewell.protocol.log.PoolSettings;
 
@@ -26,12 +28,8 @@ public interface Plant {
     /** Empty if no replica answers. */
     CompletableFuture<Optional<Feed>> read(String pool);
 
-    /**
-     * A pool's last target. Before the first, its seq is 0.
-     *
-     * @param followed it has not run out
-     */
-    record LastTarget(long seq, long watts, long ageMillis, boolean followed) {}
+    /** The listener is given a pool that was read and has a new warning since. It may be called on any thread. */
+    void whenWarned(Consumer<String> listener);
 
     /** It counts all targets that were accepted before this call. Empty if that is unknown. */
     CompletableFuture<Optional<LastTarget>> lastTarget(String pool);

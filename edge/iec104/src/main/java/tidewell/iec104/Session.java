@@ -78,9 +78,9 @@ final class Session {
         }
     }
 
-    /** All that was in the socket has been read. */
-    void caughtUp() {
-        link.caughtUp();
+    /** A warning may come just ahead of its deadline, so it does not wait for the next read. */
+    void warned(String pool) {
+        monitor.readAgain(pool);
     }
 
     void closed() {

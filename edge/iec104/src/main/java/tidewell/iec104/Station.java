@@ -7,6 +7,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +34,7 @@ public final class Station {
     private final PointTable points;
     private final Clock clock;
     private final Consumer<String> complaints;
+    private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
     /** {@code complaints} hears why a setpoint was not confirmed or a connection was closed. */
     public Station(Plant plant, PointTable points, Clock clock, Consumer<String> complaints) {
@@ -39,6 +42,7 @@ public final class Station {
         this.points = points;
         this.clock = clock;
         this.complaints = complaints;
+        plant.whenWarned(pool -> connections.forEach(each -> each.execute(() -> each.session.warned(pool))));
     }
 
     /** Serves a new connection, behind whatever TLS its pipeline has. The identity is asked for at every frame. */
@@ -68,12 +72,14 @@ public final class Station {
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
+            connections.add(this);
             tick();
             context.fireChannelActive();
         }
 
         @Override
         public void channelInactive(ChannelHandlerContext context) throws Exception {
+            connections.remove(this);
             session.closed();
             super.channelInactive(context);
         }
@@ -83,12 +89,6 @@ public final class Station {
             var bytes = in.nioBuffer();
             guarded(() -> Frame.decode(bytes).ifPresent(session::receive));
             in.skipBytes(channel.isOpen() ? bytes.position() : in.readableBytes());
-        }
-
-        @Override
-        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-            session.caughtUp();
-            super.channelReadComplete(context);
         }
 
         @Override

@@ -10,8 +10,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tidewell.iec104.Frame.Control;
 import tidewell.iec104.Frame.Information;
 import tidewell.protocol.Clock;
@@ -26,7 +28,10 @@ final class Bench implements Clock {
     Optional<Identity> master = Optional.of(Identity.LOCAL);
     boolean answersProbes = true;
     boolean acknowledges = true;
-    private long nowMillis = -77_000;
+
+    /** What the master has sent and the network holds back. */
+    private @Nullable List<byte[]> delayed;
+
     private int sent;
     private int received;
     private int lastAcknowledged;
@@ -37,6 +42,7 @@ final class Bench implements Clock {
 
     Bench(FakePlant plant, PointTable points) {
         this.plant = plant;
+        plant.benches.add(this);
         channel.freezeTime();
         new Station(plant, points, this, complaints::add).attach(channel, () -> master);
         channel.pipeline().fireChannelActive();
@@ -83,24 +89,42 @@ final class Bench implements Clock {
         write(frame.encode());
     }
 
+    void delay() {
+        delayed = new ArrayList<>();
+    }
+
+    /** Frame by frame, so that the station has read each before the next comes. */
+    void deliver() {
+        List<byte[]> late = Objects.requireNonNull(delayed);
+        for (int i = 0, count = late.size(); i < count; i++) {
+            channel.writeInbound(Unpooled.wrappedBuffer(late.removeFirst()));
+            collect();
+        }
+        delayed = null;
+        late.forEach(this::write);
+    }
+
     void write(byte[] bytes) {
-        if (channel.isOpen()) {
+        if (delayed != null) {
+            delayed.add(bytes);
+        } else if (channel.isOpen()) {
             channel.writeInbound(Unpooled.wrappedBuffer(bytes));
         }
         collect();
     }
 
+    /** Time passes for all connections to the plant. */
     void run(long millis) {
         for (long passed = 0; passed < millis; passed += 10) {
             stall(10);
-            collect();
+            plant.benches.forEach(Bench::collect);
         }
     }
 
     /** Time passes, and the station does not run. */
     void stall(long millis) {
-        nowMillis += millis;
-        channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS);
+        plant.nowMillis += millis;
+        plant.benches.forEach(bench -> bench.channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS));
     }
 
     List<Asdu> asdus() {
@@ -141,11 +165,11 @@ final class Bench implements Clock {
 
     @Override
     public long nowMillis() {
-        return nowMillis;
+        return plant.nowMillis;
     }
 
     @Override
     public long wallMicros() {
-        return 1_800_000_000_000_000L + nowMillis * 1000;
+        return 1_800_000_000_000_000L + nowMillis() * 1000;
     }
 }

@@ -1,13 +1,15 @@
 package tidewell.iec104;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongSupplier;
+import java.util.function.Consumer;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Condition;
+import tidewell.dispatch.LastTarget;
 import tidewell.dispatch.Offer;
 import tidewell.planner.Figures;
 import tidewell.protocol.Pools;
@@ -28,8 +30,23 @@ final class FakePlant implements Plant {
     volatile boolean reachable = true;
     volatile boolean ready = true;
     volatile boolean isShort;
-    volatile LongSupplier clock = () -> 0;
+    volatile Consumer<String> warned = _ -> {};
+
+    /** The connections that share its virtual time. */
+    final List<Bench> benches = new ArrayList<>();
+
+    volatile long nowMillis = -77_000;
     private volatile long acceptedMillis;
+    private volatile long loggedMillis;
+
+    /** As after a restart of all replicas. */
+    volatile boolean dropped;
+
+    /** Offers are judged, and their answers are lost. */
+    volatile boolean losesAnswers;
+
+    /** A coordinator of the release before logs none. */
+    volatile boolean logsIds = true;
 
     /** Reads wait for this. */
     volatile CompletableFuture<Boolean> reply = CompletableFuture.completedFuture(true);
@@ -58,30 +75,56 @@ final class FakePlant implements Plant {
     }
 
     @Override
+    public void whenWarned(Consumer<String> listener) {
+        warned = warned.andThen(listener);
+    }
+
+    @Override
     public CompletableFuture<Optional<LastTarget>> lastTarget(String pool) {
-        long ageMillis = clock.getAsLong() - acceptedMillis;
         var last = accepted.isEmpty()
-                ? new LastTarget(0, 0, 0, false)
-                : new LastTarget(lastSeq(), accepted.getLast().targetWatts(), ageMillis, ageMillis < 10_000);
+                ? new LastTarget(0, 0, 0, false, 0, 0)
+                : new LastTarget(
+                        lastSeq(),
+                        accepted.getLast().targetWatts(),
+                        nowMillis - acceptedMillis,
+                        follows(),
+                        logsIds ? accepted.getLast().setpointId() : 0,
+                        nowMillis - loggedMillis);
         return CompletableFuture.completedFuture(Optional.of(last).filter(_ -> reachable));
+    }
+
+    private boolean follows() {
+        return !dropped && nowMillis - acceptedMillis < 10_000;
     }
 
     @Override
     public CompletableFuture<Answer> offer(String pool, Offer offer) {
-        return commit.thenApply(known -> known ? judge(offer) : new Answer.Unknown("the coordinator was lost"));
+        var unknown = new Answer.Unknown("the coordinator was lost");
+        return commit.thenApply(known -> known ? judge(offer) : unknown)
+                .thenApply(answer -> losesAnswers ? unknown : answer);
     }
 
     synchronized Answer judge(Offer offer) {
-        if (Math.abs(offer.targetWatts()) > 10_000_000) {
-            return new Answer.Refused(Answer.Cause.INVALID, "too large");
+        if (Math.abs(offer.targetWatts()) > 10_000_000 || (offer.seq() > lastSeq() && offer.ageMillis() > 3_000)) {
+            return new Answer.Refused(Answer.Cause.INVALID, "too large or too old");
         }
         if (offer.seq() > lastSeq()) {
+            boolean repeat = offer.setpointId() != 0
+                    && !accepted.isEmpty()
+                    && accepted.getLast().setpointId() == offer.setpointId();
+            // The entry is made a moment after whatever the station has sent in the same step.
+            loggedMillis = repeat ? loggedMillis : nowMillis + 1;
             accepted.add(offer);
-            acceptedMillis = clock.getAsLong();
+            acceptedMillis = nowMillis;
+            dropped = false;
         }
         boolean taken = accepted.stream()
-                .anyMatch(each -> each.seq() == offer.seq() && each.targetWatts() == offer.targetWatts());
-        return taken ? new Answer.Accepted(accepted.size()) : new Answer.Refused(Answer.Cause.CONFLICT, "outdated");
+                .anyMatch(each -> each.seq() == offer.seq()
+                        && each.targetWatts() == offer.targetWatts()
+                        && each.setpointId() == offer.setpointId());
+        return taken
+                ? new Answer.Accepted(accepted.size(), offer.seq() < lastSeq() || !follows())
+                : new Answer.Refused(Answer.Cause.CONFLICT, "outdated");
     }
 
     private long lastSeq() {

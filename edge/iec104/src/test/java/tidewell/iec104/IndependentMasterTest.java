@@ -149,7 +149,11 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
             master.setShortFloatCommand(7, CauseOfTransmission.ACTIVATION, 1, new IeShortFloat(i), EXECUTE);
             assertThat(next(ASduType.C_SE_NC_1).isNegativeConfirm()).isFalse();
         }
-        assertThat(plant.accepted).hasSize(40).last().isEqualTo(new Offer(40, -40_000, 0));
+        assertThat(plant.accepted)
+                .hasSize(40)
+                .last()
+                .extracting(Offer::seq, Offer::targetWatts, Offer::ageMillis)
+                .containsExactly(40L, -40_000L, 0L);
     }
 
     @Test
@@ -167,7 +171,10 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
         master.setShortFloatCommand(
                 1, CauseOfTransmission.ACTIVATION, 1, new IeShortFloat(3), new IeQualifierOfSetPointCommand(0, true));
         assertThat(next(ASduType.C_SE_NC_1).isNegativeConfirm()).isFalse();
-        assertThat(plant.accepted).containsExactly(new Offer(1, 9_000, 0));
+        assertThat(plant.accepted)
+                .singleElement()
+                .extracting(Offer::seq, Offer::targetWatts, Offer::ageMillis)
+                .containsExactly(1L, 9_000L, 0L);
     }
 
     @Test

@@ -18,7 +18,6 @@ import tidewell.dispatch.Offer;
 
 class PointTableTest {
     private static final String HEADER = "pool,common_address,object_address,name,type,unit,scale,hold\n";
-    private static final String HELD = HEADER + ",,1,setpoint,,,,yes\n";
 
     @TempDir
     Path folder;
@@ -106,37 +105,5 @@ class PointTableTest {
     void aWrongRowIsNamed(String row, String cause) {
         assertThatThrownBy(() -> table(HEADER + "north,1,1,setpoint,,,,\n" + row))
                 .hasMessageContainingAll("line 3", cause);
-    }
-
-    @Test
-    void aHeldSetpointIsRepeatedEachPeriodUntilDataTransferStops() throws IOException {
-        var bench = Bench.started(plant, table(HELD));
-        plant.pools = List.of(FakePlant.NORTH);
-        plant.clock = bench::nowMillis;
-        bench.run(5_000);
-        bench.send(Bench.setpoint(1, 5));
-        bench.run(60_000);
-        assertThat(acceptedWatts()).containsOnly(5_000L).hasSizeBetween(27, 31);
-        bench.send(Frame.Control.STOP_ACT);
-        int repeats = plant.accepted.size();
-        bench.run(10_000);
-        bench.send(Frame.Control.START_ACT);
-        bench.run(10_000);
-        assertThat(plant.accepted).as("a target that has run out stays so").hasSize(repeats);
-    }
-
-    @Test
-    void aHoldFollowsANewerValueFromAnotherNodeAndOutlastsAnOutage() throws IOException {
-        var bench = Bench.started(plant, table(HELD));
-        plant.pools = List.of(FakePlant.NORTH);
-        plant.clock = bench::nowMillis;
-        bench.send(Bench.setpoint(1, 5));
-        Bench.started(plant).send(Bench.setpoint(1, 7));
-        bench.run(1_000);
-        plant.reachable = false;
-        bench.run(30_000);
-        plant.reachable = true;
-        bench.run(1_000);
-        assertThat(acceptedWatts()).containsExactly(5_000L, 7_000L, 7_000L);
     }
 }

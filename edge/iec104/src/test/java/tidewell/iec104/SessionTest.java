@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionTest {
     private static final int NEGATIVE = 0x40;
@@ -48,6 +49,23 @@ class SessionTest {
                         Asdu.SINGLE_POINT,
                         Asdu.MEASUREMENT,
                         Asdu.INTERROGATION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWarningLeavesAtOnceEvenBehindAReadThatMissedIt(boolean reading) {
+        bench.run(300);
+        var reply = new CompletableFuture<Boolean>();
+        if (reading) {
+            plant.reply = reply;
+            bench.run(200);
+        }
+        bench.frames.clear();
+        plant.isShort = true;
+        plant.warned.accept("north");
+        reply.complete(true);
+        bench.run(10);
+        assertThat(bench.causes(Asdu.TIMED_SINGLE_POINT)).containsExactly(Asdu.SPONTANEOUS);
     }
 
     @Test

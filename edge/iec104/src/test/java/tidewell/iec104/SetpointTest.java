@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.Offer;
 import tidewell.web.identity.Identity;
@@ -50,25 +51,127 @@ class SetpointTest {
     }
 
     @Test
-    void anUnknownFateIsNeverConfirmed() {
+    void anUnknownFateIsConfirmedNeitherWay() {
         var bench = Bench.started(plant);
         plant.commit = CompletableFuture.completedFuture(false);
         bench.send(Bench.setpoint(1, 5));
-        bench.run(2_200);
+        bench.run(30_000);
+        assertThat(bench.causes(Asdu.SETPOINT)).isEmpty();
+        assertThat(bench.complaints).anyMatch(complaint -> complaint.contains("fate is not known"));
+    }
+
+    @Test
+    void oneThatTookEffectUnseenIsConfirmedOnceThatIsKnown() {
+        var bench = Bench.started(plant);
+        plant.losesAnswers = true;
+        bench.send(Bench.setpoint(1, 5));
+        bench.run(5_000);
+        plant.losesAnswers = false;
+        bench.run(600);
+        assertThat(bench.causes(Asdu.SETPOINT)).containsExactly(Asdu.CONFIRMATION, Asdu.TERMINATION);
+        assertThat(acceptedWatts()).containsExactly(5_000L);
+    }
+
+    @Test
+    void oneThatWasLostUnseenIsRefusedOnceThatIsKnown() {
+        var bench = Bench.started(plant);
+        plant.commit = CompletableFuture.completedFuture(false);
+        bench.send(Bench.setpoint(1, 5));
+        bench.run(5_000);
+        plant.commit = CompletableFuture.completedFuture(true);
+        bench.run(600);
         assertThat(bench.causes(Asdu.SETPOINT)).containsExactly(REFUSED);
+        assertThat(plant.accepted).isEmpty();
+    }
+
+    @Test
+    void oneThatIsStoredButNotFollowedIsConfirmedNeitherWay() {
+        var bench = Bench.started(plant);
+        plant.losesAnswers = true;
+        bench.send(Bench.setpoint(1, 5));
+        plant.dropped = true;
+        plant.losesAnswers = false;
+        bench.run(30_000);
+        assertThat(bench.causes(Asdu.SETPOINT)).isEmpty();
+    }
+
+    @Test
+    void theSameValueAfterARestartOfAllIsANewTarget() {
+        var before = Bench.started(plant);
+        before.send(Bench.setpoint(1, 40));
+        before.run(500);
+        plant.dropped = true;
+        Bench.started(plant).send(Bench.setpoint(1, 40));
+        assertThat(acceptedWatts()).containsExactly(40_000L, 40_000L);
     }
 
     @Test
     void itFollowsOnFromWhateverSeqAnotherOperatorReached() {
         var bench = Bench.started(plant);
-        plant.judge(new Offer(40, 1_000, 0));
+        plant.judge(new Offer(40, 1_000, 0, 77));
+        bench.run(300);
         plant.commit = new CompletableFuture<>();
         bench.send(Bench.setpoint(1, 5));
-        plant.judge(new Offer(41, 2_000, 0));
+        plant.judge(new Offer(41, 1_000, 0, 77));
         plant.commit.complete(true);
         bench.run(10);
         assertThat(plant.accepted).extracting(Offer::seq).containsExactly(40L, 41L, 42L);
         assertThat(acceptedWatts()).endsWith(5_000L);
+    }
+
+    /** The newer value is the one that stood, or another. It follows the older by less than a period, or by more. */
+    @ParameterizedTest
+    @CsvSource({"0, 500", "0, 2500", "-20, 10", "-20, 500", "-20, 2500"})
+    void aDelayedOneNeverReplacesANewerThatWentThroughAnotherNode(float newer, int laterMillis) {
+        var slow = Bench.started(plant);
+        var other = Bench.started(plant);
+        slow.send(Bench.setpoint(1, 0));
+        slow.run(300);
+        slow.delay();
+        slow.send(Bench.setpoint(1, 40));
+        slow.run(laterMillis);
+        other.send(Bench.setpoint(1, newer));
+        slow.run(300);
+        slow.deliver();
+        slow.run(3_000);
+        assertThat(acceptedWatts()).containsExactly(0L, (long) newer * 1_000);
+        assertThat(slow.causes(Asdu.SETPOINT)).endsWith(REFUSED);
+    }
+
+    @Test
+    void norDoesOneThatComesJustBehindItsDelayedStartdt() {
+        var slow = new Bench(plant);
+        slow.run(3_000);
+        slow.delay();
+        slow.send(Frame.Control.START_ACT);
+        slow.send(Bench.setpoint(1, 30));
+        slow.run(2_500);
+        Bench.started(plant).send(Bench.setpoint(1, -30));
+        slow.run(2_500);
+        slow.deliver();
+        assertThat(acceptedWatts()).containsExactly(-30_000L);
+    }
+
+    @Test
+    void norOneThatFollowsADelayedCopyOfTheNewerValue() {
+        var slow = Bench.started(plant);
+        slow.delay();
+        slow.send(Bench.setpoint(1, 5));
+        slow.send(Bench.setpoint(1, 40));
+        slow.run(4_000);
+        Bench.started(plant).send(Bench.setpoint(1, 5));
+        slow.deliver();
+        assertThat(acceptedWatts()).containsOnly(5_000L);
+    }
+
+    @Test
+    void underACoordinatorThatLogsNoIdsAConnectionStillFollowsItself() {
+        plant.logsIds = false;
+        var bench = Bench.started(plant);
+        bench.acknowledges = false;
+        bench.send(Bench.setpoint(1, 1));
+        bench.send(Bench.setpoint(1, 2));
+        assertThat(acceptedWatts()).containsExactly(1_000L, 2_000L);
     }
 
     @Test
@@ -143,9 +246,10 @@ class SetpointTest {
         bench.send(Frame.Control.START_ACT);
         for (int second = 9; second < 60; second++) {
             plant.judge(new Offer(second * 10L, 1, 0));
+            bench.run(700);
             bench.send(Bench.setpoint(1, second));
             assertThat(acceptedWatts()).endsWith(second * 1_000L);
-            bench.run(1_000);
+            bench.run(300);
             if (second % 14 == 0) {
                 bench.send(Frame.Control.TEST_CON);
             }
@@ -160,24 +264,23 @@ class SetpointTest {
         bench.send(Bench.setpoint(1, 1));
         bench.run(5_000);
         bench.send(Bench.setpoint(1, 2));
+        bench.run(10);
         Bench.started(plant).send(Bench.setpoint(1, 4));
         bench.send(Bench.setpoint(1, 3));
         assertThat(acceptedWatts()).containsExactly(1_000L, 2_000L, 4_000L);
     }
 
     @Test
-    void aRedundantMastersCopiesMakeOneEpochInEachPeriod() {
+    void aRedundantMastersCopiesAreAllRecordedAndConfirmed() {
         var first = Bench.started(plant);
         var second = Bench.started(plant);
-        plant.clock = second::nowMillis;
         for (int period = 0; period < 3; period++) {
-            first.send(Bench.setpoint(1, 5));
-            second.run(300);
-            second.send(Bench.setpoint(1, 5));
-            second.run(1_700);
-            first.run(2_000);
+            first.send(Bench.setpoint(1, period));
+            second.run(period * 150L);
+            second.send(Bench.setpoint(1, period));
+            second.run(2_000 - period * 150L);
         }
-        assertThat(acceptedWatts()).containsExactly(5_000L, 5_000L, 5_000L);
+        assertThat(acceptedWatts()).containsExactly(0L, 0L, 1_000L, 1_000L, 2_000L, 2_000L);
         assertThat(List.of(first, second))
                 .allSatisfy(bench ->
                         assertThat(bench.causes(Asdu.SETPOINT)).hasSize(6).doesNotContain(REFUSED));

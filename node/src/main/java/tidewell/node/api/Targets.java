@@ -37,7 +37,7 @@ public final class Targets {
     private record Forwarded(String pool, Offer offer) {}
 
     /** @param due on the receiver's clock */
-    private record Dated(String pool, long seq, long targetWatts, ReplicaClocks.Reading due) {}
+    private record Dated(String pool, long seq, long targetWatts, long setpointId, ReplicaClocks.Reading due) {}
 
     /** Half the longest round trip between nodes, for a target whose receiver's clock is not known yet. */
     private static final long LONGEST_WAY_MILLIS = 500;
@@ -112,7 +112,10 @@ public final class Targets {
         OptionalLong ageMillis = clocks.ageMillis(target.due());
         return ageMillis.isEmpty()
                 ? CompletableFuture.completedFuture(unavailable("node " + calls.self() + " has just restarted"))
-                : offerHere(target.pool(), new Offer(target.seq(), target.targetWatts(), ageMillis.getAsLong()), 0);
+                : offerHere(
+                        target.pool(),
+                        new Offer(target.seq(), target.targetWatts(), ageMillis.getAsLong(), target.setpointId()),
+                        0);
     }
 
     private CompletableFuture<Answer> offerHere(String pool, Offer offer, long waitedMillis) {
@@ -139,7 +142,11 @@ public final class Targets {
         Duration patience = left(FORWARD_PATIENCE, waitedMillis);
         var undated = new Forwarded(pool, offer.olderBy(waitedMillis + LONGEST_WAY_MILLIS));
         return clocks.onClockOf(node, arrivedMillis - offer.ageMillis())
-                .map(due -> calls.ask(node, DATED, new Dated(pool, offer.seq(), offer.targetWatts(), due), patience))
+                .map(due -> calls.ask(
+                        node,
+                        DATED,
+                        new Dated(pool, offer.seq(), offer.targetWatts(), offer.setpointId(), due),
+                        patience))
                 .orElseGet(() -> calls.ask(node, FORWARD, undated, patience))
                 .thenApply(Reply::toAnswer)
                 .exceptionally(_ -> new Answer.Unknown("node " + node + " was sent the target and has not answered"));

@@ -4,14 +4,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
+import tidewell.dispatch.LastTarget;
 import tidewell.dispatch.Offer;
 import tidewell.iec104.Feed;
 import tidewell.iec104.Plant;
@@ -34,12 +38,14 @@ public final class ClusterPlant implements Plant {
             new Calls.Kind<>("conditions_feed", String.class, FeedReply.class);
     private static final Calls.Kind<String, TargetReply> TARGET =
             new Calls.Kind<>("last_target", String.class, TargetReply.class);
+    private static final Calls.Kind<String, Boolean> WARNED = new Calls.Kind<>("warned", String.class, Boolean.class);
 
     private final Catalog catalog;
     private final HostedPools pools;
     private final Targets targets;
     private final Calls calls;
     private final Clock clock;
+    private volatile Consumer<String> warned = _ -> {};
 
     public ClusterPlant(Catalog catalog, HostedPools pools, Targets targets, Calls calls, Clock clock) {
         this.catalog = catalog;
@@ -47,7 +53,11 @@ public final class ClusterPlant implements Plant {
         this.targets = targets;
         this.calls = calls;
         this.clock = clock;
-        calls.answer(FEED, this::feedHere);
+        calls.answerKnowingWho(FEED, this::feedHere);
+        calls.answer(WARNED, pool -> {
+            warned.accept(pool);
+            return CompletableFuture.completedFuture(true);
+        });
         calls.answer(TARGET, this::targetHere);
     }
 
@@ -61,12 +71,22 @@ public final class ClusterPlant implements Plant {
 
     @Override
     public CompletableFuture<Optional<Feed>> read(String pool) {
-        return ask(pool, FEED, this::feedHere, reply -> Optional.ofNullable(reply.feed()));
+        return ask(
+                pool,
+                FEED,
+                name -> feedHere(calls.self(), name),
+                reply -> Optional.ofNullable(reply.feed()),
+                Feed::ready);
+    }
+
+    @Override
+    public void whenWarned(Consumer<String> listener) {
+        warned = listener;
     }
 
     @Override
     public CompletableFuture<Optional<LastTarget>> lastTarget(String pool) {
-        return ask(pool, TARGET, this::targetHere, reply -> Optional.ofNullable(reply.target()));
+        return ask(pool, TARGET, this::targetHere, reply -> Optional.ofNullable(reply.target()), _ -> true);
     }
 
     @Override
@@ -82,42 +102,58 @@ public final class ClusterPlant implements Plant {
         return answer;
     }
 
-    /** The answer of this node's own replica, or else the first that any replica gives. */
+    /** The answer of this node's own replica, or else the best that the replicas give. */
     private <R, T> CompletableFuture<Optional<T>> ask(
             String pool,
             Calls.Kind<String, R> kind,
             Function<String, CompletableFuture<R>> here,
-            Function<R, Optional<T>> value) {
+            Function<R, Optional<T>> value,
+            Predicate<T> good) {
         var replicas = catalog.directory().pool(pool).map(Placement::replicas).orElse(List.of());
         var replies = replicas.contains(calls.self())
                 ? Stream.of(here.apply(pool))
                 : replicas.stream().map(node -> calls.ask(node, kind, pool, PATIENCE));
-        var first = new CompletableFuture<Optional<T>>();
-        var all = replies.map(
-                reply -> reply.thenApply(value).thenApply(found -> found.isPresent() && first.complete(found)));
-        var _ = CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> first.complete(Optional.empty()));
-        return first.completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        return best(replies.map(reply -> reply.thenApply(value)).toList(), good);
     }
 
-    private CompletableFuture<FeedReply> feedHere(String pool) {
-        var status = pools.find(pool)
-                .flatMap(HostedPool::sighting)
+    /** The first good reply. Another counts only once all have come or the patience is over. */
+    static <T> CompletableFuture<Optional<T>> best(List<CompletableFuture<Optional<T>>> replies, Predicate<T> good) {
+        var firstGood = new CompletableFuture<Optional<T>>();
+        var all = replies.stream()
+                .map(reply -> reply.thenApply(found -> found.filter(good).isPresent() && firstGood.complete(found)));
+        var _ = CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> firstGood.complete(Optional.empty()));
+        return firstGood
+                .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(found -> found.or(() -> replies.stream()
+                        .filter(reply -> reply.state() == Future.State.SUCCESS)
+                        .flatMap(reply -> reply.resultNow().stream())
+                        .findFirst()));
+    }
+
+    /** The asker watches before it looks, so no warning falls between the two. */
+    private CompletableFuture<FeedReply> feedHere(int asker, String pool) {
+        Optional<HostedPool> hosted = pools.find(pool);
+        hosted.ifPresent(replica -> replica.atNextWarning(asker, () -> warn(asker, pool)));
+        var status = hosted.flatMap(HostedPool::sighting)
                 .filter(seen -> clock.nowMillis() - seen.takenMillis() < Sighting.STALE_MILLIS)
                 .flatMap(Sighting::pool);
         return CompletableFuture.completedFuture(
                 new FeedReply(status.map(Feed::of).orElse(null)));
     }
 
+    private void warn(int node, String pool) {
+        if (node == calls.self()) {
+            warned.accept(pool);
+        } else {
+            var _ = calls.ask(node, WARNED, pool, PATIENCE);
+        }
+    }
+
     private CompletableFuture<TargetReply> targetHere(String pool) {
         return pools.find(pool)
-                .map(HostedPool::currentStatus)
+                .map(HostedPool::lastTarget)
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
-                .thenApply(found -> new TargetReply(found.map(status -> new LastTarget(
-                                status.seqToCountFrom(),
-                                status.targetWatts(),
-                                status.targetAgeMillis(),
-                                status.targetStands()))
-                        .orElse(null)));
+                .thenApply(found -> new TargetReply(found.orElse(null)));
     }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,7 +26,8 @@ public final class Calls {
     // A random start keeps a reply to an earlier process from being taken for one to this.
     private final AtomicLong ids = new AtomicLong(ThreadLocalRandom.current().nextLong());
     private final Map<Long, CompletableFuture<ByteString>> open = new ConcurrentHashMap<>();
-    private final Map<String, Function<ByteString, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
+    private final Map<String, BiFunction<Integer, ByteString, CompletableFuture<?>>> handlers =
+            new ConcurrentHashMap<>();
 
     public Calls(Peers peers) {
         this.peers = peers;
@@ -52,7 +54,12 @@ public final class Calls {
 
     /** The handler runs on an I/O thread, so it must not wait. */
     public <Q, A> void answer(Kind<Q, A> kind, Function<Q, CompletableFuture<A>> handler) {
-        handlers.put(kind.name(), payload -> handler.apply(unpack(payload, kind.question())));
+        answerKnowingWho(kind, (_, question) -> handler.apply(question));
+    }
+
+    /** As {@link #answer}, for a handler that is also given the node that asks. */
+    public <Q, A> void answerKnowingWho(Kind<Q, A> kind, BiFunction<Integer, Q, CompletableFuture<A>> handler) {
+        handlers.put(kind.name(), (from, payload) -> handler.apply(from, unpack(payload, kind.question())));
     }
 
     /** The result fails if no answer comes in time, in which case the question may or may not have arrived. */
@@ -70,7 +77,7 @@ public final class Calls {
         var handler = handlers.get(call.group());
         if (handler != null) {
             long id = idOf(call);
-            var _ = handler.apply(call.payload())
+            var _ = handler.apply(from, call.payload())
                     .thenAccept(answer -> peers.send(from, new Message(Part.REPLY, call.group(), pack(id, answer))));
         }
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
+import tidewell.dispatch.PoolStatus;
 import tidewell.node.Eventually;
 import tidewell.node.peer.Peers;
 import tidewell.node.runtime.ProcessClock;
@@ -100,6 +102,16 @@ class HostedPoolsTest {
         assertThat(new Sighting(sound.pool(), full, sound.members(), true, sound.takenMillis())
                         .ready(sound.takenMillis()))
                 .isFalse();
+    }
+
+    @Test
+    void aWarningIsInTheSightingAtOnce() throws Exception {
+        HostedPool pool = host("a");
+        awaitAccepted(pool, 1, 1);
+        var seen = new CompletableFuture<Optional<PoolStatus>>();
+        pool.atNextWarning(7, () -> seen.complete(pool.sighting().flatMap(Sighting::pool)));
+        var _ = pool.offer(new Offer(2, 50_000, 0));
+        assertThat(seen.get().flatMap(PoolStatus::trouble)).isPresent();
     }
 
     @Test

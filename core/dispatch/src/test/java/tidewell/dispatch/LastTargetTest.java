@@ -1,0 +1,54 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the IEC 104 station orders its setpoints by. */
+class LastTargetTest {
+    private final Bench bench = new Bench();
+
+    private Answer setpoint(long seq, long watts, long id) {
+        var answers = new ArrayList<Answer>();
+        bench.node(1).replica.offer(new Offer(seq, watts, 0, id), answers::add);
+        bench.run(1_000);
+        return answers.getFirst();
+    }
+
+    @Test
+    void anotherSetpointWithTheSameSeqAndValueIsNoRetry() {
+        assertThat(setpoint(1, 5_000, 71)).isEqualTo(new Answer.Accepted(1));
+        assertThat(setpoint(1, 5_000, 71)).isEqualTo(new Answer.Accepted(1));
+        assertThat(setpoint(1, 5_000, 72))
+                .isInstanceOfSatisfying(
+                        Answer.Refused.class,
+                        refused -> assertThat(refused.cause()).isEqualTo(Answer.Cause.CONFLICT));
+    }
+
+    @Test
+    void aRepeatKeepsItsSetpointsTimeInTheLogAndAnyOtherTargetCountsAnew() {
+        setpoint(1, 5_000, 71);
+        setpoint(2, 5_000, 71);
+        assertThat(bench.lastTarget(2).setpointId()).isEqualTo(71);
+        assertThat(bench.lastTarget(2).loggedForMillis()).isBetween(1_500L, 2_002L);
+        setpoint(3, 5_000, 72);
+        assertThat(bench.lastTarget(2).loggedForMillis()).isBetween(900L, 1_002L);
+        for (int seq = 4; seq <= 5; seq++) {
+            setpoint(seq, 5_000, 0);
+            assertThat(bench.lastTarget(2).setpointId()).isZero();
+            assertThat(bench.lastTarget(2).loggedForMillis()).isBetween(900L, 1_002L);
+        }
+    }
+
+    @Test
+    void aTargetThatARestartOfAllHasDroppedIsNotFollowedHoweverYoung() {
+        setpoint(1, 5_000, 71);
+        assertThat(bench.lastTarget(2).followed()).isTrue();
+        IntStream.range(0, 3).forEach(bench::restart);
+        bench.elect(0);
+        bench.run(1_000);
+        assertThat(bench.lastTarget(2).followed()).isFalse();
+    }
+}
