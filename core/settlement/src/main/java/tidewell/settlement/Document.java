@@ -61,16 +61,15 @@ public enum Document {
             case AVAILABILITY -> CsvExport.availability(scanner.scan(question.selection()), out);
             case STATEMENT -> PoolStatement.write(scanner, question.day(), out);
             case OWNERS -> OwnerStatement.write(scanner, question.day(), question.text("owner"), out);
-            case EPOCH -> out.write(epoch(scanner, question));
+            case EPOCH -> epoch(scanner, question, out);
         }
     }
 
-    private static byte[] epoch(Scanner scanner, Question question) throws IOException {
+    private static void epoch(Scanner scanner, Question question, OutputStream out) throws IOException {
         long epoch = question.epoch();
-        return EpochJson.of(
-                        scanner.scan(question.selection()),
-                        question.number("limit", 0, Integer.MAX_VALUE).orElse(Long.MAX_VALUE))
-                .orElseThrow(() -> HttpException.notFound(
-                        "the pool has no epoch " + epoch + ": revisions.csv lists those that it has"));
+        long limit = question.number("limit", 0, Integer.MAX_VALUE).orElse(Long.MAX_VALUE);
+        if (!EpochJson.write(scanner.scan(question.selection()), limit, out)) {
+            throw HttpException.notFound("the pool has no epoch " + epoch + ": revisions.csv lists those that it has");
+        }
     }
 }

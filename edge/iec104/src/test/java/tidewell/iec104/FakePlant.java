@@ -35,7 +35,7 @@ final class FakePlant implements Plant {
     /** The connections that share its virtual time. */
     final List<Bench> benches = new ArrayList<>();
 
-    volatile long nowMillis = -77_000;
+    long nowMillis = -77_000;
     private volatile long acceptedMillis;
     private volatile long loggedMillis;
 

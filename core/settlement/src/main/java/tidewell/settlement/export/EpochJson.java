@@ -2,13 +2,12 @@ package tidewell.settlement.export;
 
 import static tidewell.settlement.export.CsvExport.kilo;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import tidewell.input.Words;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
@@ -22,6 +21,7 @@ import tidewell.settlement.segment.Block;
 import tidewell.settlement.wire.Revision;
 import tidewell.web.Json;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.exc.JacksonIOException;
 
 /** All that is known of one epoch. It is written field by field, since binding records made a first query slow. */
 public final class EpochJson {
@@ -35,18 +35,25 @@ public final class EpochJson {
         this.maxCommands = maxCommands;
     }
 
-    /** Empty if no target has this epoch. The scan selects one epoch. Commands past the limit are only counted. */
-    public static Optional<byte[]> of(Scan scan, long maxCommands) throws IOException {
+    /**
+     * False, with nothing written, if no target has this epoch. The scan selects one epoch. Commands past the limit are
+     * only counted.
+     */
+    public static boolean write(Scan scan, long maxCommands, OutputStream out) throws IOException {
         var revisions = new ArrayList<Revision>();
         scan.poolRevisions(revisions::add);
         if (revisions.isEmpty()) {
-            return Optional.empty();
+            return false;
         }
-        var bytes = new ByteArrayOutputStream();
-        try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
+        // It is never closed, since that would complete the brackets of an answer that has failed.
+        JsonGenerator json = Json.MAPPER.createGenerator(out);
+        try {
             new EpochJson(json, maxCommands).write(scan, revisions);
+            json.flush();
+        } catch (JacksonIOException gone) {
+            throw gone.getCause();
         }
-        return Optional.of(bytes.toByteArray());
+        return true;
     }
 
     private void write(Scan scan, List<Revision> revisions) throws IOException {

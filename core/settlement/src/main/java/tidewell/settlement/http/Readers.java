@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.segment.DamageException;
 import tidewell.web.HttpException;
+import tidewell.web.identity.Identity;
 
 /**
  * Lets a few queries work at a time, so that long scans leave cores and memory to dispatch. A query gives up its turn
@@ -16,8 +17,7 @@ import tidewell.web.HttpException;
  */
 final class Readers {
     private static final int MAX_AT_WORK = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
-    /** Each holds some blocks in memory, at work or not. */
-    private static final int MAX_OPEN = 24;
+    private static final int HEAP_PER_READ_BYTE = 4;
 
     private static final int BYTES_PER_TURN = 256 << 10;
     private static final Duration TURN_WAIT = Duration.ofSeconds(60);
@@ -30,12 +30,13 @@ final class Readers {
         void write(OutputStream out) throws IOException, InterruptedException;
     }
 
-    private final Semaphore places = new Semaphore(MAX_OPEN, true);
+    private final ReadingRoom room = new ReadingRoom(Runtime.getRuntime().maxMemory() / HEAP_PER_READ_BYTE, TURN_WAIT);
     private final Semaphore turns = new Semaphore(MAX_AT_WORK, true);
 
-    void run(OutputStream client, Answer answer) throws IOException, InterruptedException {
-        enter(places);
-        try {
+    /** {@code bytes} is the memory that the answer needs. */
+    void run(Identity reader, long bytes, OutputStream client, Answer answer) throws IOException, InterruptedException {
+        try (var place = room.enter(reader)) {
+            place.reserve(bytes);
             enter(turns);
             try {
                 var out = new BufferedOutputStream(betweenTurns(client), BYTES_PER_TURN);
@@ -44,8 +45,6 @@ final class Readers {
             } finally {
                 turns.release();
             }
-        } finally {
-            places.release();
         }
     }
 

@@ -105,10 +105,13 @@ public final class SettlementRoutes {
                 LiveRecord.bringUpToDate(logs, ledger, request.flag("seal"));
             }
             boolean withOwners = request.identity().readsAllPools();
+            long bytes = ReadingRoom.bytesToRead(LedgerCalls.view(ledger).tail(), path.equals(Document.PARQUET.path()));
             // The view is taken when the query's turn comes, so those that wait hold no memory.
             return Response.stream(
                     contentType,
                     client -> readers.run(
+                            request.identity(),
+                            bytes,
                             client,
                             out -> Readers.read(LedgerCalls.view(ledger), view -> {
                                 var record = new LiveRecord(logs, view);

@@ -13,7 +13,7 @@ public final class ReadAhead<T> {
     /** All scans share these, so that half the cores are always left to dispatch. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
-    private static final int MAX_BLOCKS = 2 * THREADS;
+    public static final int MAX_BLOCKS = 2 * THREADS;
     private static final ExecutorService DECODERS = Executors.newFixedThreadPool(
             THREADS, Thread.ofPlatform().name("archive-decoder-", 0).daemon().factory());
 

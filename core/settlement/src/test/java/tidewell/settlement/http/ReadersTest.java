@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tidewell.web.identity.Identity;
 
 class ReadersTest {
     @Test
@@ -36,7 +37,7 @@ class ReadersTest {
         var threads = Executors.newVirtualThreadPerTaskExecutor();
         for (int i = 0; i < stalled; i++) {
             var _ = threads.submit(() -> {
-                readers.run(client, out -> out.write(new byte[1 << 20]));
+                readers.run(Identity.LOCAL, 1 << 20, client, out -> out.write(new byte[1 << 20]));
                 return null;
             });
         }
