@@ -122,7 +122,7 @@ class SetpointTest {
     /** The newer value is the one that stood, or another. It follows the older by less than a period, or by more. */
     @ParameterizedTest
     @CsvSource({"0, 500", "0, 2500", "-20, 10", "-20, 500", "-20, 2500"})
-    void aDelayedOneNeverReplacesANewerThatWentThroughAnotherNode(float newer, int laterMillis) {
+    void aDelayedOneNeverReplacesANewerThatWentThroughAnotherNode(int newer, int laterMillis) {
         var slow = Bench.started(plant);
         var other = Bench.started(plant);
         slow.send(Bench.setpoint(1, 0));
@@ -134,7 +134,7 @@ class SetpointTest {
         slow.run(300);
         slow.deliver();
         slow.run(3_000);
-        assertThat(acceptedWatts()).containsExactly(0L, (long) newer * 1_000);
+        assertThat(acceptedWatts()).containsExactly(0L, newer * 1_000L);
         assertThat(slow.causes(Asdu.SETPOINT)).endsWith(REFUSED);
     }
 
