@@ -30,10 +30,11 @@ import tidewell.settlement.cli.VerifyCommand;
 /**
  * What each release stored opens whole. {@code packaging/sample} had the release itself write the files, and note the
  * digests of its own answers. Its node was killed with sealed segments, a snapshot, and unsealed entries after that.
+ * Of 0.4.0 there is an early build, and the release itself: plain, and split in two with awards and a schedule.
  */
 @Timeout(120)
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0-final", "0.4.0-shards"})
 class ReleasedDataTest {
     private static final int LAST_SEQ = 100;
 
@@ -67,8 +68,7 @@ class ReleasedDataTest {
                 expectAnswer(cluster, table, table);
             }
 
-            assertThat(cluster.target(0, "p01", "{\"seq\": 7, \"target_kw\": 1}")
-                            .statusCode())
+            assertThat(cluster.finalStatus(0, "p01", "{\"seq\": 7, \"target_kw\": 1}"))
                     .isEqualTo(409);
             assertThat(cluster.accepted(0, "p01", LAST_SEQ + 1, 1)).isGreaterThan(LAST_SEQ);
             run(new BackupCommand(), folder.resolve("backup"), "--node", cluster.address(0));
@@ -124,7 +124,7 @@ class ReleasedDataTest {
         boolean early = List.of("0.1.0", "0.2.0", "0.3.0").contains(release);
         return switch (table) {
             case "settlement.csv" -> early ? "proposed_us" : "impossible";
-            case "revisions.csv" -> early ? "outdated" : "shard";
+            case "revisions.csv" -> early ? "outdated" : release.equals("0.4.0") ? "shard" : "carried_on";
             case "notices.csv" -> early ? "raised_us" : "repeat";
             case "roster.csv" -> early ? "superseded" : "owner_from";
             default -> throw new IllegalArgumentException(table);
