@@ -132,6 +132,10 @@
             <!-- One JVM for each ten cores: most tests wait on real timers, and a module waits for those that it uses. -->
             <forkCount>0.1C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- For rig/testkit/yielding, where Surefire points JAVA_HOME at that folder itself. -->
+            <environmentVariables>
+              <BUILD_JAVA_HOME>${java.home}</BUILD_JAVA_HOME>
+            </environmentVariables>
           </configuration>
         </plugin>
         <plugin>

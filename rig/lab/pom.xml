@@ -11,6 +11,7 @@
   <description>Planner trials in virtual time, and micro-benchmarks.</description>
 
   <properties>
+    <jvm>${maven.multiModuleProjectDirectory}/rig/testkit/yielding/bin/java</jvm>
     <jmh.version>1.37</jmh.version>
     <jmh.options>-foe true</jmh.options>
   </properties>

@@ -10,6 +10,10 @@
   <artifactId>tidewell-verification</artifactId>
   <description>Seeded simulation of whole pools in virtual time, with a checker for each promise.</description>
 
+  <properties>
+    <jvm>${maven.multiModuleProjectDirectory}/rig/testkit/yielding/bin/java</jvm>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tidewell</groupId>

@@ -132,8 +132,7 @@ class ClusterTest {
         int restarted = replicas.get(1);
         int dead = replicas.get(2);
         cluster.accepted(healthy, "up", 1, 0);
-        cluster.stop(dead);
-        cluster.stop(restarted);
+        cluster.stop(dead, restarted);
         cluster.start(restarted);
 
         Eventually.holds("status explains it", () -> {

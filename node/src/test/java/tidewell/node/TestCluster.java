@@ -12,12 +12,14 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tidewell.testkit.TestPorts;
 import tidewell.web.Json;
 import tidewell.web.NodeClient;
 import tidewell.web.identity.Credentials;
@@ -54,15 +56,9 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** Below the range that the system hands to outgoing connections, so a stopped node's port stays free. */
     int freePort() {
-        while (true) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 32_000);
-            if (!ports.contains(port) && isFree(port)) {
-                ports.add(port);
-                return port;
-            }
-        }
+        ports.add(TestPorts.claim());
+        return ports.getLast();
     }
 
     /** Writes the config of the next node, as one that joins the founders, and returns the options that describe it. */
@@ -120,8 +116,13 @@ final class TestCluster implements AutoCloseable {
         return Objects.requireNonNull(running.get(id));
     }
 
-    void stop(int id) {
-        Objects.requireNonNull(running.remove(id)).close();
+    /** Stops them all at once, so that none has the time to see another go. */
+    void stop(int... ids) {
+        CompletableFuture.allOf(Arrays.stream(ids)
+                        .mapToObj(id -> Objects.requireNonNull(running.remove(id)))
+                        .map(node -> CompletableFuture.runAsync(node::close, Thread.ofPlatform()::start))
+                        .toArray(CompletableFuture[]::new))
+                .join();
     }
 
     /** Enrols {@link #POOLS} and {@link #UNITS}, and waits until every replica has them. */
@@ -169,6 +170,16 @@ final class TestCluster implements AutoCloseable {
             return epoch[0] > 0;
         });
         return epoch[0];
+    }
+
+    /** The status of the first answer to a target that is not one to try again after. */
+    int finalStatus(int id, String pool, String json) throws Exception {
+        int[] status = {0};
+        Eventually.holds("the target gets a final answer", () -> {
+            status[0] = target(id, pool, json).statusCode();
+            return status[0] < 500;
+        });
+        return status[0];
     }
 
     static JsonNode json(HttpResponse<String> response) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +58,7 @@ class WalkthroughTest {
     void theReadmeAndTheDailyWorkRunOnALocalCluster() throws IOException {
         assertThat(terminal.follow("README.md", WalkthroughTest::onLocal))
                 .contains("{\"answer\":\"accepted\",\"epoch\":1}", "\"kind\":\"short\"", "\"setpoint_w\"");
-        String today = LocalDate.now(ZoneOffset.UTC).toString();
+        String today = dayOfTheFirstEpoch();
         assertThat(terminal.follow(
                         "docs/reference/settlement-queries.md",
                         command -> command.replace("2027-03-28", today)
@@ -87,6 +89,8 @@ class WalkthroughTest {
                 .replace("/var/lib/tidewell", "../data/$n")
                 .replace("/backups/", "backups/")
                 .replaceFirst(
+                        "^tidewell query epoch .*", "until $0 | grep '\"outcome\":\"applied\"'; do sleep 0.2; done; $0")
+                .replaceFirst(
                         "^export TIDEWELL_NODE",
                         "for n in 0 1 2; do cp -r pki/node-\\$n .; tidewell node node-\\$n/node.yaml & done\n$0")
                 .replaceFirst(
@@ -106,6 +110,15 @@ class WalkthroughTest {
         terminal.follow("docs/operating/monitoring.md", onThree);
         terminal.follow("docs/operating/runbook.md", onThree);
         terminal.follow("docs/operating/membership.md", onThree);
+    }
+
+    /** By the record, since midnight may have passed. */
+    private String dayOfTheFirstEpoch() throws IOException {
+        Matcher proposed = Pattern.compile("\"proposed\":\"([^\"]+)")
+                .matcher(terminal.type("tidewell query epoch --pool p01 --epoch 1"));
+        assertThat(proposed.find()).isTrue();
+        return LocalDate.ofInstant(Instant.parse(proposed.group(1)), ZoneOffset.UTC)
+                .toString();
     }
 
     private static String onLocal(String command) {

@@ -10,7 +10,6 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -27,6 +26,7 @@ import tidewell.node.runtime.Tally;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Welcome;
+import tidewell.testkit.TestPorts;
 
 /** A stock Mosquitto, with the configuration that the manual gives. */
 @Timeout(60)
@@ -46,10 +46,7 @@ class BridgeTest implements Uplink {
             var server = new MqttServer(sockets, new ProcessClock(), new Tally());
             int nodePort = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 10);
             server.serve(this);
-            int brokerPort;
-            try (var free = new ServerSocket(0)) {
-                brokerPort = free.getLocalPort();
-            }
+            int brokerPort = TestPorts.claim();
             String manual = Files.readString(Path.of("../docs/operating/sites.md"));
             int start = manual.indexOf("connection tidewell-0");
             String bridge = manual.substring(start, manual.indexOf("```", start))
