@@ -41,9 +41,9 @@ class OperatorsEvidenceTest {
     void upgradeAPool() throws IOException {
         replicas = new Replicas(root, NothingIsLostTest.SHORT);
         var pool = new FlakyPool(replicas, 12, 1);
-        replicas.announceFormats = false;
+        replicas.cutsFormatOne = true;
         pool.run(30);
-        replicas.announceFormats = true;
+        replicas.cutsFormatOne = false;
         pool.run(30);
         var authority = Authority.create(root.resolve("pki"));
         desk = new Desk(replicas, Credentials.load(authority.issue(Identity.node(2), List.of("127.0.0.1"))));

@@ -3,6 +3,7 @@ package tidewell.settlement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.Bookkeeping;
 import tidewell.settlement.wire.LedgerMessage;
 import tidewell.testkit.SteadyLog;
 import tidewell.testkit.VirtualTime;
@@ -44,8 +46,10 @@ final class Replicas {
     final VirtualTime time = new VirtualTime(START_MICROS);
     final Set<Integer> cutOff = new HashSet<>();
     double lossShare;
-    /** Replicas of 0.3.0 do not. */
-    boolean announceFormats = true;
+    /** As a coordinator of 0.3.0 did. */
+    boolean cutsFormatOne;
+    /** The nodes that say, as those of 0.4.0 do, that they can build nothing newer than format 2. */
+    final Set<Integer> notUpgraded = new HashSet<>();
 
     boolean memoryIsShort;
 
@@ -127,8 +131,26 @@ final class Replicas {
     private void propose() {
         ledger(0)
                 .proposal()
-                .ifPresent(step -> commit(Entry.newBuilder().setLedger(step).build()));
+                .ifPresent(step -> commit(Entry.newBuilder()
+                        .setLedger(cutsFormatOne ? inFormatOne(step) : step)
+                        .build()));
         time.schedule(this::propose, 1_000);
+    }
+
+    private static ByteString inFormatOne(ByteString encoded) {
+        try {
+            var step = Bookkeeping.newBuilder().mergeFrom(encoded);
+            if (step.hasCut()) {
+                step.getCutBuilder()
+                        .clearFormat()
+                        .clearSecret()
+                        .clearRollCalls()
+                        .clearTerms();
+            }
+            return step.build().toByteString();
+        } catch (InvalidProtocolBufferException problem) {
+            throw new AssertionError(problem);
+        }
     }
 
     private PoolLedger start(int node) {
@@ -150,11 +172,11 @@ final class Replicas {
     }
 
     private void send(int from, int to, ByteString message) {
-        if ((announceFormats || message.byteAt(0) != LedgerMessage.FORMAT_FIELD_NUMBER << 3)
-                && !cutOff.contains(from)
-                && !cutOff.contains(to)
-                && random.nextDouble() >= lossShare) {
-            time.schedule(() -> ledger(to).receive(from, message), 1 + random.nextInt(20));
+        ByteString said = notUpgraded.contains(from) && message.byteAt(0) == LedgerMessage.FORMAT_FIELD_NUMBER << 3
+                ? LedgerMessage.newBuilder().setFormat(2).build().toByteString()
+                : message;
+        if (!cutOff.contains(from) && !cutOff.contains(to) && random.nextDouble() >= lossShare) {
+            time.schedule(() -> ledger(to).receive(from, said), 1 + random.nextInt(20));
         }
     }
 }

@@ -350,7 +350,8 @@ class StatementTest {
                         "p01,2027-01-15T08:02:00Z,u0,Ash,withdrawn,-90,,8000,4000",
                         "p01,2027-01-15T08:03:00Z,u0,Ash,available,-120,,900000,4000");
         assertThat(sql("select available_kw_h from '" + root.resolve("owners.csv") + "'"))
-                .containsExactly("0.25 ");
+                .as("a minute of 8 and 4 kW, and one of 9 and 4 kW")
+                .containsExactly("0.208333 ");
     }
 
     /** Up to 0.3.0 the coordinator's own clock went into the record. */

@@ -116,7 +116,7 @@ public final class CsvExport {
     public static void availability(Scan scan, OutputStream out) throws IOException {
         var table = TableWriter.to(
                 out, "pool,minute,unit,owner,state,baseline_w,charge_pct,discharge_limit_w,charge_limit_w");
-        scan.availability((row, _) -> {
+        scan.availability(row -> {
             table.text(scan.pool())
                     .text(Times.text(row.minuteMicros()))
                     .text(row.unit())

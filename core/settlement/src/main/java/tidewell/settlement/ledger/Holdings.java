@@ -32,12 +32,13 @@ final class Holdings {
         return formats.put(node, format) == null;
     }
 
-    /** Replicas of 0.3.0 say nothing and build format 1, so no other could be sealed while they are the majority. */
-    boolean majorityBuilds(int format, List<Integer> members) {
-        return members.stream()
-                        .filter(node -> formats.getOrDefault(node, 0) >= format)
-                        .count()
-                > members.size() / 2;
+    boolean allBuild(int format, List<Integer> members) {
+        return members.stream().allMatch(node -> formats.getOrDefault(node, 0) >= format);
+    }
+
+    /** One that has said nothing may only be down, or not have heard of this replica's restart. */
+    boolean anyCannotBuild(int format, List<Integer> members) {
+        return members.stream().anyMatch(node -> formats.getOrDefault(node, format) < format);
     }
 
     /** The node has not said this lately, so it should. */

@@ -32,6 +32,8 @@ final class LedgerBook {
 
     private final String pool;
     private final List<Unsealed> entries = new ArrayList<>();
+    private Margins margins = Margins.NONE;
+    private int commonFormat;
     private Roster roster = Roster.EMPTY;
     private @Nullable SigningKey key;
     private @Nullable Pending pending;
@@ -50,7 +52,13 @@ final class LedgerBook {
 
     void apply(Entry entry, ByteString bytes, long nowMillis) {
         switch (entry.getKindCase()) {
-            case ENROLMENT -> roster = roster.with(entry.getEnrolment());
+            case ENROLMENT -> {
+                Roster next = roster.with(entry.getEnrolment());
+                if (lastStamp > head.throughStamp() && !next.terms(lastStamp).equals(roster.terms(lastStamp))) {
+                    margins = margins.with(roster.terms(lastStamp));
+                }
+                roster = next;
+            }
             case ALLOCATION -> {
                 lastStamp = Revisions.stamp(entry.getAllocation());
                 keep(entry, bytes, nowMillis);
@@ -79,6 +87,11 @@ final class LedgerBook {
             key = step.getKey();
         } else if (step.hasCut() && pending == null && step.getCut().getNumber() == head.number() + 1) {
             pending = new Pending(step.getCut(), position, roster);
+            margins = margins.cutThrough(step.getCut().getThroughStamp());
+        } else if (step.hasRollCall()) {
+            margins = margins.with(step.getRollCall(), lastStamp);
+        } else if (step.hasCommonFormat()) {
+            commonFormat = Math.max(commonFormat, step.getCommonFormat());
         } else if (step.hasRestoration() && isBlank()) {
             restoration = step.getRestoration();
             headSeal = Seal.newBuilder()
@@ -94,6 +107,7 @@ final class LedgerBook {
                 headSeal = step.getSeal();
                 headPosition = pending.position();
                 pending = null;
+                margins = margins.sealedThrough(head.throughStamp());
                 entries.removeIf(entry -> entry.place().getPosition() < headPosition
                         && entry.place().getHorizonStamp() <= head.throughStamp());
                 unsealedBytes = entries.stream()
@@ -141,7 +155,23 @@ final class LedgerBook {
     }
 
     long unsealedBytes() {
-        return unsealedBytes;
+        return unsealedBytes + margins.rollCallBytes();
+    }
+
+    Margins margins() {
+        return margins;
+    }
+
+    /** The newest that every replica has been known to build. */
+    int commonFormat() {
+        return commonFormat;
+    }
+
+    /** A revision awaits its cut, which can take one more roll call along. */
+    boolean takesRollCall() {
+        return lastStamp
+                        > (pending == null ? head.throughStamp() : pending.cut().getThroughStamp())
+                && margins.hasRoomAfter(lastStamp);
     }
 
     /** Every entry below this position is wholly sealed. */
@@ -150,12 +180,17 @@ final class LedgerBook {
     }
 
     Tail tail() {
-        return new Tail(head, headSeal, headPosition, tokenBase(), roster, List.copyOf(entries));
+        var calls = new ArrayList<ByteString>();
+        pending().ifPresent(cut -> calls.addAll(cut.cut().getRollCallsList()));
+        calls.addAll(margins.rollCallsThrough(Long.MAX_VALUE));
+        var notes = new Tail.Notes(calls, margins.earlierTerms());
+        return new Tail(head, headSeal, headPosition, tokenBase(), roster, List.copyOf(entries), notes);
     }
 
     Tail tailAt(Pending cut) {
         var before = entries.stream().takeWhile(entry -> entry.place().getPosition() < cut.position());
-        return new Tail(head, headSeal, headPosition, tokenBase(), cut.roster(), before.toList());
+        var notes = new Tail.Notes(cut.cut().getRollCallsList(), cut.cut().getTermsList());
+        return new Tail(head, headSeal, headPosition, tokenBase(), cut.roster(), before.toList(), notes);
     }
 
     List<ByteString> snapshot() {
@@ -165,7 +200,10 @@ final class LedgerBook {
                 .setRestoration(restoration)
                 .setHeadPosition(headPosition)
                 .setPosition(position)
-                .setLastStamp(lastStamp);
+                .setLastStamp(lastStamp)
+                .addAllRollCalls(margins.rollCalls())
+                .addAllEarlierTerms(margins.earlierTerms())
+                .setCommonFormat(commonFormat);
         key().ifPresent(state::setKey);
         pending().ifPresent(cut -> state.setCut(cut.cut()).setCutPosition(cut.position()));
         entries.forEach(entry -> state.addEntries(entry.place()));
@@ -192,6 +230,8 @@ final class LedgerBook {
         headPosition = state.getHeadPosition();
         position = state.getPosition();
         lastStamp = state.getLastStamp();
+        margins = new Margins(state.getRollCallsList(), state.getEarlierTermsList());
+        commonFormat = state.getCommonFormat();
         roster = Roster.decode(chunks.get(1));
         Roster atCut = chunks.get(2).equals(chunks.get(1)) ? roster : Roster.decode(chunks.get(2));
         pending = state.hasCut() ? new Pending(state.getCut(), state.getCutPosition(), atCut) : null;

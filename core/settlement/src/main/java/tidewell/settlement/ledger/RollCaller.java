@@ -1,31 +1,47 @@
 package tidewell.settlement.ledger;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.wire.Cut;
+import tidewell.settlement.wire.LoggedRollCall;
 import tidewell.settlement.wire.RollCall;
 
 /**
- * Notes once a minute how each unit stands, while this replica leads. The notes ride in its next cut, so a change of
- * leader loses those of the last few minutes.
+ * Notes once a minute how each unit stands, while this replica leads. A note is logged at once, unless the pool is idle:
+ * then only those of the last few minutes wait for its next revision.
  */
 final class RollCaller {
     private static final long MINUTE_MICROS = 60_000_000;
     /** Longer than any unit's report period. */
     private static final long LISTEN_MICROS = 12_000_000;
-    /** A cut comes at least every five minutes while the pool has targets. */
-    private static final int MAX_WAITING = 7;
 
     private static final int COLUMNS = 6;
 
-    private record Taken(long minute, ByteString encoded) {}
+    /** What a segment's builder needs to know of its roll calls. */
+    record Summary(List<ByteString> encoded, long firstMicros, long lastMicros, boolean beyondRatings) {
+        static final Summary NONE = new Summary(List.of(), Long.MAX_VALUE, Long.MIN_VALUE, false);
 
-    private final Deque<Taken> waiting = new ArrayDeque<>();
+        static Summary of(Cut cut) throws InvalidProtocolBufferException {
+            var micros = new LongSummaryStatistics();
+            boolean beyondRatings = false;
+            for (ByteString encoded : cut.getRollCallsList()) {
+                RollCall call = RollCall.parseFrom(encoded);
+                micros.accept(call.getMinute() * MINUTE_MICROS);
+                beyondRatings |= call.getBeyondRatingsWCount() > 0;
+            }
+            return new Summary(cut.getRollCallsList(), micros.getMin(), micros.getMax(), beyondRatings);
+        }
+    }
+
+    private final Deque<LoggedRollCall> waiting = new ArrayDeque<>();
     /** By slot: its values in the order of {@link RollCall}. Empty while not listening. */
     private int[] heard = {};
 
@@ -54,36 +70,49 @@ final class RollCaller {
         if (!steady) {
             heard = new int[0];
         } else if (heard.length > 0 && nowMicros / MINUTE_MICROS > minute) {
-            waiting.add(new Taken(minute, encode(roster)));
+            waiting.add(LoggedRollCall.newBuilder()
+                    .setMinute(minute)
+                    .setCall(encode(roster))
+                    .build());
             heard = new int[0];
         } else if (lastMicros < listenMicros && nowMicros >= listenMicros) {
             minute = nowMicros / MINUTE_MICROS;
             heard = new int[roster.size() * COLUMNS];
         }
-        waiting.removeIf(taken ->
-                taken.minute() < nowMicros / MINUTE_MICROS - MAX_WAITING || taken.minute() > nowMicros / MINUTE_MICROS);
+        waiting.removeIf(taken -> taken.getMinute() < nowMicros / MINUTE_MICROS - Margins.MAX_ROLL_CALLS_IN_A_CUT
+                || taken.getMinute() > nowMicros / MINUTE_MICROS);
         lastMicros = nowMicros;
     }
 
     private ByteString encode(Roster roster) {
         var call = RollCall.newBuilder().setMinute(minute);
+        boolean anyBeyond = false;
         for (int at = 0; at < heard.length; at += COLUMNS) {
-            boolean serves = roster.unit(at / COLUMNS).getStanding() == Unit.Standing.ACTIVE;
+            Unit unit = roster.unit(at / COLUMNS);
+            boolean serves = unit.getStanding() == Unit.Standing.ACTIVE;
+            long beyondWatts = beyond(heard[at + 3], unit.getDischargeW()) + beyond(heard[at + 4], unit.getChargeW());
+            anyBeyond |= beyondWatts > 0;
             call.addStatesValue(serves ? heard[at] : RollCall.State.OUT_OF_SERVICE_VALUE)
                     .addBaselineW(heard[at + 1])
                     .addChargePct(heard[at + 2])
                     .addDischargeLimitW(heard[at + 3])
                     .addChargeLimitW(heard[at + 4])
-                    .addMissing(heard[at + 5]);
+                    .addMissing(heard[at + 5])
+                    .addBeyondRatingsW(beyondWatts);
         }
-        return call.build().toByteString();
+        return (anyBeyond ? call : call.clearBeyondRatingsW()).build().toByteString();
     }
 
-    List<ByteString> waiting() {
-        return waiting.stream().map(Taken::encoded).toList();
+    private static long beyond(int limitWatts, int ratingWatts) {
+        return Math.max(0, Integer.toUnsignedLong(limitWatts) - Integer.toUnsignedLong(ratingWatts));
     }
 
-    void logged(Cut cut) {
-        waiting.removeIf(taken -> cut.getRollCallsList().contains(taken.encoded()));
+    Optional<LoggedRollCall> oldestWaiting() {
+        return Optional.ofNullable(waiting.peekFirst());
+    }
+
+    /** A replica that took itself for the leader must not log those minutes a second time. */
+    void logged(LoggedRollCall call) {
+        waiting.removeIf(taken -> taken.getMinute() <= call.getMinute());
     }
 }

@@ -14,6 +14,7 @@ import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.wire.Handover;
 import tidewell.settlement.wire.Names;
+import tidewell.settlement.wire.Terms;
 
 /**
  * A pool's settings, and each slot's unit and owner, at one point of the log. It shares with the roster before it every
@@ -99,6 +100,14 @@ final class Roster {
         return settings;
     }
 
+    Terms terms(long throughStamp) {
+        return Terms.newBuilder()
+                .setThroughStamp(throughStamp)
+                .setSettings(settings)
+                .setSlots(size())
+                .build();
+    }
+
     List<Unit> units() {
         return pages.stream().flatMap(page -> page.units.stream()).toList();
     }
@@ -131,6 +140,13 @@ final class Roster {
             names.addUnits(unit.getName()).addOwners(Owners.at(unit.getOwner(), all, lastMicros));
         }
         return names.build();
+    }
+
+    boolean changesHands(long afterMicros, long throughMicros) {
+        return pages.stream()
+                .flatMap(page -> page.units.stream())
+                .flatMap(unit -> unit.getFormerOwnersList().stream())
+                .anyMatch(former -> former.getUntilUs() > afterMicros && former.getUntilUs() <= throughMicros);
     }
 
     int spanWatts(int slot) {

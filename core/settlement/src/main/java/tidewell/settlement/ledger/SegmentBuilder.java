@@ -20,6 +20,7 @@ import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Evidence;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Seal;
+import tidewell.settlement.wire.Terms;
 
 /**
  * Turns log entries into a segment: sorts the commands by unit, and puts each record beside its command.
@@ -67,27 +68,12 @@ final class SegmentBuilder {
         }
     }
 
-    Draft build(ByteString salt, int format) {
+    Draft build(ByteString salt, int format, RollCaller.Summary calls) {
         List<Unsealed> allocations = tail.entries.stream()
                 .filter(entry ->
                         entry.isAllocation() && range.contains(entry.place().getHorizonStamp()))
                 .toList();
-        Contents built = Contents.newBuilder()
-                .setSalt(salt)
-                .setFormat(
-                        format == Segment.FORMAT && EnergySchedule.exists(tail.settings())
-                                ? Segment.SCHEDULED_FORMAT
-                                : format)
-                .addAllSpanW(
-                        format == 0
-                                ? List.of()
-                                : tail.roster.units().stream()
-                                        .map(RecordLimits::spanWatts)
-                                        .toList())
-                .setSettings(tail.roster.settings())
-                .addAllRevisions(allocations.stream().map(tail::revision).toList())
-                .build();
-        var revisions = Revisions.of(built.getRevisionsList());
+        var revisions = Revisions.of(allocations.stream().map(tail::revision).toList());
         stamps = revisions.stamps();
         sortCommands(allocations.stream()
                 .map(entry -> entry.parse().getAllocation().getSetpoints())
@@ -100,9 +86,52 @@ final class SegmentBuilder {
         tail.noticeEntries(range).forEach(entry -> reachStamp = Math.min(reachStamp, entry.noticeFiledAt()));
         var micros = Arrays.stream(revisions.proposedMicros()).summaryStatistics();
         long lastMicros = Math.max(micros.getMax(), revisions.size() == 0 ? tail.head.lastMicros() : 0);
+        // A cut has terms only if every replica can build the newest format.
+        boolean mayBeNewest = !tail.notes.terms().isEmpty();
+        List<Terms> earlier = earlierTerms();
+        long namesFrom = mayBeNewest ? Math.min(micros.getMin(), calls.firstMicros()) : micros.getMin();
+        long namesThrough = mayBeNewest ? Math.max(lastMicros, calls.lastMicros()) : lastMicros;
+        boolean newest = mayBeNewest
+                && (!earlier.isEmpty()
+                        || calls.beyondRatings()
+                        || tail.roster.changesHands(namesFrom, Math.min(micros.getMin(), namesThrough))
+                        || tail.roster.changesHands(lastMicros, namesThrough));
+        boolean scheduled = format == Segment.FORMAT && EnergySchedule.exists(tail.settings());
+        Contents built = Contents.newBuilder()
+                .setSalt(salt)
+                .setFormat(newest ? Segment.NEWEST_FORMAT : scheduled ? Segment.SCHEDULED_FORMAT : format)
+                .addAllSpanW(
+                        format == 0
+                                ? List.of()
+                                : tail.roster.units().stream()
+                                        .map(RecordLimits::spanWatts)
+                                        .toList())
+                .setSettings(tail.roster.settings())
+                .addAllEarlierTerms(earlier)
+                .addAllRevisions(revisions.all())
+                .build();
         IntFunction<Names> names =
-                format == 0 ? tail.roster::newestNames : block -> tail.roster.names(block, micros.getMin(), lastMicros);
-        return new Draft(built, revisions, evidence(), names, blocks);
+                format == 0 ? tail.roster::newestNames : block -> tail.roster.names(block, namesFrom, namesThrough);
+        return new Draft(built, revisions, evidence(calls.encoded()), names, blocks);
+    }
+
+    /** Those that a revision here was made under, without the last ones if they still hold. */
+    private List<Terms> earlierTerms() {
+        var earlier = new ArrayList<Terms>();
+        int covered = 0;
+        for (Terms terms : tail.notes.terms()) {
+            if (covered < stamps.length && stamps[covered] <= terms.getThroughStamp()) {
+                earlier.add(terms);
+            }
+            while (covered < stamps.length && stamps[covered] <= terms.getThroughStamp()) {
+                covered++;
+            }
+        }
+        while (!earlier.isEmpty()
+                && earlier.getLast().equals(tail.roster.terms(earlier.getLast().getThroughStamp()))) {
+            earlier.removeLast();
+        }
+        return earlier;
     }
 
     long reachStamp() {
@@ -208,7 +237,7 @@ final class SegmentBuilder {
                 records.getFirstSinceBoot(i)));
     }
 
-    private Evidence evidence() {
+    private Evidence evidence(List<ByteString> rollCalls) {
         late.sort(Comparator.comparingInt(Late::slot));
         var records = Deliveries.newBuilder();
         for (Late record : late) {
@@ -221,6 +250,7 @@ final class SegmentBuilder {
         return Evidence.newBuilder()
                 .setRecords(records)
                 .addAllNotices(tail.notices(range))
+                .addAllRollCalls(rollCalls)
                 .build();
     }
 

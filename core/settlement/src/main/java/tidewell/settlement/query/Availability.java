@@ -3,32 +3,46 @@ package tidewell.settlement.query;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.OptionalInt;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidewell.protocol.Owners;
+import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Handover;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.RollCall;
 
-/** Reads how each unit stood, minute by minute. Only sealed segments have that. */
+/** Reads how each unit stood, minute by minute. */
 public final class Availability {
-    /** A roll call is in a segment whose revisions are at most this far from it. */
+    /** A roll call waits at most this long for a revision, and a cut for the next segment's revisions. */
     private static final long NEAR_MICROS = Duration.ofMinutes(8).toNanos() / 1_000;
 
     private static final long MINUTE_MICROS = 60_000_000;
 
     /** One unit in one roll call. {@code owner} is empty where the owners are withheld. */
-    public record Row(RollCall call, int slot, String unit, String owner) {
+    public record Row(RollCall call, int slot, String unit, String owner, int spanWatts) {
         public long minuteMicros() {
             return call.getMinute() * MINUTE_MICROS;
         }
 
         public RollCall.State state() {
             return call.getStates(slot);
+        }
+
+        /** Its two limits together, each within its rating. Older roll calls know only the sum of the ratings. */
+        public long ratedLimitsWatts() {
+            long watts = Integer.toUnsignedLong(call.getDischargeLimitW(slot))
+                    + Integer.toUnsignedLong(call.getChargeLimitW(slot))
+                    - (slot < call.getBeyondRatingsWCount() ? call.getBeyondRatingsW(slot) : 0);
+            return Math.min(watts, spanWatts);
         }
 
         /** Baseline, charge, and the limits of discharge and charge, each if it was reported. */
@@ -48,36 +62,69 @@ public final class Availability {
         }
     }
 
+    private interface Blocks {
+        Names names(int block) throws IOException;
+    }
+
+    /** Roll calls, with the units as a segment or a tail has them. */
+    private record Source(List<ByteString> calls, Blocks blocks, IntUnaryOperator spanWatts, boolean hasOwners) {}
+
     private Availability() {}
 
     /** By segment, then minute, then slot. */
-    static void read(LogRecord log, Selection selection, Visitor visitor) throws IOException {
-        Selection near = Selection.period(
-                Math.max(selection.fromMicros(), Long.MIN_VALUE + NEAR_MICROS) - NEAR_MICROS,
-                Math.min(selection.toMicros(), Long.MAX_VALUE - NEAR_MICROS) + NEAR_MICROS);
-        for (long number : new ChainScan(log, near).selected()) {
-            SegmentFile file = log.chain().open(number);
+    static void read(LogRecord log, Selection selection, Scan.Visitor<Row> visitor) throws IOException {
+        var period = new ChainScan(log, Selection.period(selection.fromMicros(), selection.toMicros()));
+        NavigableSet<Long> needed = period.selected();
+        for (long number : near(log.chain(), selection)) {
             // The margin may reach past retention where the period does not.
-            for (ByteString encoded :
-                    file.isStub() ? List.<ByteString>of() : file.evidence().getRollCallsList()) {
-                RollCall call = RollCall.parseFrom(encoded);
-                if (selection.containsTime(call.getMinute() * MINUTE_MICROS)) {
-                    visit(file, call, selection, visitor);
-                }
+            SegmentFile file =
+                    needed.contains(number) ? period.open(number) : log.chain().open(number);
+            if (!file.isStub()) {
+                var calls = file.evidence().getRollCallsList();
+                read(
+                        new Source(calls, file::names, file.contents()::getSpanW, !file.withholdsOwners()),
+                        selection,
+                        visitor);
+            }
+        }
+        if (log.tail().isPresent()) {
+            Tail tail = log.tail().get();
+            read(new Source(tail.rollCalls(), tail::names, tail::spanWatts, true), selection, visitor);
+        }
+    }
+
+    /**
+     * The segments that may have a roll call of the period, rising. A link has only the times of revisions, and a segment's
+     * roll calls lie anywhere between the revisions of its neighbours.
+     */
+    private static List<Long> near(Chain chain, Selection selection) throws IOException {
+        var numbers = new ArrayList<Long>();
+        for (long number = chain.head().number(); number > 0; number--) {
+            Link link = chain.link(number);
+            if (link.firstMicros() - NEAR_MICROS < selection.toMicros()) {
+                numbers.add(number);
+            }
+            if (link.throughStamp() > link.afterStamp() && link.lastMicros() + NEAR_MICROS < selection.fromMicros()) {
+                break;
+            }
+        }
+        return numbers.reversed();
+    }
+
+    private static void read(Source source, Selection selection, Scan.Visitor<Row> visitor) throws IOException {
+        for (ByteString encoded : source.calls()) {
+            RollCall call = RollCall.parseFrom(encoded);
+            if (selection.containsTime(call.getMinute() * MINUTE_MICROS)) {
+                visit(source, call, selection, visitor);
             }
         }
     }
 
-    /** Takes each row with the nameplate from full charge to full discharge, which bounds what the unit may claim. */
-    public interface Visitor {
-        void visit(Row row, int spanWatts) throws IOException;
-    }
-
-    private static void visit(SegmentFile file, RollCall call, Selection selection, Visitor visitor)
+    private static void visit(Source source, RollCall call, Selection selection, Scan.Visitor<Row> visitor)
             throws IOException {
-        boolean withOwners = selection.withOwners() && !file.withholdsOwners();
+        boolean withOwners = selection.withOwners() && source.hasOwners();
         for (int block = 0; block * Block.MAX_UNITS < call.getStatesCount(); block++) {
-            Names names = file.names(block);
+            Names names = source.blocks().names(block);
             var handovers = names.getHandoversList().stream()
                     .collect(Collectors.toMap(Handover::getUnit, Handover::getFormerOwnersList));
             for (int unit = 0;
@@ -93,9 +140,12 @@ public final class Availability {
                                     handovers.getOrDefault(unit, List.of()),
                                     call.getMinute() * MINUTE_MICROS)
                             : "";
-                    visitor.visit(
-                            new Row(call, slot, name, withOwners && owner.isEmpty() ? name : owner),
-                            file.contents().getSpanW(slot));
+                    visitor.visit(new Row(
+                            call,
+                            slot,
+                            name,
+                            withOwners && owner.isEmpty() ? name : owner,
+                            source.spanWatts().applyAsInt(slot)));
                 }
             }
         }

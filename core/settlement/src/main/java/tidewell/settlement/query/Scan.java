@@ -87,7 +87,7 @@ public final class Scan {
         }
     }
 
-    public void availability(Availability.Visitor visitor) throws IOException {
+    public void availability(Visitor<Availability.Row> visitor) throws IOException {
         for (String log : record.logs()) {
             if (record.concerns(log, selection)) {
                 Availability.read(record.log(log), selection, visitor);

@@ -43,10 +43,4 @@ public record Block(
         deliveredWatts[row] = watts;
         inForceMillis[row] = millis;
     }
-
-    public void clearRecord(int row) {
-        report[row] = NO_RECORD;
-        deliveredWatts[row] = 0;
-        inForceMillis[row] = 0;
-    }
 }

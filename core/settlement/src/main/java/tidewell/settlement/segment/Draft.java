@@ -1,6 +1,5 @@
 package tidewell.settlement.segment;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.IntFunction;
 import tidewell.settlement.wire.Contents;
@@ -28,10 +27,5 @@ public record Draft(
 
     public Draft with(Contents otherContents, IntFunction<Names> otherNames) {
         return new Draft(otherContents, revisions, evidence, otherNames, rows);
-    }
-
-    public Draft withRollCalls(List<ByteString> calls) {
-        return new Draft(
-                contents, revisions, evidence.toBuilder().addAllRollCalls(calls).build(), names, rows);
     }
 }

@@ -47,10 +47,20 @@ public final class RecordLimits {
         if (millis > Integer.toUnsignedLong(holdMillis) + LATE_END_MILLIS) {
             return Optional.of(Impossible.DURATION);
         }
-        double limitWatts =
-                MARGIN * (double) Math.max(spanWatts == 0 ? UNKNOWN_SPAN_WATTS : spanWatts, largestSetpointWatts);
-        return (Math.abs((double) deliveredWatts) - limitWatts) * (double) millis > COUNTER_STEP_WATT_MILLIS
+        return Math.abs((double) deliveredWatts) * millis
+                        > mostWattMillis(spanWatts, largestSetpointWatts, (double) millis)
                 ? Optional.of(Impossible.POWER)
                 : Optional.empty();
+    }
+
+    /** The most that a record of this length may hold. The first two are as in {@link #check}. */
+    public static double mostWattMillis(int spanWatts, long largestSetpointWatts, double millis) {
+        return MARGIN * (double) Math.max(ratedWatts(spanWatts), largestSetpointWatts) * millis
+                + COUNTER_STEP_WATT_MILLIS;
+    }
+
+    /** The span, or what stands in for one that is not known. */
+    public static long ratedWatts(int spanWatts) {
+        return spanWatts == 0 ? UNKNOWN_SPAN_WATTS : spanWatts;
     }
 }

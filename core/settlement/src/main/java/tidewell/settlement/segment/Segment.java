@@ -4,6 +4,7 @@ import java.io.IOException;
 import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Evidence;
 import tidewell.settlement.wire.Names;
+import tidewell.settlement.wire.Terms;
 
 /** A stretch of one pool's record. Block {@code i} holds the slots from {@code i * Block.MAX_UNITS} on. */
 public interface Segment {
@@ -12,6 +13,9 @@ public interface Segment {
 
     /** The same for a pool with an energy schedule, which an earlier release would state as delivery. */
     int SCHEDULED_FORMAT = 3;
+
+    /** For a segment that needs a field which 0.4.0 lacks, and only once no replica of that release is left. */
+    int NEWEST_FORMAT = 4;
 
     Contents contents() throws IOException;
 
@@ -27,6 +31,17 @@ public interface Segment {
 
     default boolean withholdsOwners() {
         return false;
+    }
+
+    /** Those under which a revision was made, as far as the segment has them. */
+    default Terms termsAt(int revision) throws IOException {
+        long stamp = revisions().stamps()[revision];
+        for (Terms earlier : contents().getEarlierTermsList()) {
+            if (stamp <= earlier.getThroughStamp()) {
+                return earlier;
+            }
+        }
+        return Terms.newBuilder().setSettings(contents().getSettings()).build();
     }
 
     /** The number of slots. */

@@ -123,7 +123,7 @@ public final class SegmentFile implements Segment {
     public Contents contents() throws IOException {
         if (contents == null) {
             Contents read = section(CONTENTS, bytes -> Contents.parseFrom(Compression.unpack(bytes)));
-            if (read.getFormat() > SCHEDULED_FORMAT) {
+            if (read.getFormat() > NEWEST_FORMAT) {
                 throw new DamageException(number, "is in format " + read.getFormat() + ", which needs a newer release");
             }
             contents = read;

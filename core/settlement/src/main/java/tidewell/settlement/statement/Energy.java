@@ -24,6 +24,22 @@ final class Energy {
         downWattMillis += other.downWattMillis;
     }
 
+    /** Up less down. */
+    long netWattMillis() {
+        return upWattMillis - downWattMillis;
+    }
+
+    /** Upward for a positive sign, and otherwise downward. */
+    long wattMillis(int sign) {
+        return sign > 0 ? upWattMillis : downWattMillis;
+    }
+
+    /** Undoes {@link #add}. */
+    void remove(long wattMillis) {
+        upWattMillis -= Math.max(wattMillis, 0);
+        downWattMillis += Math.min(wattMillis, 0);
+    }
+
     void write(TableWriter table) {
         table.number(kwh((double) upWattMillis)).number(kwh((double) downWattMillis));
     }

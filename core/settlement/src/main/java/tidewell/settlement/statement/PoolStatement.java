@@ -28,6 +28,7 @@ public final class PoolStatement {
     private static final int PRODUCT_HOURS = 4;
     private static final double SCORE_DECIMALS = 1e4;
 
+    private final String pool;
     private final PoolDay day;
     private final PowerCurve power;
     private final PowerCurve scheduled;
@@ -47,12 +48,15 @@ public final class PoolStatement {
     /** A schedule ran and no target did, so whatever power was off it is no delivery. */
     private final BitSet scheduleAlone = new BitSet();
 
-    private PoolStatement(PoolDay day, PowerCurve power) {
-        this.day = day;
-        this.power = power;
+    PoolStatement(Scanner scanner, Quarters quarters) throws IOException {
+        Scan scan = scanner.scan(PoolDay.selection(quarters));
+        pool = scan.pool();
+        day = new PoolDay(quarters);
+        PowerCurve.Parts parts = day.read(scan);
+        power = parts.delivered();
         requested = Stream.generate(Energy::new).limit(day.quarters).toList();
         meanWatts = power.wattsBySecond();
-        scheduled = day.scheduledPower();
+        scheduled = parts.scheduled();
         scheduledWatts = scheduled.wattsBySecond();
         targetWatts = new double[day.seconds()];
         soldWatts = new double[day.seconds()];
@@ -63,7 +67,7 @@ public final class PoolStatement {
         Arrays.fill(highWatts, Double.NEGATIVE_INFINITY);
         day.scheduled.forEach(stretch -> scheduleAlone.set(
                 second(stretch.fromMicros()), second(stretch.toMicros() + ScheduledPower.LONGEST_HOLD_MICROS)));
-        day.requests.forEach(this::add);
+        day.requests.all().forEach(this::add);
     }
 
     private int second(long micros) {
@@ -71,13 +75,21 @@ public final class PoolStatement {
     }
 
     public static void write(Scanner scanner, Quarters quarters, OutputStream out) throws IOException {
-        var day = new PoolDay(quarters);
-        Scan scan = scanner.scan(day.selection());
-        PowerCurve power = day.read(scan);
-        new PoolStatement(day, power).write(scan.pool(), quarters, TableWriter.to(out, HEADER));
+        new PoolStatement(scanner, quarters).write(quarters, TableWriter.to(out, HEADER));
     }
 
-    private void add(PoolDay.Request request) {
+    /** Quarters count as in {@link PoolDay}. */
+    Energy delivered(int quarter) {
+        var delivered = new Energy();
+        seconds(quarter).filter(t -> !scheduleAlone.get(t)).forEach(t -> delivered.add(power.energy(t, t + 1)));
+        return delivered;
+    }
+
+    boolean hasSchedule(int quarter) {
+        return seconds(quarter).anyMatch(t -> scheduledWatts[t] != 0);
+    }
+
+    private void add(Requests.Request request) {
         long fromMicros = request.fromMicros() - day.fromMicros;
         long toMicros = request.toMicros() - day.fromMicros;
         for (long quarter = Math.max(0, fromMicros / Quarters.MICROS);
@@ -109,12 +121,12 @@ public final class PoolStatement {
             if (middleMicros >= fromMicros && middleMicros < toMicros) {
                 targetWatts[t] = (double) request.watts();
                 soldWatts[t] = (double) request.settings().getSoldW();
-                awards[t] = Award.at(request.settings(), day.fromMicros / SECOND_MICROS + second);
+                awards[t] = day.requests.awardAt(day.fromMicros / SECOND_MICROS + second, request);
             }
         }
     }
 
-    private void write(String pool, Quarters quarters, TableWriter table) {
+    private void write(Quarters quarters, TableWriter table) {
         long[] targetKw = wholeKw(targetWatts);
         long[] meanKw = wholeKw(meanWatts);
         IntPredicate productChange = second -> second % Quarters.SECONDS == 0
@@ -126,9 +138,7 @@ public final class PoolStatement {
             int quarter = ofDay + PoolDay.MARGIN_QUARTERS;
             table.text(pool).whole(ofDay + 1L).text(quarters.label(ofDay));
             requested.get(quarter).write(table);
-            var delivered = new Energy();
-            seconds(quarter).filter(t -> !scheduleAlone.get(t)).forEach(t -> delivered.add(power.energy(t, t + 1)));
-            delivered.write(table);
+            delivered(quarter).write(table);
             table.whole(requestedSeconds(quarter).count());
             table.whole(requestedSeconds(quarter)
                     .filter(t -> corridor(t).contains(meanWatts[t]))

@@ -4,48 +4,50 @@ import java.util.ArrayList;
 import java.util.List;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.log.Allocation;
+import tidewell.settlement.segment.Revisions;
 
 /** The energy schedule as a pool's revisions show it to have been dispatched. */
 final class ScheduledPower {
     /** No setpoint outlasts its revision by more, so a pool that has made none since has stopped dispatching. */
     static final long LONGEST_HOLD_MICROS = Commanding.LONGEST_HOLD_MILLIS * 1_000L;
 
-    record Stretch(long fromMicros, long toMicros, long watts) {}
+    /** @param runningOut it follows the last revision before a stop, so its setpoints may have ended at any time */
+    record Stretch(long fromMicros, long toMicros, long watts, boolean runningOut) {}
 
     private final List<Stretch> stretches = new ArrayList<>();
-    private long epoch;
-    private Stretch open = new Stretch(0, 0, 0);
-
-    /** The part of what units deliver under a revision that serves the schedule. Where the two oppose, only the larger is served. */
-    static double shareOf(Allocation revision) {
-        boolean ofShard = revision.getPoolToken() != 0;
-        long scheduledWatts = ofShard ? revision.getPoolScheduledW() : revision.getScheduledW();
-        long sumWatts = scheduledWatts
-                + (ofShard ? revision.getPoolTargetW() : revision.getTargetW() - revision.getBeyondAwardW());
-        return sumWatts == 0 ? 0 : Math.clamp((double) scheduledWatts / sumWatts, 0, 1);
-    }
+    private Allocation last = Allocation.getDefaultInstance();
+    private long fromMicros;
 
     /** Takes the revisions of the pool's own log, in order. */
     void add(Allocation revision) {
-        long fromMicros = open.fromMicros;
-        if (revision.getEpoch() > epoch) {
-            epoch = revision.getEpoch();
-            fromMicros = revision.getDueUs();
-            close(fromMicros);
+        long sinceLastMicros = revision.getProposedUs() - last.getProposedUs();
+        boolean newEpoch = revision.getEpoch() > last.getEpoch();
+        long beginsMicros = newEpoch && revision.getRevision() == 0 ? revision.getDueUs() : revision.getProposedUs();
+        if (sinceLastMicros < -Revisions.CLOCK_STEP_MICROS || sinceLastMicros > LONGEST_HOLD_MICROS) {
+            stop(sinceLastMicros < 0 ? Long.MAX_VALUE : beginsMicros);
+            fromMicros = beginsMicros;
+        } else if (newEpoch) {
+            keep(fromMicros, beginsMicros, false);
+            fromMicros = Math.max(fromMicros, beginsMicros);
         }
-        open = new Stretch(fromMicros, revision.getProposedUs() + LONGEST_HOLD_MICROS, revision.getScheduledW());
+        last = revision;
     }
 
     /** Those with any power, once all revisions are in. */
     List<Stretch> finish() {
-        close(Long.MAX_VALUE);
+        stop(Long.MAX_VALUE);
         return stretches;
     }
 
-    private void close(long atMicros) {
-        if (open.watts != 0 && atMicros > open.fromMicros) {
-            stretches.add(new Stretch(open.fromMicros, Math.min(open.toMicros, atMicros), open.watts));
+    private void stop(long resumedMicros) {
+        long lastMicros = Math.max(fromMicros, last.getProposedUs());
+        keep(fromMicros, Math.min(lastMicros, resumedMicros), false);
+        keep(lastMicros, Math.min(lastMicros + LONGEST_HOLD_MICROS, resumedMicros), true);
+    }
+
+    private void keep(long beginsMicros, long endsMicros, boolean runningOut) {
+        if (last.getScheduledW() != 0 && endsMicros > beginsMicros) {
+            stretches.add(new Stretch(beginsMicros, endsMicros, last.getScheduledW(), runningOut));
         }
-        open = new Stretch(0, 0, 0);
     }
 }

@@ -1,0 +1,88 @@
+package tidewell.settlement.statement;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tidewell.protocol.Award;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
+import tidewell.settlement.segment.Revisions;
+
+/** What a pool was asked for, under the settings of the time. */
+final class Requests {
+    /** A target, in force until the next is due, the settings change, or the pool stops keeping it. */
+    record Request(long fromMicros, long toMicros, long watts, long scheduledWatts, PoolSettings settings) {}
+
+    private final List<Request> all = new ArrayList<>();
+    /** Each that the pool had, oldest first. */
+    private final List<PoolSettings> settingsSeen = new ArrayList<>();
+
+    private long epoch;
+
+    /** Takes the revisions of the pool's own log, in order. The first of a standing target need not be among them. */
+    void add(Allocation revision, PoolSettings settings) {
+        boolean changed = settingsSeen.isEmpty() || !settings.equals(settingsSeen.getLast());
+        if (changed) {
+            settingsSeen.add(settings);
+        }
+        if (revision.getEpoch() > epoch) {
+            epoch = revision.getEpoch();
+            long fromMicros = endLast(revision.getDueUs(), settings);
+            add(revision, fromMicros, fromMicros);
+        } else if (changed && revision.getProposedUs() < all.getLast().toMicros()) {
+            add(revision, endLast(revision.getProposedUs(), settings), revision.getDueUs());
+        }
+    }
+
+    List<Request> all() {
+        return all;
+    }
+
+    /**
+     * An award may have been loaded while a target stood. Later settings still have it, since a load never changes the
+     * past, unless they have forgotten that time.
+     */
+    Award awardAt(long second, Request request) {
+        for (PoolSettings settings : settingsSeen.reversed()) {
+            Schedule schedule = settings.getSchedule();
+            if (Award.haveBegun(settings, second)
+                    && Stream.of(schedule.getUp(), schedule.getDown())
+                            .allMatch(steps -> steps.getFromSCount() == 0 || steps.getFromS(0) <= second)) {
+                return Award.at(settings, second);
+            }
+        }
+        return Award.at(request.settings(), second);
+    }
+
+    private void add(Allocation target, long fromMicros, long dueMicros) {
+        PoolSettings settings = settingsSeen.getLast();
+        long leftMillis = Math.max(0, settings.getKeepTargetMs() - target.getKeptMs());
+        all.add(new Request(
+                fromMicros,
+                Math.max(fromMicros, dueMicros + leftMillis * 1_000),
+                target.getTargetW(),
+                target.getScheduledW(),
+                settings));
+    }
+
+    /** Gives the time from which the next request counts. */
+    private long endLast(long atMicros, PoolSettings settings) {
+        if (all.isEmpty()) {
+            return atMicros;
+        }
+        Request last = all.removeLast();
+        // After a clock has gone back, the targets that follow must not all wait for the time that it showed.
+        boolean wentBack =
+                atMicros < last.fromMicros() - settings.getDeadlineMs() * 1_000L - Revisions.CLOCK_STEP_MICROS;
+        long nextMicros = wentBack ? atMicros : Math.max(atMicros, last.fromMicros());
+        long endMicros = wentBack ? last.fromMicros() + settings.getPeriodMs() * 1_000L : nextMicros;
+        all.add(new Request(
+                last.fromMicros(),
+                Math.min(last.toMicros(), endMicros),
+                last.watts(),
+                last.scheduledWatts(),
+                last.settings()));
+        return nextMicros;
+    }
+}

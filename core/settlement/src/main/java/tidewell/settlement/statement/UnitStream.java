@@ -1,0 +1,70 @@
+package tidewell.settlement.statement;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidewell.settlement.segment.Revisions;
+
+/**
+ * One unit's commands, in order. They are dated, fitted and drawn a window of the clock at a time, so that no figure
+ * depends on where segments were cut, or on when {@link #advanceTo} is called.
+ */
+final class UnitStream {
+    private static final long WINDOW_MILLIS = 60_000;
+    /** A window waits for the commands that tell how its last ones ended. This is longer than any hold. */
+    private static final long LOOK_AHEAD_MILLIS = 20_000;
+    /** By then a unit's last command has been drawn, and the slowest fall is over. */
+    private static final long AT_REST_MILLIS = 2 * WINDOW_MILLIS;
+
+    private final List<Command> waiting = new ArrayList<>();
+    private final ResponseFit fit;
+    private final UnitPower power;
+    private Command newest;
+
+    UnitStream(Command first, ResponseFit fit, UnitPower.Sink sink) {
+        this.fit = fit;
+        this.power = new UnitPower(sink);
+        this.newest = first;
+    }
+
+    /** Gives the command before it, or itself if it is the first. */
+    Command add(Command command) {
+        Command previous = newest;
+        if (command.proposedMillis() < previous.proposedMillis() - Revisions.CLOCK_STEP_MICROS / 1_000) {
+            finish();
+        }
+        advanceTo(command.proposedMillis());
+        waiting.add(command);
+        newest = command;
+        return previous;
+    }
+
+    /** No command that is still to come was proposed before this time. */
+    void advanceTo(long millis) {
+        while (!waiting.isEmpty() && windowEndMillis() + LOOK_AHEAD_MILLIS <= millis) {
+            drawWindow();
+        }
+        if (newest.proposedMillis() + AT_REST_MILLIS <= millis) {
+            power.rest();
+        }
+    }
+
+    void finish() {
+        advanceTo(Long.MAX_VALUE);
+    }
+
+    private long windowEndMillis() {
+        return (waiting.getFirst().proposedMillis() / WINDOW_MILLIS + 1) * WINDOW_MILLIS;
+    }
+
+    private void drawWindow() {
+        long endMillis = windowEndMillis();
+        int count = 0;
+        while (count < waiting.size() && waiting.get(count).proposedMillis() < endMillis) {
+            count++;
+        }
+        List<Arrivals.Dated> window = Arrivals.of(waiting, count, power.lastEndMillis());
+        waiting.subList(0, count).clear();
+        fit.learn(window);
+        window.forEach(dated -> power.add(dated, fit.response()));
+    }
+}
