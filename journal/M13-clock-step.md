@@ -1,0 +1,9 @@
+# M13: The statement threw after the clocks stepped back under a schedule
+
+**Cause.** `ScheduledPower` ended a stretch 10 s after its epoch's last revision, which after a step back was before it began.
+
+**Fix.** A stretch ends wherever revisions go back or lie over 10 s apart, and none is kept that has no length.
+
+**Test.** `ScheduleThroughAClockStepTest`.
+
+**Cost.** None. An outage within one epoch no longer counts as scheduled energy.
