@@ -13,5 +13,3 @@ settles them by minutes of the clock, looking 20 s ahead. Only selected revision
 **Tried.** Carrying only the lease over a border left 2 to 6% in the first test, from dating and the fit.
 
 **Cost.** Issued days get a correction. Each unit keeps up to 80 s of commands in memory, fitting uses one thread, and `owners.csv` now follows every unit and reads a quarter-hour on each side of the day.
-
-**Left.** A unit's ratings are still those at its segment's cut. So a record at the very edge of the possible can be judged otherwise if they change within minutes of it.

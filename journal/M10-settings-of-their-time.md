@@ -1,8 +1,8 @@
 # M10: Later settings rewrote earlier quarters
 
-**Cause.** A segment had only the settings at its cut, and a standing target kept those of the segment in which it began.
+**Cause.** A segment had only the settings and ratings at its cut, and a standing target kept those of the segment in which it began.
 
-**Fix.** The ledger keeps the terms that an enrolment ends, and the cut carries them, so that every replica builds the same from the cut alone. A segment that needs them is of format 4.
+**Fix.** The ledger keeps the settings, number of slots and ratings that an enrolment ends, and the cut carries them, so that every replica builds the same from the cut alone. A segment that needs them is of format 4.
 `Requests` splits a standing target where the settings change, and takes an award from the newest settings that still cover its second.
 
 **Tests.** `SettingsOfTheirTimeTest`, `NewestFormatTest`.

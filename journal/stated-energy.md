@@ -134,7 +134,7 @@ Keep-alives make a lost record up to four times as long, and leave fewer records
 
 ### Cost, and what is left
 
-A fit costs about a millisecond of CPU for each unit, so it is made once for a statement, on the decoders' threads, and from fewer changes in a large log.
+A fit costs about a millisecond of CPU for each unit, so it is made once for a statement, and from fewer changes in a large log.
 The record that a trip loses is still not paid: nobody metered it, and nobody knows when it ended.
 
 The estimate went into `delivered_*` and not into new columns, because that is the one that programs pay. `estimated_*` stays, at 0, so that those which added it do not count twice.

@@ -53,11 +53,11 @@ final class LedgerBook {
     void apply(Entry entry, ByteString bytes, long nowMillis) {
         switch (entry.getKindCase()) {
             case ENROLMENT -> {
-                Roster next = roster.with(entry.getEnrolment());
-                if (lastStamp > head.throughStamp() && !next.terms(lastStamp).equals(roster.terms(lastStamp))) {
-                    margins = margins.with(roster.terms(lastStamp));
+                if (lastStamp > head.throughStamp()) {
+                    roster.termsEndedBy(entry.getEnrolment(), lastStamp)
+                            .ifPresent(ended -> margins = margins.with(ended));
                 }
-                roster = next;
+                roster = roster.with(entry.getEnrolment());
             }
             case ALLOCATION -> {
                 lastStamp = Revisions.stamp(entry.getAllocation());

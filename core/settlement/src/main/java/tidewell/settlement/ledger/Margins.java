@@ -27,11 +27,16 @@ record Margins(List<LoggedRollCall> rollCalls, List<Terms> earlierTerms) {
                         earlierTerms);
     }
 
-    /** Terms that no revision was made under are not kept. */
+    /** Of terms that no revision was made under, only the ratings that they ended are kept. */
     Margins with(Terms ended) {
-        return !earlierTerms.isEmpty() && earlierTerms.getLast().getThroughStamp() == ended.getThroughStamp()
-                ? this
-                : new Margins(rollCalls, append(earlierTerms, ended));
+        if (earlierTerms.isEmpty() || earlierTerms.getLast().getThroughStamp() != ended.getThroughStamp()) {
+            return new Margins(rollCalls, append(earlierTerms, ended));
+        }
+        Terms joined = earlierTerms.getLast().toBuilder()
+                .addAllReratedSlots(ended.getReratedSlotsList())
+                .addAllFormerSpanW(ended.getFormerSpanWList())
+                .build();
+        return new Margins(rollCalls, append(earlierTerms.subList(0, earlierTerms.size() - 1), joined));
     }
 
     boolean hasRoomAfter(long stamp) {

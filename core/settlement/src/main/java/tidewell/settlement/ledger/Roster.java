@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Owners;
 import tidewell.protocol.log.Enrolment;
@@ -106,6 +107,21 @@ final class Roster {
                 .setSettings(settings)
                 .setSlots(size())
                 .build();
+    }
+
+    /** Those that the enrolment ends, if it changes any. */
+    Optional<Terms> termsEndedBy(Enrolment enrolment, long throughStamp) {
+        var ended = terms(throughStamp).toBuilder();
+        boolean changed = enrolment.hasSettings() && !enrolment.getSettings().equals(settings);
+        for (Unit next : enrolment.getUnitsList()) {
+            if (next.getSlot() >= size()) {
+                changed = true;
+            } else if (RecordLimits.spanWatts(next) != spanWatts(next.getSlot())) {
+                changed = true;
+                ended.addReratedSlots(next.getSlot()).addFormerSpanW(spanWatts(next.getSlot()));
+            }
+        }
+        return changed ? Optional.of(ended.build()) : Optional.empty();
     }
 
     List<Unit> units() {

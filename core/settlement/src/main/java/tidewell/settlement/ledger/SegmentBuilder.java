@@ -115,18 +115,10 @@ final class SegmentBuilder {
         return new Draft(built, revisions, evidence(calls.encoded()), names, blocks);
     }
 
-    /** Those that a revision here was made under, without the last ones if they still hold. */
+    /** Those that ended after the first revision here, without the last ones if they still hold. */
     private List<Terms> earlierTerms() {
-        var earlier = new ArrayList<Terms>();
-        int covered = 0;
-        for (Terms terms : tail.notes.terms()) {
-            if (covered < stamps.length && stamps[covered] <= terms.getThroughStamp()) {
-                earlier.add(terms);
-            }
-            while (covered < stamps.length && stamps[covered] <= terms.getThroughStamp()) {
-                covered++;
-            }
-        }
+        var earlier = new ArrayList<>(tail.notes.terms());
+        earlier.removeIf(terms -> stamps.length == 0 || terms.getThroughStamp() < stamps[0]);
         while (!earlier.isEmpty()
                 && earlier.getLast().equals(tail.roster.terms(earlier.getLast().getThroughStamp()))) {
             earlier.removeLast();

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidewell.protocol.Owners;
@@ -16,6 +15,7 @@ import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.segment.Spans;
 import tidewell.settlement.wire.Handover;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.RollCall;
@@ -67,7 +67,7 @@ public final class Availability {
     }
 
     /** Roll calls, with the units as a segment or a tail has them. */
-    private record Source(List<ByteString> calls, Blocks blocks, IntUnaryOperator spanWatts, boolean hasOwners) {}
+    private record Source(List<ByteString> calls, Blocks blocks, Spans spans, boolean hasOwners) {}
 
     private Availability() {}
 
@@ -82,14 +82,14 @@ public final class Availability {
             if (!file.isStub()) {
                 var calls = file.evidence().getRollCallsList();
                 read(
-                        new Source(calls, file::names, file.contents()::getSpanW, !file.withholdsOwners()),
+                        new Source(calls, file::names, Spans.of(file.contents()), !file.withholdsOwners()),
                         selection,
                         visitor);
             }
         }
         if (log.tail().isPresent()) {
             Tail tail = log.tail().get();
-            read(new Source(tail.rollCalls(), tail::names, tail::spanWatts, true), selection, visitor);
+            read(new Source(tail.rollCalls(), tail::names, tail.spans(), true), selection, visitor);
         }
     }
 
@@ -145,7 +145,7 @@ public final class Availability {
                             slot,
                             name,
                             withOwners && owner.isEmpty() ? name : owner,
-                            source.spanWatts().applyAsInt(slot)));
+                            source.spans().largestWatts(slot)));
                 }
             }
         }

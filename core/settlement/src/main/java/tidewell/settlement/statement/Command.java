@@ -34,7 +34,7 @@ record Command(
                 metered ? block.report()[row] : Block.NO_RECORD,
                 metered ? block.deliveredWatts()[row] : 0,
                 metered ? block.inForceMillis()[row] : 0,
-                slice.spanWatts(unit),
+                slice.spanWatts(unit, row),
                 payee);
     }
 
