@@ -3,9 +3,17 @@ package tidewell.protocol;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.PoolSettings;
 
-/** What a pool is steered to: an operator's target, and the power of the {@link EnergySchedule} on top of it. */
-public record Aim(long targetWatts, long scheduledWatts) {
+/**
+ * What a pool is steered to: an operator's target, and the power of the {@link EnergySchedule} on top of it.
+ *
+ * @param scheduleAlone the target has run out, and the schedule goes on
+ */
+public record Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone) {
     public static final Aim REST = new Aim(0, 0);
+
+    public Aim(long targetWatts, long scheduledWatts) {
+        this(targetWatts, scheduledWatts, false);
+    }
 
     /** All that a revision was asked for, which its allocated, held and short power sum to. */
     public static Aim of(Allocation revision) {
@@ -16,9 +24,12 @@ public record Aim(long targetWatts, long scheduledWatts) {
         return targetWatts + scheduledWatts;
     }
 
-    /** The operator judges its own target, so a schedule neither widens nor narrows the band. */
+    /**
+     * The operator judges its own target, so a schedule neither widens nor narrows the band. With no target, nobody is owed
+     * the narrow band of zero, and the schedule has one of its own size.
+     */
     public double bandWatts(PoolSettings pool) {
-        return Pools.bandWatts(pool, targetWatts);
+        return Math.max(Pools.bandWatts(pool, targetWatts), Pools.bandWatts(pool, scheduleAlone ? scheduledWatts : 0));
     }
 
     /** A share of this, for a shard that is one of so many. Under a schedule their bands add up to the pool's. */

@@ -3,12 +3,9 @@ package tidewell.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tidewell.dispatch.shares.ShardTable;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
@@ -17,8 +14,8 @@ import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Share;
 
 /**
- * Holds back "accepted" until a target's setpoints are durable too: until every shard has committed its split, or the
- * log has a notice for those in doubt. It also sees to it that the splits sum to the target, or that the operator is told.
+ * Holds back "accepted" until a target's setpoints are durable too: until every shard that has a share has committed its
+ * split. It also sees to it that the splits sum to the target, or that the operator is told.
  */
 final class Acceptance {
     /** From a target's due time. It lets a shard change its leader, and the answer still comes before the next target. */
@@ -30,20 +27,33 @@ final class Acceptance {
     private static final int ROUND_TRIPS = 2;
 
     /** More than the targets that the settings allow within one deadline. */
-    private static final int MAX_REMEMBERED = 2_048;
+    private static final int MAX_OPEN = 2_048;
 
-    private static final int UNKNOWN_SHARD = Integer.MAX_VALUE;
+    private record Waiting(Attempt attempt, Answer.Accepted answer) {}
 
-    private record Waiting(Attempt attempt, Answer answer) {}
+    /** An epoch of which some shard may have stored nothing. */
+    private static final class Open {
+        /** Empty if it reached this replica in a snapshot or from its disk. */
+        final Optional<Allocation> first;
 
-    private record Open(Allocation first, long startByMillis, long dropMillis, List<Waiting> waiting) {}
+        final long startByMillis;
+        final List<Waiting> waiting = new ArrayList<>();
+        /** Those of its newest revision, which has none for a shard that is lost. */
+        List<Share> shares = List.of();
+
+        Open(Optional<Allocation> first, long startByMillis) {
+            this.first = first;
+            this.startByMillis = startByMillis;
+        }
+    }
 
     private final Surroundings world;
     private final PoolState state;
     private final ShardTable shards;
     private final Notices notices;
     private final NavigableMap<Long, Open> openByEpoch = new TreeMap<>();
-    private final NavigableSet<Long> settled = new TreeSet<>();
+    /** The newest epoch that all its shards have stored. */
+    private long storedEpoch;
 
     Acceptance(Surroundings world, PoolState state, ShardTable shards, Notices notices) {
         this.world = world;
@@ -54,85 +64,96 @@ final class Acceptance {
 
     /** On every replica, so that a successor answers a retry by the same rule. */
     void committed(Allocation allocation, int roundTripMillis) {
-        if (allocation.getRevision() == 0 && allocation.getSetpoints().getSharesCount() > 0) {
-            long nowMillis = world.nowMillis();
-            long startByMillis = nowMillis
+        long epoch = allocation.getEpoch();
+        List<Share> shares = allocation.getSetpoints().getSharesList();
+        if (epoch <= storedEpoch || allocation.getOutdated()) {
+            return;
+        }
+        if (allocation.getRevision() == 0 && shares.isEmpty()) {
+            storedEpoch = epoch;
+        } else if (!shares.isEmpty()) {
+            long startByMillis = world.nowMillis()
                     + Math.max(
                             START_BY_MILLIS - allocation.getAgeMs(), LEAST_WAIT_MILLIS + ROUND_TRIPS * roundTripMillis);
-            long dropMillis = startByMillis + allocation.getDeadlineMs();
-            openByEpoch.put(allocation.getEpoch(), new Open(allocation, startByMillis, dropMillis, new ArrayList<>()));
-        } else if (allocation.getRevision() == 0 && state.settings().getShardsCount() > 0) {
-            remember(allocation.getEpoch());
+            Optional<Allocation> first = Optional.of(allocation).filter(revision -> revision.getRevision() == 0);
+            openByEpoch.computeIfAbsent(epoch, _ -> new Open(first, startByMillis)).shares = shares;
+        }
+        if (openByEpoch.size() > MAX_OPEN) {
+            giveUp(openByEpoch.pollFirstEntry().getValue(), _ -> true);
         }
     }
 
     void accept(Attempt attempt, Answer.Accepted answer) {
         long epoch = answer.epoch();
-        if (state.settings().getShardsCount() > 0 && state.isRecent(epoch) && !settled.contains(epoch)) {
-            openByEpoch.computeIfAbsent(epoch, _ -> unseen(epoch, attempt));
+        if (state.settings().getShardsCount() > 0 && epoch > storedEpoch && !answer.outdated()) {
+            openByEpoch.computeIfAbsent(epoch, _ -> new Open(Optional.empty(), world.nowMillis()));
         }
         Open open = openByEpoch.get(epoch);
         if (open == null) {
             attempt.answer(answer);
         } else {
-            open.waiting().add(new Waiting(attempt, answer));
-        }
-    }
-
-    /** A target that reached this replica in a snapshot or from its disk, with no word of the shards that it went to. */
-    private Open unseen(long epoch, Attempt attempt) {
-        var first =
-                Allocation.newBuilder().setEpoch(epoch).setSeq(attempt.seq()).setTargetW(attempt.targetWatts());
-        first.getSetpointsBuilder().addSharesBuilder().setShard(UNKNOWN_SHARD).setWatts(attempt.targetWatts());
-        long nowMillis = world.nowMillis();
-        return new Open(first.build(), nowMillis, nowMillis + state.settings().getDeadlineMs(), new ArrayList<>());
-    }
-
-    void logged(Notice notice) {
-        boolean warning = notice.getKind() == Notice.Kind.SHORT || notice.getKind() == Notice.Kind.UNCONFIRMED;
-        if (warning && state.settings().getShardsCount() > 0) {
-            remember(notice.getEpoch());
-            Optional.ofNullable(openByEpoch.remove(notice.getEpoch())).ifPresent(Acceptance::release);
+            open.waiting.add(new Waiting(attempt, answer));
         }
     }
 
     /** After news from a shard, and at each tick. Only a coordinator's silence of a shard is worth a notice. */
     void review(boolean coordinating) {
         long nowMillis = world.nowMillis();
-        openByEpoch.values().removeIf(open -> settle(open, coordinating, nowMillis));
+        openByEpoch
+                .reversed()
+                .entrySet()
+                .removeIf(open -> settle(open.getKey(), open.getValue(), coordinating, nowMillis));
     }
 
-    private boolean settle(Open open, boolean coordinating, long nowMillis) {
-        Allocation first = open.first();
-        long allocatedWatts = first.getAllocatedW();
-        long doubtfulWatts = 0;
-        int late = 0;
+    private boolean settle(long epoch, Open open, boolean coordinating, long nowMillis) {
+        List<Share> firstShares =
+                open.first.map(first -> first.getSetpoints().getSharesList()).orElse(List.of());
+        if (areStarted(firstShares, epoch)) {
+            open.first.ifPresent(this::checkSum);
+            return release(epoch, open, false);
+        }
+        boolean moved = areStarted(open.shares, epoch);
+        boolean replaced = isReplaced(epoch, open, nowMillis);
+        if (moved || replaced || (coordinating && nowMillis >= open.startByMillis)) {
+            long doubtfulWatts = firstShares.stream()
+                    .filter(share -> !isStarted(share, epoch))
+                    .mapToLong(Share::getWatts)
+                    .sum();
+            open.first
+                    .filter(_ -> coordinating || moved)
+                    .ifPresent(first -> warn(
+                            first, doubtfulWatts, "not every shard is known to have stored its setpoints in time"));
+        }
+        if (moved || replaced) {
+            return release(epoch, open, !moved);
+        }
+        giveUp(open, attempt -> !coordinating || attempt.isOverdue(nowMillis));
+        return false;
+    }
+
+    /** Its grants have run out, so a shard that lacks it will never command it, and the pool follows a newer one. */
+    private boolean isReplaced(long epoch, Open open, long nowMillis) {
+        return epoch < storedEpoch
+                && nowMillis >= open.startByMillis + state.settings().getDeadlineMs();
+    }
+
+    private boolean areStarted(List<Share> shares, long epoch) {
+        return !shares.isEmpty() && shares.stream().allMatch(share -> isStarted(share, epoch));
+    }
+
+    private boolean isStarted(Share share, long epoch) {
+        return shards.allocatedAtStart(share.getShard(), epoch).isPresent();
+    }
+
+    private void checkSum(Allocation first) {
+        long restWatts = Aim.of(first).watts() - first.getAllocatedW();
         for (Share share : first.getSetpoints().getSharesList()) {
-            OptionalLong started = shards.allocatedAtStart(share.getShard(), first.getEpoch());
-            allocatedWatts += started.orElse(share.getAllocatedW()) - share.getAllocatedW();
-            doubtfulWatts += started.isEmpty() ? share.getWatts() : 0;
-            late += started.isEmpty() ? 1 : 0;
+            restWatts -=
+                    shards.allocatedAtStart(share.getShard(), first.getEpoch()).orElseThrow() - share.getAllocatedW();
         }
-        long restWatts = Aim.of(first).watts() - allocatedWatts;
-        if (late == 0) {
-            if (Math.abs(restWatts) >= Pools.bandWatts(state.settings(), first.getTargetW())) {
-                warn(first, restWatts, "the setpoints of answering units do not sum to the target");
-            }
-            remember(first.getEpoch());
-            release(open);
-            return true;
+        if (Math.abs(restWatts) >= Pools.bandWatts(state.settings(), first.getTargetW())) {
+            warn(first, restWatts, "the setpoints of answering units do not sum to the target");
         }
-        if (coordinating && nowMillis >= open.startByMillis()) {
-            warn(first, doubtfulWatts, "not every shard is known to have stored its setpoints in time");
-        }
-        if (!coordinating || nowMillis >= open.dropMillis()) {
-            answer(
-                    open,
-                    waiting -> waiting.attempt()
-                            .answer(new Answer.Unknown(
-                                    "not every shard is known to have stored its setpoints: try again")));
-        }
-        return nowMillis >= open.dropMillis();
     }
 
     private void warn(Allocation first, long watts, String cause) {
@@ -142,19 +163,19 @@ final class Acceptance {
         }
     }
 
-    private void remember(long epoch) {
-        settled.add(epoch);
-        if (settled.size() > MAX_REMEMBERED) {
-            settled.pollFirst();
-        }
+    private boolean release(long epoch, Open open, boolean outdated) {
+        storedEpoch = Math.max(storedEpoch, epoch);
+        open.waiting.forEach(waiting -> waiting.attempt()
+                .answer(new Answer.Accepted(epoch, outdated || waiting.answer().outdated())));
+        return true;
     }
 
-    private static void release(Open open) {
-        answer(open, waiting -> waiting.attempt().answer(waiting.answer()));
-    }
-
-    private static void answer(Open open, Consumer<Waiting> how) {
-        open.waiting().forEach(how);
-        open.waiting().clear();
+    private static void giveUp(Open open, Predicate<Attempt> which) {
+        var ended = open.waiting.stream()
+                .filter(waiting -> which.test(waiting.attempt()))
+                .toList();
+        open.waiting.removeAll(ended);
+        ended.forEach(waiting -> waiting.attempt()
+                .answer(new Answer.Unknown("not every shard is known to have stored its setpoints: try again")));
     }
 }

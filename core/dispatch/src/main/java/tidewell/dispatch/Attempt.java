@@ -7,6 +7,9 @@ final class Attempt {
     /** Two round trips between the most distant nodes, and a revision that is in the way. */
     static final int PATIENCE_MILLIS = 2_400;
 
+    /** Whatever it waits for. With a tick and the way out, the operator has its answer within 3 s. */
+    static final int LONGEST_MILLIS = 2_800;
+
     private final Offer offer;
     private final long arrivedMillis;
     private final long transitMillis;
@@ -48,6 +51,10 @@ final class Attempt {
 
     boolean waitedTooLong(long nowMillis) {
         return nowMillis - arrivedMillis >= PATIENCE_MILLIS;
+    }
+
+    boolean isOverdue(long nowMillis) {
+        return nowMillis - arrivedMillis >= LONGEST_MILLIS;
     }
 
     /** The first try may yet take effect, so no refusal of the second can be passed on as one. */

@@ -31,7 +31,6 @@ final class CommitEffects {
             notices.logged(
                     entry.getNotice(),
                     arrival.isPresent() && running != null && running.log().caughtUp());
-            acceptance.logged(entry.getNotice());
         }
         if (!entry.hasAllocation()) {
             return false;

@@ -27,7 +27,9 @@ public enum Condition {
         if (!pool.ready() || pool.coordinator() < 0) {
             holding.add(NO_COORDINATOR);
         }
-        pool.trouble().ifPresent(notice -> holding.add(notice.getKind() == Notice.Kind.SHORT ? SHORT : UNCONFIRMED));
+        pool.trouble()
+                .filter(notice -> !notice.getAwaitingMeters())
+                .ifPresent(notice -> holding.add(notice.getKind() == Notice.Kind.SHORT ? SHORT : UNCONFIRMED));
         if (pool.operatorSilent()) {
             holding.add(pool.award().isNothing() ? IDLE : OPERATOR_SILENT);
         }

@@ -108,11 +108,12 @@ final class Intake {
         boolean followed = newest && parts.target().isFollowed(nowMillis);
         parts.acceptance().accept(attempt, new Answer.Accepted(epoch, !followed));
         boolean takenForNew = nowMillis - attempt.dueMillis() < state.settings().getPeriodMs();
-        if (!followed && takenForNew && (newest || !state.isRecent(epoch))) {
+        // Within its deadline a target has its own verdict to come, and the copy may be one that a node has made.
+        long dueMillis = parts.target().dueMillis(epoch).orElse(Long.MIN_VALUE);
+        if (!followed && takenForNew && dueMillis + state.settings().getDeadlineMs() < nowMillis) {
             String cause = "seq %d was sent before, and is no longer followed. %s".formatted(attempt.seq(), wayOn());
             Notices notices = parts.notices();
-            notices.remind(notices.draft(epoch, Notice.Kind.UNCONFIRMED, attempt.targetWatts(), cause)
-                    .setRepeat(notices.nextRepeat(epoch)));
+            notices.raiseLater(notices.draft(epoch, Notice.Kind.UNCONFIRMED, attempt.targetWatts(), cause));
         }
     }
 

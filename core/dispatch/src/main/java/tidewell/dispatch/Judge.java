@@ -13,20 +13,33 @@ final class Judge {
     /** A skimming follower's comes with its first tick after the coordinator's, whose verdict it has heard by then. */
     private static final int SKIMMING_LEAD_MILLIS = 270;
 
-    /** By then the slowest unit has reported, and a link that came back with this process is trusted again. */
-    private static final int STARTING_MILLIS = 15_000;
+    /** By then the slowest unit has reported, a link that came back is trusted again, and every hold has run out. */
+    private static final int RECOVERING_MILLIS = 15_000;
 
-    private final long startedMillis;
+    /** A replica that stands still for this long has missed a report of each unit. Twice the gap of a resting one's ticks. */
+    private static final int STANDSTILL_MILLIS = 800;
+
+    private final TargetInForce target;
     private final Dating dating;
     private final Watch watch;
     private final LapseWatch lapses;
     private final Tardiness tardiness = new Tardiness();
+    private long tickedMillis;
+    /** When this replica last started, stood still, was cut off or was behind. */
+    private long breakMillis;
 
-    Judge(PoolState state, PoolPlanner planner, TargetInForce target, Notices notices, Dating dating, long nowMillis) {
+    Judge(
+            Surroundings world,
+            PoolState state,
+            PoolPlanner planner,
+            TargetInForce target,
+            Notices notices,
+            Dating dating) {
         this.dating = dating;
-        startedMillis = nowMillis;
-        watch = new Watch(state, planner, notices, dating);
-        lapses = new LapseWatch(state, planner, target, notices, watch, nowMillis);
+        this.target = target;
+        breakMillis = tickedMillis = world.nowMillis();
+        watch = new Watch(state, planner, target, notices, dating);
+        lapses = new LapseWatch(world, state, planner, target, notices, watch);
     }
 
     Watch watch() {
@@ -38,19 +51,23 @@ final class Judge {
      * @param current false while the newest target in this replica's log is not the one in force
      */
     void tick(long nowMillis, long plannedMillis, Role place, boolean current) {
-        Role role = place == Role.FOLLOWER && nowMillis < startedMillis + STARTING_MILLIS ? Role.STARTING : place;
+        if (place == Role.CUT_OFF || !current || nowMillis - tickedMillis >= STANDSTILL_MILLIS) {
+            breakMillis = nowMillis;
+        }
+        tickedMillis = nowMillis;
+        // Before a pool's first epoch there is nothing to miss.
+        boolean recovering = nowMillis < breakMillis + RECOVERING_MILLIS && target.anyDueBy(breakMillis);
+        Role role = place == Role.COORDINATOR && recovering ? Role.RECOVERING : place;
         tardiness.ticked(nowMillis - plannedMillis);
         long leadMillis =
                 (role == Role.SKIMMING ? SKIMMING_LEAD_MILLIS : LAST_CALL_LEAD_MILLIS) + tardiness.allowanceMillis();
         watch.tick(nowMillis, leadMillis, role);
-        if (current) {
-            lapses.tick(nowMillis, leadMillis, role);
-        }
+        lapses.tick(nowMillis, leadMillis, role, current);
     }
 
     /** For the coordinator's summaries. */
     Verdicts verdicts(long nowMillis) {
-        Verdicts.Builder verdicts = watch.verdicts();
+        Verdicts.Builder verdicts = watch.verdicts().setAtRest(lapses.isAtRest(nowMillis));
         if (lapses.insideMillis() != Standing.NEVER) {
             verdicts.setInsideAgeMs(nowMillis - lapses.insideMillis());
         }
@@ -60,6 +77,9 @@ final class Judge {
     void heard(Summary summary, long nowMillis) {
         Verdicts verdicts = summary.getVerdicts();
         watch.heard(verdicts);
+        if (summary.hasVerdicts()) {
+            lapses.coordinated(verdicts.getAtRest(), nowMillis);
+        }
         if (verdicts.hasInsideAgeMs()) {
             lapses.heard(dating.earliestMillis(summary.getClock()) - verdicts.getInsideAgeMs(), nowMillis);
         }

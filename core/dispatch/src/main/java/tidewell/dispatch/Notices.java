@@ -20,10 +20,10 @@ final class Notices {
     /** Several summaries' worth, so that a follower may lose some. */
     private static final int MET_PASSED_ON_MILLIS = 500;
 
-    /** A reminder is never logged, so it must not pass for a peer's warning that has the same number. */
-    private record Key(long epoch, Notice.Kind kind, int repeat, boolean reminder) {
+    /** What clients drop repeats of. */
+    private record Key(long epoch, Notice.Kind kind, int repeat) {
         static Key of(Notice notice) {
-            return new Key(notice.getEpoch(), notice.getKind(), notice.getRepeat(), false);
+            return new Key(notice.getEpoch(), notice.getKind(), notice.getRepeat());
         }
     }
 
@@ -31,15 +31,18 @@ final class Notices {
 
     private final Surroundings world;
     private final PoolState state;
+    private final TargetInForce target;
     private final Trouble trouble = new Trouble();
     private final SequencedSet<Key> told = new LinkedHashSet<>();
+    private final SequencedSet<Long> awaitedEpochs = new LinkedHashSet<>();
     /** With the time of the last try. */
     private final SequencedMap<Key, Timed> unlogged = new LinkedHashMap<>();
 
     private final Deque<Timed> latelyMet = new ArrayDeque<>();
     private long warnedMillis = -PeerClock.UNBOUNDED_MILLIS;
 
-    Notices(Surroundings world, PoolState state) {
+    Notices(Surroundings world, PoolState state, TargetInForce target) {
+        this.target = target;
         this.world = world;
         this.state = state;
     }
@@ -55,19 +58,23 @@ final class Notices {
                 .setNode(world.node());
     }
 
-    /** The number for a notice that follows an epoch's first verdict. */
-    int nextRepeat(long epoch) {
-        return told.stream()
-                        .filter(key -> key.epoch() == epoch)
-                        .mapToInt(Key::repeat)
-                        .max()
-                        .orElse(0)
-                + 1;
+    /** Numbers a notice that is not its target's verdict. */
+    void raiseLater(Notice.Builder draft) {
+        raise(draft.setRepeat(Repeats.at(world, target.dueMillis(draft.getEpoch()), draft.getAwaitingMeters())));
     }
 
     void raise(Notice.Builder draft) {
+        boolean followsMarked = draft.getKind() == Notice.Kind.UNCONFIRMED
+                && draft.getRepeat() == Repeats.FIRST
+                && !draft.getAwaitingMeters()
+                && awaitedEpochs.contains(draft.getEpoch());
+        pass(followsMarked ? draft.setRepeat(Repeats.FINAL) : draft);
+    }
+
+    /** Takes a notice as it is, such as one of a peer. */
+    void pass(Notice.Builder draft) {
         Notice notice = withSeq(draft);
-        if (tell(notice) && !NoticeKinds.isGoodNews(notice.getKind())) {
+        if (tell(notice) && !NoticeKinds.isGoodNews(notice.getKind()) && notice.getEpoch() > 0) {
             unlogged.put(Key.of(notice), new Timed(notice, world.nowMillis() - RETRY_MILLIS));
             if (unlogged.size() > MAX_REMEMBERED) {
                 unlogged.pollFirstEntry();
@@ -75,17 +82,12 @@ final class Notices {
         }
     }
 
-    /** For the operator alone: it says nothing of the pool, and so is kept out of the record. */
-    void remind(Notice.Builder draft) {
-        post(new Key(draft.getEpoch(), draft.getKind(), draft.getRepeat(), true), withSeq(draft));
-    }
-
     /** @param news false for an entry that is read back after a restart */
     void logged(Notice notice, boolean news) {
         if (news) {
             tell(withSeq(notice.toBuilder()));
         } else {
-            post(Key.of(notice), withSeq(notice.toBuilder().setReplayed(true)));
+            post(withSeq(notice.toBuilder().setReplayed(true)));
         }
         unlogged.remove(Key.of(notice));
     }
@@ -98,27 +100,44 @@ final class Notices {
     }
 
     private boolean tell(Notice notice) {
-        if (!post(Key.of(notice), notice)) {
+        if (!post(notice)) {
             return false;
         }
         long nowMillis = world.nowMillis();
+        long epoch = notice.getEpoch();
         switch (notice.getKind()) {
             case SHORT, UNCONFIRMED -> {
                 trouble.warned(notice, nowMillis);
-                warnedMillis = state.isRecent(notice.getEpoch()) ? nowMillis : warnedMillis;
+                if (state.isRecent(epoch)) {
+                    warnedMillis = Math.max(warnedMillis, nowMillis - ageMillis(notice));
+                }
             }
             case MET -> {
                 latelyMet.addLast(new Timed(notice, nowMillis));
                 forgetMetBefore(nowMillis - MET_PASSED_ON_MILLIS);
-                trouble.met(notice.getEpoch()).ifPresent(_ -> restored(notice.getEpoch()));
+                long dueMillis = target.dueMillis(epoch).orElse(nowMillis);
+                if (trouble.met(epoch, dueMillis + state.settings().getDeadlineMs())) {
+                    raiseLater(restored(epoch).setSeq(notice.getSeq()));
+                }
             }
             case OPERATOR_SILENT, RESTORED, UNRECOGNIZED -> {}
         }
         return true;
     }
 
-    private boolean post(Key key, Notice notice) {
-        if (!told.add(key)) {
+    /** A peer's warning was first heard when that peer raised it. A wrong clock can only bring the next one forward. */
+    private long ageMillis(Notice notice) {
+        return Math.max(0, (world.clock().wallMicros() - notice.getRaisedUs()) / 1_000);
+    }
+
+    private boolean post(Notice notice) {
+        if (notice.getAwaitingMeters() && notice.getRepeat() == Repeats.FIRST) {
+            awaitedEpochs.add(notice.getEpoch());
+            if (awaitedEpochs.size() > MAX_REMEMBERED) {
+                awaitedEpochs.removeFirst();
+            }
+        }
+        if (!told.add(Key.of(notice))) {
             return false;
         }
         if (told.size() > MAX_REMEMBERED) {
@@ -130,7 +149,9 @@ final class Notices {
 
     /** The meters show that power was in the band of the target in force, at this time or later. */
     void kept(long sinceMillis) {
-        trouble.kept(sinceMillis).ifPresent(_ -> restored(state.last().getEpoch()));
+        if (trouble.kept(sinceMillis)) {
+            raiseLater(restored(state.last().getEpoch()));
+        }
     }
 
     /** No target is in force any more, so no warning stands. */
@@ -138,18 +159,28 @@ final class Notices {
         trouble.end();
     }
 
-    private void restored(long epoch) {
-        raise(draft(epoch, Notice.Kind.RESTORED, 0, "the meters show that the pool is back on its target")
-                .setRepeat(nextRepeat(epoch)));
+    private Notice.Builder restored(long epoch) {
+        return draft(epoch, Notice.Kind.RESTORED, 0, "the meters show that the pool is back on its target");
     }
 
     Optional<Notice> trouble() {
         return trouble.at(world.nowMillis());
     }
 
+    /** When the alarm that stands was last told. */
+    Optional<Long> alarmedMillis() {
+        return trouble.alarmedMillis();
+    }
+
+    /** Whether the target has had a warning for its verdict. */
     boolean hasWarnedOf(long epoch) {
-        return told.contains(new Key(epoch, Notice.Kind.SHORT, 0, false))
-                || told.contains(new Key(epoch, Notice.Kind.UNCONFIRMED, 0, false));
+        return told.contains(new Key(epoch, Notice.Kind.SHORT, Repeats.FIRST))
+                || told.contains(new Key(epoch, Notice.Kind.UNCONFIRMED, Repeats.FIRST));
+    }
+
+    /** Whether some replica has said that the target's verdict awaits meters. */
+    boolean awaitedMeters(long epoch) {
+        return awaitedEpochs.contains(epoch);
     }
 
     /** When the operator was last warned about a target that was in force about then. */
@@ -172,6 +203,7 @@ final class Notices {
      */
     void overwritten(long epoch, long seq) {
         told.removeIf(key -> key.epoch() == epoch);
+        awaitedEpochs.remove(epoch);
         unlogged.values()
                 .removeIf(waiting ->
                         waiting.notice().getEpoch() == epoch && waiting.notice().getSeq() != seq);

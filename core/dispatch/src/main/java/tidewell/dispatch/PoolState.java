@@ -84,7 +84,11 @@ final class PoolState {
             // The operator has started counting again, so the former count's seqs will mean other targets.
             recentBySeq.clear();
         }
-        last = allocation.toBuilder().clearSetpoints().clearEchoes().build();
+        var next = allocation.toBuilder().clearSetpoints().clearEchoes();
+        if (!newTarget && last.hasRunOut()) {
+            next.setRunOut(last.getRunOut());
+        }
+        last = markedIfRunOut(next);
         largestFenceMillis = Math.max(largestFenceMillis, allocation.getFenceMs());
         if (newTarget) {
             remember(AcceptedTarget.newBuilder()
@@ -94,6 +98,18 @@ final class PoolState {
                     .setSetpointId(allocation.getSetpointId())
                     .build());
         }
+    }
+
+    /** The first revision past the target's time ends it for good, whichever release wrote that revision. */
+    private Allocation markedIfRunOut(Allocation.Builder revision) {
+        if (!revision.hasRunOut()
+                && (long) revision.getAgeMs() + revision.getKeptMs()
+                        > settings().getKeepTargetMs()) {
+            revision.getRunOutBuilder()
+                    .setKeepTargetMs(settings().getKeepTargetMs())
+                    .setRampDownMs(settings().getRampDownMs());
+        }
+        return revision.build();
     }
 
     void apply(Deliveries deliveries) {
@@ -232,7 +248,7 @@ final class PoolState {
         }
         int end = 1 + head.getEnrolmentChunks();
         chunks.subList(1, end).forEach(chunk -> enrol.accept(Messages.trusted(Enrolment.parser(), chunk)));
-        last = head.getLast();
+        last = markedIfRunOut(head.getLast().toBuilder());
         formerMakers.restore(head.getFormerMakersList());
         recentBySeq.clear();
         head.getRecentList().forEach(this::remember);

@@ -159,7 +159,8 @@ final class ShardLeader implements Leader {
                 .share(share.grant().getShareW(), shard.getShard().getModulus());
         boolean newAim = parts.target().aim(share.epoch(), aim, share.dueMillis());
         // A share of zero stays as it is when the pool winds down, but the planner must still learn of that.
-        int keepMillis = shard.getKeepTargetMs();
+        int keepMillis =
+                TargetInForce.settingsFor(shard, share.grant().getRevision()).getKeepTargetMs();
         if (!newAim && share.ageMillis() > keepMillis && last.getAgeMs() <= keepMillis) {
             parts.planner().aim(share.epoch(), aim, share.dueMillis());
             newAim = true;

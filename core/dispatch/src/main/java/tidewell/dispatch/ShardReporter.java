@@ -114,10 +114,10 @@ final class ShardReporter {
         send(ShardNews.newBuilder());
     }
 
-    /** The operator's answer waits for a revision 0, so that is told at once. */
+    /** The operator's answer waits for an epoch's first revision, so that is told at once, and again by each new leader. */
     void committed(Allocation allocation) {
         runDown.commanded(Leases.planned(allocation.getSetpoints()), world.nowMillis());
-        if (allocation.getRevision() == 0) {
+        if (starts.isEmpty() || starts.getLast().getEpoch() != allocation.getEpoch()) {
             starts.addLast(Start.newBuilder()
                     .setEpoch(allocation.getEpoch())
                     .setAllocatedW(allocation.getAllocatedW())

@@ -123,7 +123,10 @@ class AcceptingTargetsTest {
         assertThat(bench.allocations())
                 .extracting(step -> step.getSetpoints().getSlotsCount())
                 .containsExactly(1, 0, 1);
-        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.SHORT);
+        assertThat(bench.node(1).notices)
+                .singleElement()
+                .returns(Notice.Kind.UNCONFIRMED, Notice::getKind)
+                .returns(44_000L, Notice::getWatts);
     }
 
     @Test

@@ -3,8 +3,10 @@ package tidewell.dispatch;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tidewell.protocol.Clock;
@@ -30,6 +32,10 @@ final class Bench {
 
     private final List<Logged> entries = new ArrayList<>();
     final List<Node> nodes = new ArrayList<>();
+    /** By a client that listens to every node, and drops repeats. */
+    final List<Notice> heard = new ArrayList<>();
+
+    private final Set<List<Object>> keys = new HashSet<>();
     final VirtualTime time = new VirtualTime(0);
     boolean committing = true;
     long tokenBase;
@@ -135,6 +141,10 @@ final class Bench {
         final List<ByteString> received = new ArrayList<>();
         boolean paused;
         boolean cutOff;
+        /** It hears its peers, and gets no entry. */
+        boolean logHeldUp;
+
+        boolean caughtUp = true;
         private final long originMillis = (++processes % 2 == 0 ? 1 : -1) * processes * 1_000_003;
         private final Queue<Runnable> overdue = new ArrayDeque<>();
         private int appended;
@@ -169,6 +179,9 @@ final class Bench {
         }
 
         private void tell(Notice notice) {
+            if (!notice.getReplayed() && keys.add(List.of(notice.getEpoch(), notice.getKind(), notice.getRepeat()))) {
+                heard.add(notice);
+            }
             verdicts.add(notice);
             if (!NoticeKinds.isGoodNews(notice.getKind())) {
                 notices.add(notice);
@@ -195,7 +208,7 @@ final class Bench {
         }
 
         private void followLog() {
-            for (; !paused && !cutOff && appended < entries.size(); appended++) {
+            for (; !paused && !cutOff && !logHeldUp && appended < entries.size(); appended++) {
                 replica.appended(
                         entries.get(appended).term(), entries.get(appended).bytes());
             }
@@ -241,7 +254,7 @@ final class Bench {
 
         @Override
         public boolean caughtUp() {
-            return true;
+            return caughtUp;
         }
 
         @Override

@@ -27,7 +27,7 @@ class LimitToAwardTest {
                 .containsOnly(tuple(40_100L, 40_000L), tuple(-5_000L, 0L));
         assertThat(bench.node(1).verdicts)
                 .extracting(Notice::getKind, Notice::getWatts)
-                .containsExactly(tuple(SHORT, 100L), tuple(SHORT, -5_000L));
+                .containsExactly(tuple(Notice.Kind.UNCONFIRMED, 100L), tuple(SHORT, -5_000L));
     }
 
     @Test

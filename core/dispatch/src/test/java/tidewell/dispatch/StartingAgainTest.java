@@ -85,13 +85,13 @@ class StartingAgainTest {
     }
 
     @Test
-    void anOldTargetThatIsSentAsNewIsMarkedAndToldButNotRecorded() {
+    void anOldTargetThatIsSentAsNewIsMarkedAndToldAndRecorded() {
         bench.answer(0, 1, 7_000);
         acceptedOf(2, 3, 4, 5);
 
         assertThat(bench.answer(0, 1, 7_000)).isEqualTo(new Answer.Accepted(1, true));
         assertThat(bench.node(0).notices).extracting(Notice::getSeq).containsExactly(1L);
         bench.run(2_000);
-        assertThat(bench.log()).noneMatch(entry -> entry.hasNotice());
+        assertThat(bench.log()).filteredOn(Entry::hasNotice).hasSize(1);
     }
 }

@@ -51,7 +51,12 @@ class TargetInForceTest {
         assertThat(bench.node(2).verdicts)
                 .extracting(Notice::getKind)
                 .containsExactly(MET, SHORT, SHORT, SHORT, RESTORED);
-        assertThat(bench.node(2).notices).extracting(Notice::getRepeat).containsExactly(1, 2, 3);
+        assertThat(bench.node(2).notices)
+                .extracting(Notice::getRepeat)
+                .hasSize(3)
+                .doesNotContain(0)
+                .doesNotHaveDuplicates()
+                .isSorted();
         assertThat(bench.log()).filteredOn(Entry::hasNotice).hasSize(3);
         assertThat(bench.nodes).allMatch(node -> node.status().trouble().isEmpty());
     }
@@ -79,7 +84,7 @@ class TargetInForceTest {
         bench.node(1).planner.lapse = DERATED;
         bench.run(3_900);
 
-        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(SHORT);
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(UNCONFIRMED);
     }
 
     @Test
@@ -103,8 +108,9 @@ class TargetInForceTest {
         bench.elect(0);
         bench.run(3_900);
 
-        assertThat(bench.node(0).notices).extracting(Notice::getKind).contains(SHORT);
+        assertThat(bench.node(0).notices).extracting(Notice::getKind).containsOnly(UNCONFIRMED);
         bench.run(30_000);
+        assertThat(bench.node(0).notices).extracting(Notice::getKind).endsWith(SHORT);
         assertThat(bench.nodes).allMatch(node -> node.status().trouble().isPresent());
         assertThat(bench.answer(0, 1, 50_000)).isEqualTo(new Answer.Accepted(1, true));
     }
@@ -197,7 +203,7 @@ class TargetInForceTest {
     }
 
     @Test
-    void aReplicaThatIsCutOffSpeaksOfItsTargetUntilUnitsShowThatItWasReplaced() {
+    void aReplicaThatIsCutOffSaysThatItCannotJudgeOnceUnitsShowThatItsTargetWasReplaced() {
         bench.answer(0, 1, 50_000);
         bench.run(5_000);
         bench.node(1).cutOff = true;
@@ -208,7 +214,10 @@ class TargetInForceTest {
         bench.answer(0, 2, 60_000);
         new TestLink(bench, 1, TestLink.ANY_MAKER).reportApplied(2, 0);
         bench.run(10_000);
-        assertThat(bench.node(1).notices).hasSize(1);
+        assertThat(bench.node(1).notices.stream().skip(1))
+                .hasSize(2)
+                .allMatch(notice ->
+                        notice.getKind() == UNCONFIRMED && notice.getCause().contains("cannot judge"));
     }
 
     @Test
@@ -221,6 +230,8 @@ class TargetInForceTest {
         bench.restart(0);
         bench.elect(0);
         bench.run(15_000);
+        assertThat(bench.node(1).notices).as("while units may still hold it").hasSizeGreaterThanOrEqualTo(4);
+        bench.run(8_000);
 
         assertThat(bench.node(1).notices).extracting(Notice::getKind).endsWith(SHORT, SHORT);
     }

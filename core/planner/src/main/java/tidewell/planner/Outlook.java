@@ -11,6 +11,14 @@ public sealed interface Outlook {
     /** The target will not be met. */
     record Shortfall(long missingWatts, String cause) implements Outlook {}
 
-    /** The target cannot be shown to be met. */
-    record Unconfirmed(long doubtfulWatts, String cause) implements Outlook {}
+    /**
+     * The target cannot be shown to be met.
+     *
+     * @param awaitingMeters readings that are still to come are expected to show it
+     */
+    record Unconfirmed(long doubtfulWatts, String cause, boolean awaitingMeters) implements Outlook {
+        public Unconfirmed(long doubtfulWatts, String cause) {
+            this(doubtfulWatts, cause, false);
+        }
+    }
 }

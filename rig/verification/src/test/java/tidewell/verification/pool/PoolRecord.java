@@ -4,11 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
@@ -22,7 +20,6 @@ final class PoolRecord {
     private final NavigableMap<Long, Entry> revisions = new TreeMap<>();
     private final List<Allocation> allocations = new ArrayList<>();
     private final List<Deliveries> deliveries = new ArrayList<>();
-    private final Set<Long> noticedEpochs = new HashSet<>();
     private int entriesRead;
 
     PoolRecord(Chronicle chronicle) {
@@ -57,11 +54,6 @@ final class PoolRecord {
         return deliveries;
     }
 
-    boolean hasNotice(long epoch) {
-        readOn();
-        return noticedEpochs.contains(epoch);
-    }
-
     private void readOn() {
         while (entriesRead < chronicle.sequence().size()) {
             Chronicle.Committed committed = chronicle.sequence().get(entriesRead++);
@@ -75,8 +67,6 @@ final class PoolRecord {
                 revisions.put(Stamp.of(allocation.getEpoch(), allocation.getRevision()), entry);
             } else if (entry.hasDeliveries()) {
                 deliveries.add(entry.getDeliveries());
-            } else if (entry.hasNotice()) {
-                noticedEpochs.add(entry.getNotice().getEpoch());
             }
         }
     }

@@ -74,15 +74,26 @@ final class ShardChecker {
     /** @param witness the node that answers has run since before the target, so it is not answering from its disk */
     void accepted(long epoch, Target target, boolean witness) {
         acceptedEpochs.add(epoch);
-        if (witness && timeline.nowMicros() < target.dueMicros() + truth.deadlineMicros() && inDoubt(epoch)) {
-            count.accept("targets accepted with a shard in doubt");
-            timeline.require(
-                    pool.hasNotice(epoch), Check.DURABLE, "epoch %d was accepted without all its setpoints", epoch);
+        if (witness
+                && timeline.nowMicros() < target.dueMicros() + truth.deadlineMicros()
+                && !shares(epoch).isEmpty()) {
+            if (firstSplits(epoch).size() < shares(epoch).size()) {
+                count.accept("targets accepted with a shard in doubt");
+            }
+            timeline.require(isStored(epoch), Check.DURABLE, "epoch %d was accepted without all its setpoints", epoch);
         }
     }
 
-    private boolean inDoubt(long epoch) {
-        return firstSplits(epoch).size() < shares(epoch).size();
+    /** In one of its revisions, every shard that has a share has committed setpoints of it. */
+    private boolean isStored(long epoch) {
+        return pool.allocations().stream()
+                .filter(revision -> revision.getEpoch() == epoch)
+                .map(revision -> revision.getSetpoints().getSharesList())
+                .anyMatch(shares -> !shares.isEmpty()
+                        && shares.stream()
+                                .allMatch(share -> Objects.requireNonNull(recordByShard.get(share.getShard()))
+                                        .revision(epoch, 0)
+                                        .isPresent()));
     }
 
     private List<Share> shares(long epoch) {

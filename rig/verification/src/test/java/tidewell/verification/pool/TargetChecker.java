@@ -40,7 +40,8 @@ final class TargetChecker {
         long seq = -1;
         for (Allocation first : record.targets()) {
             timeline.require(
-                    first.getEpoch() == ++epoch && first.getSeq() > seq,
+                    first.getEpoch() == ++epoch
+                            && (first.getKeptMs() == 0 ? first.getSeq() > seq : first.getSeq() == seq),
                     Check.DURABLE,
                     "epoch %d is out of order",
                     first.getEpoch());

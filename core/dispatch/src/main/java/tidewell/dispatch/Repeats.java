@@ -1,0 +1,38 @@
+package tidewell.dispatch;
+
+import java.util.OptionalLong;
+import tidewell.protocol.log.Notice;
+
+/**
+ * The {@code repeat} of a notice, by which clients tell it from the others of its epoch and kind. It comes from the time
+ * and is never counted, since no replica knows what the others have told, or what it told itself before a restart. Two
+ * replicas that say the same at the same moment give it the same number.
+ */
+final class Repeats {
+    /** A target's verdict. */
+    static final int FIRST = 0;
+
+    /** The alarm that follows a verdict which awaited meters. */
+    static final int FINAL = 1;
+
+    /** Less than the lead of a last call, so that a warning which is dropped as a copy leaves no deadline without one. */
+    private static final int STEP_MILLIS = 250;
+
+    /** The steps of an epoch's age have the numbers below this many, and those of the wall clock the ones above. */
+    private static final int STEPS = (1 << 29) - 1;
+
+    private Repeats() {}
+
+    /** @param dueMillis the epoch's. Empty if it is not known, or if the epoch may yet go to another target */
+    static int at(Surroundings world, OptionalLong dueMillis, boolean awaitingMeters) {
+        long step = dueMillis.isPresent()
+                ? Math.floorMod((world.nowMillis() - dueMillis.getAsLong()) / STEP_MILLIS, STEPS)
+                : STEPS + Math.floorMod(world.clock().wallMicros() / 1_000 / STEP_MILLIS, STEPS);
+        return Math.toIntExact(FINAL + 1 + 2 * step + (awaitingMeters ? 1 : 0));
+    }
+
+    /** Whether it says if a target was reached in time, and not if it is kept. */
+    static boolean isVerdict(Notice notice) {
+        return notice.getRepeat() <= FINAL;
+    }
+}

@@ -1,0 +1,51 @@
+package tidewell.dispatch;
+
+import tidewell.protocol.EnergySchedule;
+import tidewell.protocol.Pools;
+
+/** Notices when the log falls behind the energy schedule. A proof of the epoch in force then proves the wrong power. */
+final class ScheduleWatch {
+    /** A sound coordinator takes a step up within this time, even just after a target. */
+    private static final int TAKING_UP_MILLIS = 4_000;
+
+    /** After this long a step is overdue, and the warning that it draws is about to come. */
+    private static final int OVERDUE_MILLIS = 3_000;
+
+    private final Surroundings world;
+    private final PoolState state;
+    private long loggedWatts;
+    private long takenUpMillis;
+
+    ScheduleWatch(Surroundings world, PoolState state) {
+        this.world = world;
+        this.state = state;
+        takenUpMillis = world.nowMillis();
+    }
+
+    void tick(long nowMillis) {
+        // On a ramp the log is always a step behind.
+        if (isTakenUp() || loggedWatts != state.last().getScheduledW()) {
+            takenUpMillis = nowMillis;
+        }
+        loggedWatts = state.last().getScheduledW();
+    }
+
+    long untakenWatts() {
+        return EnergySchedule.wattsAt(state.settings(), world.clock().wallMicros() / 1_000)
+                - state.last().getScheduledW();
+    }
+
+    boolean isTakenUp() {
+        return Math.abs(untakenWatts())
+                <= Pools.bandWatts(state.settings(), state.last().getTargetW());
+    }
+
+    boolean isOverdue(long nowMillis) {
+        return nowMillis - takenUpMillis > OVERDUE_MILLIS;
+    }
+
+    /** The time from which a deadline counts, if the log does not move on. */
+    long takenUpMillis() {
+        return takenUpMillis + Math.max(0, TAKING_UP_MILLIS - state.settings().getDeadlineMs());
+    }
+}

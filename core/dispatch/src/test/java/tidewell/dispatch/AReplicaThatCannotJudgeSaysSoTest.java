@@ -1,0 +1,65 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidewell.planner.Outlook;
+import tidewell.protocol.log.Notice;
+
+/** A stream that is silent is good news, so a replica that runs and knows nothing must not be. */
+class AReplicaThatCannotJudgeSaysSoTest {
+    private final Bench bench =
+            new Bench(Bench.POOL.toBuilder().setKeepTargetMs(60_000).build());
+
+    @Test
+    void whileTwoWaitForTheThird() {
+        bench.answer(0, 1, 50_000);
+        bench.run(5_000);
+        bench.node(0).paused = true;
+        List.of(1, 2).forEach(id -> bench.restart(id).caughtUp = false);
+
+        bench.run(1_900);
+        assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.UNCONFIRMED);
+
+        assertThatItWarnsInEachDeadline();
+    }
+
+    @Test
+    void whileItKnowsNoEpochAtAll() {
+        bench.node(0).paused = true;
+        bench.restart(1).caughtUp = false;
+
+        assertThatItWarnsInEachDeadline();
+    }
+
+    @Test
+    void whileItIsCutOffAndItsLastTargetHasRunOut() {
+        bench.answer(0, 1, 50_000);
+        bench.run(90_000);
+        bench.node(1).cutOff = true;
+
+        assertThatItWarnsInEachDeadline();
+    }
+
+    @Test
+    void butNotWhileItsCoordinatorVouchesForThePool() {
+        bench.node(1).caughtUp = false;
+        bench.run(20_000);
+        bench.answer(0, 1, 50_000);
+        bench.run(20_000);
+        assertThat(bench.node(1).notices).isEmpty();
+
+        bench.node(0).planner.lapse = new Outlook.Shortfall(20_000, "derated");
+
+        assertThatItWarnsInEachDeadline();
+    }
+
+    private void assertThatItWarnsInEachDeadline() {
+        for (int deadline = 0; deadline < 10; deadline++) {
+            bench.node(1).notices.clear();
+            bench.run(4_000);
+            assertThat(bench.node(1).notices).as("deadline %d", deadline).anyMatch(notice -> !notice.getReplayed());
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static tidewell.protocol.log.Notice.Kind.MET;
+import static tidewell.protocol.log.Notice.Kind.RESTORED;
+import static tidewell.protocol.log.Notice.Kind.SHORT;
+import static tidewell.protocol.log.Notice.Kind.UNCONFIRMED;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidewell.planner.Outlook;
+import tidewell.protocol.log.Notice;
+
+/** A target whose readings are late is unconfirmed at its last call, and gets its verdict when they have come. */
+class LateVerdictTest {
+    private static final Outlook AWAITING = new Outlook.Unconfirmed(2_000, "late meters", true);
+
+    private final Bench bench =
+            new Bench(Bench.POOL.toBuilder().setKeepTargetMs(120_000).build());
+
+    @Test
+    void itIsMetLaterAndRaisesNoAlarm() {
+        awaitMeters();
+        assertThat(bench.nodes).noneMatch(node -> node.status().conditions().contains(Condition.UNCONFIRMED));
+
+        say(new Outlook.Met());
+        bench.run(20_000);
+
+        assertThat(bench.nodes)
+                .allSatisfy(node ->
+                        assertThat(node.verdicts).extracting(Notice::getKind).containsExactly(UNCONFIRMED, MET));
+    }
+
+    @Test
+    void aShortfallThatTheReadingsShowIsToldAtOnce() {
+        awaitMeters();
+
+        say(new Outlook.Shortfall(9_000, "derated"));
+        bench.run(600);
+
+        assertThat(bench.heard).extracting(Notice::getKind).containsExactly(UNCONFIRMED, SHORT);
+    }
+
+    @Test
+    void readingsThatNeverComeEndInAnAlarmWithAKeyOfItsOwn() {
+        awaitMeters();
+
+        bench.run(8_700);
+
+        assertThatTheAlarmFollowed();
+        assertThat(bench.nodes).allMatch(node -> node.status().conditions().contains(Condition.UNCONFIRMED));
+    }
+
+    @Test
+    void aFollowerFinishesTheVerdictOfACoordinatorThatIsGone() {
+        awaitMeters();
+        bench.node(0).paused = true;
+
+        bench.run(9_700);
+
+        assertThatTheAlarmFollowed();
+    }
+
+    @Test
+    void aLateMetDoesNotEndALapseFromAfterItsDeadline() {
+        awaitMeters();
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(9_000, "derated"));
+        bench.run(4_000);
+
+        say(new Outlook.Met());
+        bench.run(1_000);
+
+        assertThat(bench.heard).extracting(Notice::getKind).contains(SHORT, MET).doesNotContain(RESTORED);
+    }
+
+    @Test
+    void aStandingTargetAwaitsItsMetersForOnlySoLong() {
+        bench.answer(0, 1, 50_000);
+        bench.run(10_000);
+        bench.heard.clear();
+        bench.nodes.forEach(node -> node.planner.lapse = AWAITING);
+
+        bench.run(11_000);
+        assertThat(bench.heard).isNotEmpty().allMatch(Notice::getAwaitingMeters);
+        bench.run(4_000);
+
+        assertThat(bench.heard.getLast().getAwaitingMeters()).isFalse();
+    }
+
+    private void awaitMeters() {
+        say(AWAITING);
+        bench.answer(0, 1, 50_000);
+        bench.run(3_500);
+        assertThat(bench.heard).isEmpty();
+        bench.run(400);
+        assertThat(bench.heard).singleElement().matches(Notice::getAwaitingMeters);
+    }
+
+    private void say(Outlook outlook) {
+        bench.nodes.forEach(node -> node.planner.outlook = outlook);
+    }
+
+    private void assertThatTheAlarmFollowed() {
+        assertThat(bench.heard)
+                .extracting(Notice::getKind, Notice::getAwaitingMeters, Notice::getRepeat)
+                .isEqualTo(List.of(tuple(UNCONFIRMED, true, 0), tuple(UNCONFIRMED, false, 1)));
+    }
+}
