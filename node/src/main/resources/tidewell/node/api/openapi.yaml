@@ -1002,7 +1002,8 @@ components:
         epoch: {type: integer, format: int64}
         seq: {type: integer, format: int64, description: "Absent only if the node no longer knows it."}
         kind: {enum: [short, unconfirmed, operator_silent, met, restored], description: "The last two only as verdicts."}
-        repeat: {type: integer, description: "0 in a target's first verdict. Later notices of the epoch count up."}
+        repeat: {type: integer, description: "0 in a target's first verdict. It tells the epoch's later notices apart, and has gaps."}
+        awaiting_meters: {type: boolean, description: "An unconfirmed that only waits for late readings. It is no alarm."}
         kw: {type: number, description: "The power that is missing or in doubt, signed like the pool's targets."}
         cause: {type: string}
         node: {type: integer, description: "The node that raised it."}
