@@ -9,7 +9,9 @@ import argparse
 import contextlib
 import functools
 import itertools
+import math
 import os
+import re
 import secrets
 import signal
 import sqlite3
@@ -26,6 +28,7 @@ import unit_pb2 as pb
 
 LEAST_PERIOD_MS, MAX_PERIOD_MS = 500, 10_000
 HELLO_PERIOD_S, TICK_S, LOST_AFTER_S, BROKER_HELLO_PERIOD_S = 1.0, 0.02, 5.0, 60.0
+RETRY_SAVE_MS, LINGER_S = 500, 3.0
 MAX_HOLD_MS, MAX_RECORDS_PER_REPORT, MAX_RECORDS_KEPT = 10_000, 64, 65_536
 
 
@@ -68,19 +71,79 @@ class Battery:
                          discharge_limit_w=self.limit_w, charge_limit_w=self.limit_w)
 
 
+class Absent(Battery):
+    """The battery, as a pool that it has left sees it."""
+
+    def readings(self) -> pb.Report:
+        return pb.Report(withdrawn=True)
+
+
+class Tally:
+    """A running total of delivery. It follows the energy counter, and the power readings wherever that counter resets,
+    jumps, stands still or cannot be read. A reading counts only from zero to the setpoint, since it may be wrong too.
+    """
+
+    STEP_J = 3_600  # the last digit of a usual counter
+
+    def __init__(self) -> None:
+        self.setpoint_w = self.steered_span_w = self.rated_span_w = self.watts = 0
+        self.summed_ms = self.moved_ms = self.counted_ms = 0
+        self.count, self.joules = math.nan, 0.0  # the counter as it last moved, and the total at that time
+        self.read_j, self.bridging = 0.0, False  # what the readings have shown since, and whether that counts
+
+    def sum(self, now_ms: int) -> None:
+        watts = sorted((0, self.watts, self.setpoint_w))[1]
+        self.read_j, self.summed_ms = self.read_j + watts * (now_ms - self.summed_ms) / 1000, now_ms
+
+    def metered(self, readings: pb.Report, now_ms: int) -> None:
+        self.sum(now_ms)
+        self.watts, self.rated_span_w = readings.delivered_w, readings.discharge_limit_w + readings.charge_limit_w
+
+    def counted(self, count: float, now_ms: int) -> None:
+        self.sum(now_ms)
+        if not math.isfinite(count):
+            self.bridging = True
+            return
+        if count != self.count:
+            self.joules += count - self.count if self.credible(count - self.count, now_ms) else self.read_j
+            self.count, self.moved_ms, self.read_j, self.bridging = count, now_ms, 0.0, False
+        elif abs(self.read_j) > self.STEP_J:
+            self.bridging = True
+            warn("the energy counter stands still, so the power readings are used")
+        self.counted_ms = now_ms
+
+    def credible(self, moved_j: float, now_ms: int) -> bool:
+        most_j = 1.25 * max(self.rated_span_w, self.steered_span_w) * min(now_ms - self.moved_ms, MAX_HOLD_MS) / 1000
+        if abs(moved_j) > most_j + self.STEP_J:
+            warn("the energy counter jumped, so the power readings are used")
+            return False
+        if self.bridging and self.read_j:
+            return abs(moved_j - self.read_j) <= self.STEP_J + 0.1 * abs(self.read_j)
+        return not math.isnan(moved_j)
+
+    def change_to(self, setpoint_w: int, count: float, now_ms: int) -> float:
+        """Gives the total at which this setpoint takes over."""
+        self.counted(count, now_ms)
+        self.setpoint_w, self.steered_span_w = setpoint_w, max(self.steered_span_w, 2 * abs(setpoint_w))
+        if now_ms - self.counted_ms > 1_000:  # an older count would move energy from one record to the next
+            self.count = math.nan
+        return self.joules + (self.read_j if self.bridging else 0)
+
+
 class Journal:
-    """The token and the closed records. It appends 33 bytes for each, and a receipt costs no write.
+    """One pool's token and closed records. It appends 33 bytes for each, and a receipt costs no write.
 
     After a reboot some acknowledged records are sent again, which is harmless.
     """
 
-    MAGIC = b"tidewell example journal 2\n"
+    HEADER = re.compile(rb"tidewell example journal (?:2|3 ([\w.-]*))\n")
     ENTRY = struct.Struct("<QQIiI?")  # the token, and a record unless its epoch is 0
     SIZE = ENTRY.size + 4
     SPARE_ENTRIES = 4_096
 
-    def __init__(self, path: Path) -> None:
-        self.path, self.token, self.entries, self.sound = path, 0, 0, False
+    def __init__(self, path: Path, pool: str = "") -> None:
+        """A file that names no pool becomes this one's."""
+        self.path, self.pool, self.token, self.entries, self.sound = path, pool, 0, 0, False
         self.records: dict[tuple[int, int], pb.DeliveryRecord] = {}
         stored = path.read_bytes() if path.exists() else b""
         if stored.startswith(b"SQLite"):
@@ -89,6 +152,29 @@ class Journal:
             self.read(stored)
         self.rewrite()
 
+    @classmethod
+    def of_pool(cls, path: Path, pool: str) -> Journal:
+        """Tokens and stamps mean something in one pool only, so another's journal is set aside as PATH@POOL.old."""
+        before = cls(path).pool if path.exists() else ""
+        if before not in ("", pool):
+            cls.move(path, Path(f"{path}@{before}.old"))
+        if not path.exists() and Path(f"{path}@{pool}.old").exists():
+            cls.move(Path(f"{path}@{pool}.old"), path)
+        return cls(path, pool)
+
+    def owed(self) -> list[Journal]:
+        """Those of other pools that still hold records."""
+        others = [Journal(path) for path in sorted(self.path.parent.iterdir())
+                  if path.name.startswith(self.path.name + "@") and path.suffix == ".old"]
+        return [other for other in others if other.records and other.pool != self.pool]
+
+    @classmethod
+    def move(cls, path: Path, to: Path) -> None:
+        if to.exists():
+            sys.exit(f"{path} cannot be set aside, since there is a file {to}")
+        path.rename(to)
+        cls.sync(to.parent)
+
     def read_version_1(self) -> None:
         with contextlib.closing(sqlite3.connect(self.path)) as db:
             self.token = db.execute("SELECT coalesce(max(token), 0) FROM tokens").fetchone()[0]
@@ -96,9 +182,11 @@ class Journal:
                 self.records[epoch, revision] = pb.DeliveryRecord.FromString(record)
 
     def read(self, stored: bytes) -> None:
-        if not stored.startswith(self.MAGIC):
+        header = self.HEADER.match(stored)
+        if not header:
             sys.exit(f"{self.path} is not a journal")
-        for at in range(len(self.MAGIC), len(stored), self.SIZE):
+        self.pool = (header[1] or b"").decode() or self.pool
+        for at in range(header.end(), len(stored), self.SIZE):
             body = stored[at:at + self.ENTRY.size]
             if stored[at:at + self.SIZE] != self.sealed(body) or len(body) < self.ENTRY.size:
                 if at + self.SIZE < len(stored):  # a power cut tears only the last
@@ -143,14 +231,18 @@ class Journal:
     def rewrite(self) -> None:
         entries = [self.entry(record) for record in (pb.DeliveryRecord(), *self.records.values())]
         draft = self.path.with_name(self.path.name + ".new")
-        self.write(draft, "wb", self.MAGIC + b"".join(entries))
+        self.write(draft, "wb", f"tidewell example journal 3 {self.pool}\n".encode() + b"".join(entries))
         draft.replace(self.path)
-        folder = os.open(self.path.parent, os.O_RDONLY)
+        self.sync(self.path.parent)
+        self.entries, self.sound = len(entries), True
+
+    @staticmethod
+    def sync(path: Path) -> None:
+        folder = os.open(path, os.O_RDONLY)
         try:
             os.fsync(folder)
         finally:
             os.close(folder)
-        self.entries, self.sound = len(entries), True
 
     @staticmethod
     def write(path: Path, mode: str, data: bytes) -> None:
@@ -163,13 +255,14 @@ class Journal:
 class Agent:
     """The fence, the hold, the records and the pace of reports."""
 
-    def __init__(self, battery: Battery, journal: Path, command_gap_ms: int = 0) -> None:
-        self.battery, self.in_doubt = battery, False
+    def __init__(self, battery: Battery, journal: Path, command_gap_ms: int = 0, pool: str = "") -> None:
+        """With no pool, the journal is that of whichever it names."""
+        self.battery, self.in_doubt, self.stopped = battery, False, False
         self.steer(0)
-        self.journal = Journal(journal)
+        self.journal, self.save_due_ms = Journal.of_pool(journal, pool) if pool else Journal(journal), 0
         self.boot_id, self.recorded_before_boot = secrets.randbits(64) | 1, max(self.journal.records, default=(0, 0))
         self.applied, self.applied_ms = (0, 0), 0
-        self.applied_joules: float | None = None
+        self.tally, self.applied_joules = Tally(), 0.0
         self.setpoint_w, self.first_since_boot = 0, True
         self.hold_ends_ms: int | None = None
         self.command_gap_ms, self.gap_ends_ms = command_gap_ms, 0
@@ -183,10 +276,17 @@ class Agent:
             self.in_doubt = False
         return not self.in_doubt
 
-    def joules(self) -> float | None:
+    def counter(self) -> float:
         with going_on("read the energy counter"):
-            return self.battery.delivered_joules()
-        return None
+            return float(self.battery.delivered_joules())
+        return math.nan
+
+    def readings(self, now_ms: int) -> pb.Report:
+        readings = pb.Report()
+        with going_on("read the inverter"):
+            readings.MergeFrom(self.battery.readings())
+        self.tally.metered(readings, now_ms)
+        return readings
 
     def handle(self, token: int, stamp: tuple[int, int], command: pb.Command) -> None:
         if token > self.journal.token or not self.journal.sound:
@@ -195,14 +295,14 @@ class Agent:
         self.expire(clock_ms())
         starts_gap = command.setpoint_w not in (0, self.setpoint_w)
         now_ms = clock_ms()  # read last, so that nothing slow lies between the check and the act
-        if (token == self.journal.token and command.boot_id == self.boot_id
+        if (not self.stopped and token == self.journal.token and command.boot_id == self.boot_id
                 and stamp > max(self.applied, self.recorded_before_boot) and now_ms < command.apply_by_ms
                 and not (starts_gap and now_ms < self.gap_ends_ms)
                 and self.journal.sound and len(self.journal.records) + 2 <= MAX_RECORDS_KEPT
                 and self.steer(command.setpoint_w)):  # not tried again, which could carry it past its deadline
             turns = max(1, min(command.pace_ms, MAX_PERIOD_MS) // LEAST_PERIOD_MS)
             self.report_owed |= (command.setpoint_w, turns) != (self.setpoint_w, self.turns_per_report)
-            joules = self.joules()
+            joules = self.tally.change_to(command.setpoint_w, self.counter(), now_ms)
             self.close_record(now_ms, joules)
             self.applied, self.applied_ms, self.applied_joules, self.turns_per_report = stamp, now_ms, joules, turns
             self.setpoint_w, self.hold_ends_ms = command.setpoint_w, now_ms + min(command.hold_ms, MAX_HOLD_MS)
@@ -212,24 +312,38 @@ class Agent:
     def expire(self, now_ms: int) -> None:
         if self.hold_ends_ms is not None and now_ms >= self.hold_ends_ms:
             self.steer(0)
-            self.close_record(now_ms, self.joules())
+            self.close_record(now_ms, self.tally.change_to(0, self.counter(), now_ms))
         elif self.in_doubt:
             self.steer(self.setpoint_w)
+        if not self.journal.sound and now_ms >= self.save_due_ms:
+            self.save_due_ms = now_ms + RETRY_SAVE_MS
+            self.journal.save_token(self.journal.token)
 
-    def close_record(self, now_ms: int, joules: float | None) -> None:
+    def stop(self) -> None:
+        """Ends the setpoint, closes its record, and refuses every command from now on."""
+        self.stopped, now_ms = True, clock_ms()
+        if self.hold_ends_ms is not None:
+            self.hold_ends_ms = now_ms
+        self.expire(now_ms)
+
+    def safe_to_exit(self) -> bool:
+        return not self.in_doubt and (self.journal.sound or not self.journal.records)
+
+    def close_record(self, now_ms: int, joules: float) -> None:
         if self.hold_ends_ms is None:
             return
         in_force_ms = now_ms - self.applied_ms
-        metered = 0.0 if joules is None or self.applied_joules is None else joules - self.applied_joules
+        mean_w = round((joules - self.applied_joules) * 1000 / max(in_force_ms, 1))
         self.journal.save_record(pb.DeliveryRecord(
             epoch=self.applied[0], revision=self.applied[1], in_force_ms=in_force_ms,
-            delivered_w=round(metered * 1000 / max(in_force_ms, 1)), first_since_boot=self.first_since_boot))
+            delivered_w=max(-2**31, min(mean_w, 2**31 - 1)), first_since_boot=self.first_since_boot))
         self.setpoint_w, self.hold_ends_ms, self.first_since_boot = 0, None, False
 
     def take_turn(self) -> bool:
         """Called once in the shortest period. Says whether to report now."""
         due, self.report_owed = self.report_owed or self.turn % self.turns_per_report == 0, False
         self.turn += 1
+        self.tally.counted(self.counter(), clock_ms())
         return due
 
     def report(self, slot: int) -> pb.Report:
@@ -242,8 +356,7 @@ class Agent:
             period_ms=self.turns_per_report * LEAST_PERIOD_MS, least_period_ms=LEAST_PERIOD_MS,
             gap_left_ms=max(0, self.gap_ends_ms - now_ms),
             records=itertools.islice(self.journal.records.values(), MAX_RECORDS_PER_REPORT))
-        with going_on("read the inverter"):
-            report.MergeFrom(self.battery.readings())
+        report.MergeFrom(self.readings(now_ms))
         return report
 
 
@@ -251,15 +364,18 @@ class Unit:
     """The links. Each has a thread of its own, so no network trouble can delay the end of a hold."""
 
     def __init__(self, agent: Agent, options: argparse.Namespace) -> None:
-        self.agent, self.options, self.lock = agent, options, threading.Lock()
-        self.topic = f"tidewell/v1/{options.pool}/"
+        self.agent, self.options, self.lock, self.pool = agent, options, threading.Lock(), agent.journal.pool
+        self.topic = f"tidewell/v1/{self.pool}/"
+        # A second connection to a node would push the first out if it had the same id.
+        self.client_id = options.unit if self.pool == options.pool else f"{options.unit}@{self.pool}"
+        self.report_at_s = self.hello_at_s = 0.0
         self.links: dict[str, mqtt.Client] = {}
         self.layout = pb.Welcome()
         self.slot: int | None = None
         self.admitted_version = 0
 
     def link(self, address: str) -> mqtt.Client:
-        client = mqtt.Client(client_id=self.options.unit, protocol=mqtt.MQTTv5)
+        client = mqtt.Client(client_id=self.client_id, protocol=mqtt.MQTTv5)
         if tls := self.options.tls:
             client.tls_set(str(tls / "ca.pem"), str(tls / "cert.pem"), str(tls / "key.pem"))
 
@@ -294,7 +410,7 @@ class Unit:
         with self.lock:
             welcome, batch = message.welcome, message.commands
             if message.HasField("welcome") and not welcome.shards:
-                warn(f"a node knows no pool {self.options.pool}")
+                warn(f"a node knows no pool {self.pool}")
             if welcome.shards and welcome.layout_version >= self.layout.layout_version:
                 self.layout = welcome
             for admission in welcome.units:
@@ -306,7 +422,7 @@ class Unit:
                 else:
                     if welcome.layout_version > self.admitted_version:  # the pool was restored without this unit
                         self.slot, self.admitted_version = None, welcome.layout_version
-                    warn(f"refused: {admission.refusal}")
+                    warn(f"refused by pool {self.pool}: {admission.refusal}")
             for command in batch.commands:
                 if command.slot == self.slot:
                     self.agent.handle(batch.token, (batch.epoch, batch.revision), command)
@@ -342,27 +458,46 @@ class Unit:
                 shards = [shards[self.slot % len(shards)]]
             return {address for shard in shards for address in shard.addresses}
 
-    def run(self) -> None:
-        report_at_s = hello_at_s = 0.0
-        while True:
+    def tick(self) -> None:
+        now_s = clock_ms() / 1000
+        with self.lock:
+            self.agent.expire(clock_ms())
+        if now_s >= self.report_at_s:
+            self.report_at_s = now_s + LEAST_PERIOD_MS / 1000
+            if self.report():
+                # Behind a broker a unit cannot see its holders come and go, so it keeps saying Hello.
+                self.hello_at_s = self.hello_at_s if self.options.broker else now_s + LOST_AFTER_S
+                self.keep_links(self.holders())
+            else:
+                self.keep_links(self.holders() | set(self.options.nodes))
+        if now_s >= self.hello_at_s:
+            self.hello_at_s = now_s + (HELLO_PERIOD_S if self.slot is None or not self.options.broker
+                                       else BROKER_HELLO_PERIOD_S)
+            for client in self.links.values():
+                if client.is_connected():
+                    self.hello(client)
+
+    def leave(self) -> None:
+        """Goes on for a moment if the inverter has not confirmed the end of its setpoint, or a record is unsaved."""
+        with self.lock:
+            self.agent.stop()
+        give_up_s = time.monotonic() + LINGER_S
+        while not self.agent.safe_to_exit() and time.monotonic() < give_up_s:
             time.sleep(TICK_S)
-            now_s = clock_ms() / 1000
-            with self.lock:
-                self.agent.expire(clock_ms())
-            if now_s >= report_at_s:
-                report_at_s = now_s + LEAST_PERIOD_MS / 1000
-                if self.report():
-                    # Behind a broker a unit cannot see its holders come and go, so it keeps saying Hello.
-                    hello_at_s = hello_at_s if self.options.broker else now_s + LOST_AFTER_S
-                    self.keep_links(self.holders())
-                else:
-                    self.keep_links(self.holders() | set(self.options.nodes))
-            if now_s >= hello_at_s:
-                hello_at_s = now_s + (HELLO_PERIOD_S if self.slot is None or not self.options.broker
-                                      else BROKER_HELLO_PERIOD_S)
-                for client in self.links.values():
-                    if client.is_connected():
-                        self.hello(client)
+            self.tick()
+        self.lock.acquire()  # for good, so that no link begins another write
+
+
+def hand_in(journal: Journal, options: argparse.Namespace) -> None:
+    """Reports to a pool that the unit has left, and obeys it in nothing, until that pool has all its records."""
+    unit = Unit(Agent(Absent(0), journal.path), options)
+    unit.agent.stop()
+    while unit.agent.journal.records:
+        time.sleep(TICK_S)
+        unit.tick()
+    unit.keep_links(set())
+    with unit.lock, going_on("write the journal"):
+        unit.agent.journal.rewrite()
 
 
 def main() -> None:
@@ -378,14 +513,21 @@ def main() -> None:
     parser.add_argument("--command-gap-ms", type=int, default=0, help="the least time between two new setpoints")
     parser.add_argument("--tls", type=Path, help="the unit's folder from `tidewell pki`")
     options = parser.parse_args()
-    unit = Unit(Agent(Battery(options.limit_w), options.journal, options.command_gap_ms), options)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    if not re.fullmatch(r"[\w.-]+", options.pool, re.ASCII):
+        parser.error(f"{options.pool!r} is no pool's name")
+    unit = Unit(Agent(Battery(options.limit_w), options.journal, options.command_gap_ms, options.pool), options)
+    for journal in unit.agent.journal.owed():
+        threading.Thread(target=hand_in, args=(journal, options), daemon=True).start()
+    # A signal only raises a flag, since an exception could part a write to the inverter from its record.
+    signals: list[int] = []
+    for number in signal.SIGTERM, signal.SIGINT:
+        signal.signal(number, lambda caught, _: signals.append(caught))
     try:
-        unit.run()
+        while not signals:
+            time.sleep(TICK_S)
+            unit.tick()
     finally:
-        unit.lock.acquire()  # for good, so that no link applies another command
-        unit.agent.steer(0)
-        unit.agent.close_record(clock_ms(), unit.agent.joules())
+        unit.leave()
 
 
 if __name__ == "__main__":

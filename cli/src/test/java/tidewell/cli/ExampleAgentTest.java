@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -16,8 +17,11 @@ import tidewell.simulator.conformance.ConformanceCommand;
 class ExampleAgentTest {
     private static final String PYTHON = "/usr/bin/python3";
 
-    @Test
-    void theExampleKeepsEveryRule(@TempDir Path folder) throws IOException, InterruptedException {
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void compileTheMessages() throws IOException, InterruptedException {
         assumeTrue(
                 succeeds("sh", "-c", "command -v protoc && " + PYTHON + " -c 'import paho.mqtt, google.protobuf'"),
                 "needs Debian's python3-paho-mqtt, python3-protobuf and protobuf-compiler");
@@ -27,6 +31,19 @@ class ExampleAgentTest {
                         "--python_out=" + folder,
                         "unit.proto"))
                 .isTrue();
+    }
+
+    @Test
+    void theExampleFailsSafe() throws IOException, InterruptedException {
+        var tests = new ProcessBuilder(PYTHON, "-B", "../examples/agent/test_agent.py").redirectErrorStream(true);
+        tests.environment().put("PYTHONPATH", folder.toString());
+        Process running = tests.start();
+        String output = running.inputReader().readAllAsString();
+        assertThat(running.waitFor()).as(output).isZero();
+    }
+
+    @Test
+    void theExampleKeepsEveryRule() throws IOException {
         Path agent = Files.copy(Path.of("../examples/agent/agent.py"), folder.resolve("agent.py"));
 
         var output = new StringWriter();

@@ -32,6 +32,8 @@ class SunSpecAgentTest {
                             Main.class.getName(),
                             "sunspec",
                             "--inverter=127.0.0.1:" + port,
+                            // The server is Python's, and its speed is not under test.
+                            "--timeout-ms=2000",
                             "--nodes={node}",
                             "--pool=p01",
                             "--unit=garage",

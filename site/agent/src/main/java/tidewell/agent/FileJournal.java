@@ -13,8 +13,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -22,12 +24,13 @@ import tidewell.protocol.unit.DeliveryRecord;
 /**
  * A journal in one file, kind to flash: a record or a new token is one small append and one sync, and a receipt is no
  * write at all. Every entry repeats the token and the last receipt. The file is replaced only when it is mostly stale.
+ * Its first line names its pool, except in version 1. {@link PoolJournals} keeps one for each pool.
  */
 public final class FileJournal implements Journal {
     /** Nine hours of commands at the highest rate allowed, in a file of at most 5 MB. */
     public static final int DEFAULT_CAPACITY = 65_536;
 
-    private static final byte[] HEADER = "tidewell journal 1\n".getBytes(US_ASCII);
+    private static final Pattern HEADER = Pattern.compile("tidewell journal (?:1|2 ([\\w.-]+))\n");
     private static final int BODY_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
     private static final int ENTRY_BYTES = BODY_BYTES + Integer.BYTES;
     private static final DeliveryRecord NO_RECORD = DeliveryRecord.getDefaultInstance();
@@ -37,21 +40,36 @@ public final class FileJournal implements Journal {
     private final MemoryJournal memory = new MemoryJournal(Integer.MAX_VALUE);
     private long forgottenThrough = Stamp.NONE;
     private int entries;
+    /** As the file has it. Empty if that names none. */
+    private String pool = "";
 
     private FileJournal(Path file, int capacity) {
         this.file = file.toAbsolutePath();
         this.capacity = capacity;
     }
 
-    /** Creates the file if need be. A last entry that a power cut tore is dropped, and other damage is refused. */
+    /**
+     * Creates the file if need be. A last entry that a power cut tore is dropped, and other damage is refused. A unit
+     * that may be moved opens its journal with {@link PoolJournals#open}.
+     */
     public static FileJournal open(Path file, int capacity) throws IOException {
         var journal = new FileJournal(file, capacity);
         if (Files.exists(file)) {
             journal.load(Files.readAllBytes(file));
         } else {
-            journal.rewrite();
+            journal.rewrite("");
         }
         return journal;
+    }
+
+    /** Empty if the file names none. */
+    public String pool() {
+        return pool;
+    }
+
+    /** Writes the file anew, so that no record which has its receipt comes back at the next boot. */
+    public void compact() throws IOException {
+        rewrite(pool);
     }
 
     @Override
@@ -94,10 +112,12 @@ public final class FileJournal implements Journal {
     }
 
     private void load(byte[] bytes) throws IOException {
-        if (!Arrays.equals(HEADER, Arrays.copyOf(bytes, HEADER.length))) {
+        Matcher header = HEADER.matcher(new String(bytes, US_ASCII));
+        if (!header.lookingAt()) {
             throw new IOException(file + " is not a journal of this version");
         }
-        for (int at = HEADER.length; at + ENTRY_BYTES <= bytes.length; at += ENTRY_BYTES) {
+        pool = Objects.requireNonNullElse(header.group(1), "");
+        for (int at = header.end(); at + ENTRY_BYTES <= bytes.length; at += ENTRY_BYTES) {
             ByteBuffer entry = ByteBuffer.wrap(bytes, at, ENTRY_BYTES).slice();
             if (entry.getInt(BODY_BYTES) == checksum(entry.slice(0, BODY_BYTES))) {
                 replay(entry);
@@ -128,10 +148,10 @@ public final class FileJournal implements Journal {
     private void write(long token, DeliveryRecord record) {
         try {
             if (entries - memory.records().size() > capacity) {
-                rewrite();
+                compact();
             }
             try (var channel = FileChannel.open(file, WRITE)) {
-                channel.position(HEADER.length + (long) entries * ENTRY_BYTES);
+                channel.position(header(pool).length + (long) entries * ENTRY_BYTES);
                 writeDurably(channel, put(ByteBuffer.allocate(ENTRY_BYTES), token, record));
             }
             entries++;
@@ -140,10 +160,15 @@ public final class FileJournal implements Journal {
         }
     }
 
-    private void rewrite() throws IOException {
+    private static byte[] header(String pool) {
+        return (pool.isEmpty() ? "tidewell journal 1\n" : "tidewell journal 2 " + pool + "\n").getBytes(US_ASCII);
+    }
+
+    void rewrite(String ofPool) throws IOException {
+        byte[] header = header(ofPool);
         int kept = memory.records().size() + 1;
         ByteBuffer bytes =
-                ByteBuffer.allocate(HEADER.length + kept * ENTRY_BYTES).put(HEADER);
+                ByteBuffer.allocate(header.length + kept * ENTRY_BYTES).put(header);
         memory.records().forEach(record -> put(bytes, token(), record));
         put(bytes, token(), NO_RECORD);
         Path next = file.resolveSibling(file.getFileName() + ".new");
@@ -152,6 +177,11 @@ public final class FileJournal implements Journal {
         }
         Files.move(next, file, ATOMIC_MOVE);
         entries = kept;
+        pool = ofPool;
+        syncFolderOf(file);
+    }
+
+    static void syncFolderOf(Path file) throws IOException {
         try (var folder = FileChannel.open(file.resolveSibling("."), READ)) {
             folder.force(true);
         }

@@ -5,17 +5,9 @@ import tidewell.protocol.unit.Report;
 
 /** An inverter whose calls may fail, as they do on a real bus. No failure reaches the agent as an exception. */
 final class GuardedInverter {
-    private static final System.Logger LOG = System.getLogger(Agent.class.getName());
-    /** An older total would move more than a moment's energy from one record to the next. */
-    private static final int USABLE_TOTAL_MILLIS = 1_000;
-
-    private static final int FAILURES_PER_WARNING = 1_000;
-
     private final Inverter inverter;
+    private final Warnings warnings = new Warnings();
     private boolean inDoubt;
-    private double joules = Double.NaN;
-    private long joulesMillis;
-    private long failures;
 
     GuardedInverter(Inverter inverter) {
         this.inverter = inverter;
@@ -28,7 +20,7 @@ final class GuardedInverter {
             inDoubt = false;
         } catch (RuntimeException e) {
             inDoubt = true;
-            warn("take a setpoint", e);
+            warnings.failed("steer the inverter", e);
         }
         return !inDoubt;
     }
@@ -38,22 +30,21 @@ final class GuardedInverter {
         return inDoubt;
     }
 
-    /** The meter's running total, or NaN if there is no recent one. */
-    double deliveredJoules(long nowMillis) {
+    /** The meter's running total, or NaN. */
+    double deliveredJoules() {
         try {
-            joules = inverter.deliveredJoules();
-            joulesMillis = nowMillis;
+            return inverter.deliveredJoules();
         } catch (RuntimeException e) {
-            warn("give its energy counter", e);
+            warnings.failed("read the energy counter", e);
+            return Double.NaN;
         }
-        return nowMillis - joulesMillis <= USABLE_TOTAL_MILLIS ? joules : Double.NaN;
     }
 
     OptionalInt meterWatts() {
         try {
             return inverter.meterWatts();
         } catch (RuntimeException e) {
-            warn("give its meter", e);
+            warnings.failed("read the meter", e);
             return OptionalInt.empty();
         }
     }
@@ -65,19 +56,8 @@ final class GuardedInverter {
             inverter.read(report);
             return report;
         } catch (RuntimeException e) {
-            warn("give its readings", e);
+            warnings.failed("read the inverter", e);
             return report.clear();
-        }
-    }
-
-    private void warn(String what, RuntimeException cause) {
-        if (failures++ % FAILURES_PER_WARNING == 0) {
-            LOG.log(
-                    System.Logger.Level.WARNING,
-                    "the inverter failed to {0} (failure {1}): {2}",
-                    what,
-                    failures,
-                    cause);
         }
     }
 }

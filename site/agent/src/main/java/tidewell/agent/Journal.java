@@ -3,7 +3,7 @@ package tidewell.agent;
 import java.util.Collection;
 import tidewell.protocol.unit.DeliveryRecord;
 
-/** All that survives a reboot. A token or record is durable when the call that saves it returns. */
+/** All that survives a reboot. A token or record is durable when the call that saves it returns. A call that fails throws an unchecked exception, and is made again. */
 public interface Journal {
     /** The highest token saved, or 0. */
     long token();

@@ -18,6 +18,7 @@ final class Device {
     private static final int HEADER_REGISTERS = 2;
     private static final int MAX_MODELS = 200;
     private static final int MAX_SCALE_FACTOR = 10;
+    private static final int MAX_REGISTERS_A_REQUEST = 125;
 
     private record Place(int address, int registers) {}
 
@@ -66,28 +67,52 @@ final class Device {
         return new TreeSet<>(places.keySet());
     }
 
-    /** One request, so that values and their scale factors are of the same moment. A failure leaves them unknown. */
+    /**
+     * One request unless it has over four DC ports, so that values and their scale factors are of the same moment. A
+     * failure leaves them unknown.
+     */
     void refresh(int model) throws IOException {
         blocks.remove(model);
         Place place = places.get(model);
         if (place != null) {
-            int needed = Arrays.stream(Point.values())
-                    .filter(point -> point.model == model)
-                    .mapToInt(Point::end)
-                    .max()
-                    .orElseThrow();
-            blocks.put(model, bus.read(place.address(), Math.min(needed, place.registers())));
+            int[] block = new int[Math.min(registersNeeded(model), place.registers())];
+            for (int at = 0; at < block.length; at += MAX_REGISTERS_A_REQUEST) {
+                int count = Math.min(MAX_REGISTERS_A_REQUEST, block.length - at);
+                System.arraycopy(bus.read(place.address() + at, count), 0, block, at, count);
+            }
+            blocks.put(model, block);
         }
+    }
+
+    private static int registersNeeded(int model) {
+        return model == Point.PRT_TYP.model
+                ? Integer.MAX_VALUE
+                : Arrays.stream(Point.values())
+                        .filter(point -> point.model == model)
+                        .mapToInt(Point::end)
+                        .max()
+                        .orElseThrow();
     }
 
     /** Scaled, and empty if the device does not have it. */
     OptionalDouble get(Point point) {
+        return get(point, point.offset);
+    }
+
+    List<OptionalDouble> ofEachPort(Point point) {
+        int registers = blocks.getOrDefault(point.model, new int[0]).length;
+        return IntStream.range(0, (registers - Point.PRT_TYP.offset) / Point.PORT_REGISTERS)
+                .mapToObj(port -> get(point, point.offset + port * Point.PORT_REGISTERS))
+                .toList();
+    }
+
+    private OptionalDouble get(Point point, int offset) {
         int[] block = blocks.get(point.model);
         OptionalDouble step = step(point);
-        if (block == null || step.isEmpty() || point.type.decode(block, point.offset) == point.type.absent) {
+        if (block == null || step.isEmpty() || point.type.decode(block, offset) == point.type.absent) {
             return OptionalDouble.empty();
         }
-        return OptionalDouble.of(point.type.decode(block, point.offset) * step.getAsDouble());
+        return OptionalDouble.of(point.type.decode(block, offset) * step.getAsDouble());
     }
 
     boolean is(Point point, int value) {

@@ -28,7 +28,20 @@ final class NodeLinks {
     private static final int MAX_REDIAL_MILLIS = 4_000;
 
     /** Who the unit is to a node. */
-    record Caller(String pool, String unit, @Nullable MqttClientSslConfig tls) {}
+    record Caller(
+            String pool,
+            String unit,
+            String clientId,
+            @Nullable MqttClientSslConfig tls) {
+        Caller(String pool, String unit, @Nullable MqttClientSslConfig tls) {
+            this(pool, unit, unit, tls);
+        }
+
+        /** A second connection to a node would push the first out if it had the same id. */
+        Caller toward(String formerPool) {
+            return new Caller(formerPool, unit, unit + "@" + formerPool, tls);
+        }
+    }
 
     private static final class Link {
         Mqtt5AsyncClient client;
@@ -87,7 +100,7 @@ final class NodeLinks {
     private Mqtt5AsyncClient client(String address) {
         int colon = address.lastIndexOf(':');
         var client = Mqtt5Client.builder()
-                .identifier(caller.unit())
+                .identifier(caller.clientId())
                 .serverAddress(InetSocketAddress.createUnresolved(
                         address.substring(0, colon), Integer.parseInt(address.substring(colon + 1))))
                 .sslConfig(caller.tls())
@@ -109,6 +122,10 @@ final class NodeLinks {
         } catch (InvalidProtocolBufferException _) {
             complaints.accept("node " + address + " sent something that is no Downlink");
         }
+    }
+
+    boolean isEmpty() {
+        return links.isEmpty();
     }
 
     boolean anyUp(Collection<String> addresses) {

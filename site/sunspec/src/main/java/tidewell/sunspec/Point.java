@@ -18,10 +18,21 @@ enum Point {
     W_SET_PCT(704, 28, Type.INT16, 56),
     W_SET_ENA_RVRT(704, 30, Type.UINT16),
     W_SET_RVRT_TMS(704, 31, Type.UINT32),
+    W_SET_RVRT_REM(704, 33, Type.UINT32),
 
     SOC(713, 4, Type.UINT16, 8),
 
-    LOC_REM_CTL(715, 2, Type.UINT16);
+    /** These two are the first DC port's. */
+    PRT_TYP(714, 20, Type.UINT16),
+    PRT_DCW(714, 32, Type.INT16, 17),
+
+    LOC_REM_CTL(715, 2, Type.UINT16),
+
+    /** {@code W} of the battery's own model. */
+    BANK_W(802, 47, Type.INT16, 63);
+
+    /** How far a point of one DC port is from that of the next. */
+    static final int PORT_REGISTERS = 25;
 
     static final int UNSCALED = 0;
 

@@ -22,6 +22,7 @@ import tidewell.agent.Agent;
 import tidewell.agent.DataSheet;
 import tidewell.agent.DirectUnit;
 import tidewell.agent.FileJournal;
+import tidewell.agent.PoolJournals;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
 import tidewell.input.Names;
@@ -97,13 +98,15 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
             throw new InputException("the inverter at " + server + " cannot be used: " + unfit.getMessage(), unfit);
         }
         var sheet = new DataSheet(Agent.REPORT_PERIOD_MILLIS, commandGapMillis, 0);
+        PoolJournals journals = openJournals();
         var site = new Site(
-                new DirectUnit(unit, sheet, inverter, openJournal(), clockMillis),
+                new DirectUnit(unit, sheet, inverter, journals.current(), clockMillis),
                 inverter,
                 caller,
                 nodes,
                 clockMillis,
                 this::complain);
+        journals.owed().forEach(site::handIn);
         Runtime.getRuntime().addShutdownHook(new Thread(site::close));
         site.start(sheet.leastPeriodMillis());
         LoggerFactory.getLogger(Site.class).info("{} is steering the inverter at {} for pool {}", unit, server, pool);
@@ -114,10 +117,10 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     /** A setpoint from before a restart must fade first. A unit that joined sooner would have to refuse its commands. */
     private void awaitBaseline(SunSpecInverter inverter) throws IOException, InterruptedException {
         inverter.poll();
-        long giveUpMillis = clockMillis.getAsLong() + settleMillis + Delivery.FRESH_MILLIS;
+        long giveUpMillis = clockMillis.getAsLong() + settleMillis + Delivery.BASELINE_READINGS * Delivery.FRESH_MILLIS;
         while (inverter.meterWatts().isEmpty()) {
             if (clockMillis.getAsLong() > giveUpMillis) {
-                throw new IOException("it does not show its power (W of model 701)");
+                throw new IOException("it does not show its power (W of model 701), or shows more than its rating");
             }
             Thread.sleep(Agent.LOOK_PERIOD_MILLIS);
             inverter.poll();
@@ -150,9 +153,9 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    private FileJournal openJournal() {
+    private PoolJournals openJournals() {
         try {
-            return FileJournal.open(journal, FileJournal.DEFAULT_CAPACITY);
+            return PoolJournals.open(journal, pool, FileJournal.DEFAULT_CAPACITY);
         } catch (IOException problem) {
             throw new InputException("the journal " + journal + " cannot be opened: " + problem, problem);
         }

@@ -20,6 +20,7 @@ import tidewell.protocol.unit.Report;
 @Timeout(60)
 class SunSpecInverterTest {
     private static final String PYTHON = "/usr/bin/python3";
+    private static final int METER = 40_070;
     private static final int CONTROLS = 40_296;
 
     private final List<Process> servers = new ArrayList<>();
@@ -50,6 +51,14 @@ class SunSpecInverterTest {
         return inverter;
     }
 
+    private SunSpecInverter settled(SunSpecInverter inverter) throws IOException {
+        nowMillis += 5_000;
+        for (int look = 0; look < Delivery.BASELINE_READINGS; look++) {
+            inverter.poll();
+        }
+        return inverter;
+    }
+
     private static Report reading(SunSpecInverter inverter) {
         var report = Report.newBuilder();
         inverter.read(report);
@@ -66,7 +75,7 @@ class SunSpecInverterTest {
     @ParameterizedTest
     @ValueSource(strings = {"watts", "percent"})
     void aSetpointGoesOnTopOfTheBaselineAndWithinTheLimits(String mode) throws Exception {
-        var inverter = polled(serve(mode));
+        var inverter = settled(polled(serve(mode)));
         assertThat(reading(inverter))
                 .isEqualTo(Report.newBuilder()
                         .setDeliveredW(0)
@@ -87,7 +96,7 @@ class SunSpecInverterTest {
     @Test
     void theInvertersOwnTimerEndsASetpointThatNobodyEnds() throws Exception {
         var bus = serve("watts");
-        var inverter = polled(bus);
+        var inverter = settled(polled(bus));
         inverter.steer(2_000, 2_500);
         assertThat(bus.read(CONTROLS + 30, 3)).containsExactly(0, 0, 3);
         awaitDelivery(inverter, 2_000);
@@ -97,22 +106,22 @@ class SunSpecInverterTest {
     @Test
     void aSetpointFromBeforeARestartIsEndedAndNotTakenForTheBaseline() throws Exception {
         var bus = serve("watts");
-        var earlier = polled(bus);
+        var earlier = settled(polled(bus));
         earlier.steer(2_000, 10_000);
         awaitDelivery(earlier, 2_000);
         var inverter = polled(bus);
         assertThat(bus.read(CONTROLS + 22, 1)).containsExactly(0);
         assertThat(reading(inverter).hasBaselineW()).isFalse();
         assertThatThrownBy(() -> inverter.steer(1_000, 4_000)).hasMessageContaining("baseline is not known");
-        awaitDelivery(earlier, 0);
-        nowMillis += 5_000;
-        inverter.poll();
-        assertThat(reading(inverter).getBaselineW()).isEqualTo(300);
+        while (bus.read(METER + 10, 1)[0] != 30) {
+            Thread.sleep(20);
+        }
+        assertThat(reading(settled(inverter)).getBaselineW()).isEqualTo(300);
     }
 
     @Test
     void aLostInverterHasNoReadingsAndNoEnergy() throws Exception {
-        var inverter = polled(serve("watts"));
+        var inverter = settled(polled(serve("watts")));
         inverter.steer(2_000, 10_000);
         awaitDelivery(inverter, 2_000);
         servers.getLast().destroyForcibly().waitFor();
@@ -126,7 +135,7 @@ class SunSpecInverterTest {
     @Test
     void aTimerThatWasResetIsSetAgainBeforeAnotherSetpoint() throws Exception {
         var bus = serve("watts");
-        var inverter = polled(bus);
+        var inverter = settled(polled(bus));
         bus.write(CONTROLS + 31, 0, 0);
         assertThatThrownBy(inverter::poll).hasMessageContaining("changed the revert timer");
         assertThatThrownBy(() -> inverter.steer(1_000, 4_000)).isInstanceOf(UncheckedIOException.class);

@@ -1,0 +1,112 @@
+"""The example agent on faulty hardware, in virtual time. It needs unit_pb2, as the agent does."""
+from __future__ import annotations
+
+import math
+import os
+import shutil
+import tempfile
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+from unittest import mock
+
+import agent
+import unit_pb2 as pb
+
+
+class Bench(agent.Battery):
+    """A battery and a flash, whose calls are counted together. Those from `failing` fail."""
+
+    def __init__(self, failing: range = range(0), counter: Callable[[float], float] = float) -> None:
+        self.now_ms, self.calls, self.failing, self.counter = 1, 0, range(0), counter
+        self.watts, self.joules, self.to_fail = 0, 0.0, failing
+
+    def call(self, *_: object) -> None:
+        self.calls += 1
+        if self.calls in self.failing:
+            raise OSError(f"call {self.calls}")
+
+    def steer(self, setpoint_w: int) -> None:
+        self.watts = setpoint_w
+        self.call()
+
+    def delivered_joules(self) -> float:
+        self.call()
+        return self.counter(self.joules)
+
+    def readings(self) -> pb.Report:
+        self.call()
+        return pb.Report(delivered_w=self.watts, discharge_limit_w=5_000, charge_limit_w=5_000)
+
+    def play(self, path: Path, seconds: int) -> tuple[list[int], agent.Agent]:
+        """2 kW with a command every 2 s, and then 15 s of rest. Gives the epochs that were applied."""
+        applied = []
+        with mock.patch.object(agent, "clock_ms", lambda: self.now_ms), mock.patch.object(agent, "warn"), \
+                mock.patch.object(os, "fdatasync", self.call), mock.patch.object(os, "fsync", self.call):
+            unit = agent.Agent(self, path, pool="north")
+            self.calls, self.failing = 0, self.to_fail
+            for step in range(10 * seconds + 150):
+                unit.expire(self.now_ms)
+                if step % 20 == 0 and step < 10 * seconds:
+                    unit.handle(step // 40 + 1, (step + 1, 0), pb.Command(
+                        boot_id=unit.boot_id, apply_by_ms=self.now_ms + 1, setpoint_w=2_000, hold_ms=2_500))
+                    applied += [step + 1] * (unit.applied[0] == step + 1)
+                if step % 5 == 0 and unit.take_turn():
+                    unit.report(0)
+                self.now_ms, self.joules = self.now_ms + 100, self.joules + self.watts / 10
+        return applied, unit
+
+
+class AgentTest(unittest.TestCase):
+    def path(self) -> Path:
+        return Path(self.enterContext(tempfile.TemporaryDirectory()), "journal")
+
+    def test_whichever_calls_fail_the_hold_ends_and_every_record_is_saved(self) -> None:
+        for calls in 1, 3, 30:
+            for first in range(1, 60):
+                with self.subTest(first=first, calls=calls):
+                    bench, path = Bench(range(first, first + calls)), self.path()
+                    applied, unit = bench.play(path, 6)
+                    self.assertEqual(bench.watts, 0)
+                    self.assertTrue(unit.safe_to_exit())
+                    self.assertEqual([epoch for epoch, _ in agent.Journal(path).records], applied)
+
+    def test_a_faulty_counter_is_bridged_by_the_power_readings(self) -> None:
+        counters: dict[str, Callable[[float], float]] = {
+            "resets": lambda total: total + 4.3e10 if total < 14_000 else total - 14_000,
+            "sticks": lambda total: min(total, 14_000),
+            "catches up": lambda total: min(total, 14_000) if total < 34_000 else total,
+            "is no number": lambda total: total if total < 14_000 else math.nan,
+            "jumps once": lambda total: 7.7e12 if 14_000 <= total < 15_000 else total}
+        for name, counter in counters.items():
+            with self.subTest(name):
+                bench = Bench(counter=counter)
+                records = bench.play(self.path(), 30)[1].journal.records.values()
+                self.assertAlmostEqual(sum(record.delivered_w * record.in_force_ms / 1000 for record in records),
+                                       bench.joules, delta=1_000)
+
+    def released(self) -> Path:
+        return Path(shutil.copy(Path(__file__).with_name("samples") / "0.4.0.journal", self.path()))
+
+    def assert_whole(self, journal: agent.Journal) -> None:
+        self.assertEqual((journal.pool, journal.token), ("north", 1 << 40))
+        self.assertEqual(list(journal.records.values()), [
+            pb.DeliveryRecord(epoch=epoch, revision=3, delivered_w=-100 * epoch, in_force_ms=2_000,
+                              first_since_boot=epoch == 1) for epoch in range(1, 5)])
+
+    def test_a_released_journal_opens_whole_and_becomes_that_of_its_first_pool(self) -> None:
+        path = self.released()
+        self.assert_whole(agent.Journal.of_pool(path, "north"))
+        self.assert_whole(agent.Journal(path))
+
+    def test_each_pool_sees_only_its_own_token_and_records(self) -> None:
+        path = self.released()
+        agent.Journal.of_pool(path, "north")
+        moved = agent.Journal.of_pool(path, "south")
+        self.assertEqual((moved.token, moved.records), (0, {}))
+        self.assert_whole(*moved.owed())
+        self.assert_whole(agent.Journal.of_pool(path, "north"))
+
+
+if __name__ == "__main__":
+    unittest.main()

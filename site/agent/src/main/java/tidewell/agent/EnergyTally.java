@@ -1,0 +1,105 @@
+package tidewell.agent;
+
+/**
+ * A running total of delivery. It follows the energy counter, and the power readings wherever that counter resets,
+ * jumps, stands still or cannot be read. A reading counts only from zero to the setpoint, since it may be wrong too.
+ */
+final class EnergyTally {
+    /** One watt-hour, the last digit of a usual counter. */
+    private static final double STEP_JOULES = 3_600;
+    /** Meters err, and inverters overshoot. */
+    private static final double MARGIN = 1.25;
+    /** The share by which a counter that stood still may then differ from the readings, and be taken for only slow. */
+    private static final double AGREEMENT = 0.1;
+    /** An older count would move more than a moment's energy from one record to the next. */
+    private static final int USABLE_COUNT_MILLIS = 1_000;
+
+    private final Warnings warnings = new Warnings();
+    private int setpointWatts;
+    private double steeredSpanWatts;
+    private double ratedSpanWatts;
+    private int watts;
+    private long wattsMillis;
+    private long summedMillis;
+
+    /** The counter as it last moved, or NaN, and the total at that time. */
+    private double count = Double.NaN;
+
+    private double joules;
+    private long movedMillis;
+    private long countedMillis;
+
+    /** What the readings have shown since then, and whether that is part of the total. */
+    private double readJoules;
+
+    private boolean bridging;
+
+    void steered(int nextWatts, long nowMillis) {
+        sum(nowMillis);
+        setpointWatts = nextWatts;
+        steeredSpanWatts = Math.max(steeredSpanWatts, 2 * Math.abs((double) nextWatts));
+    }
+
+    /** @param spanWatts from full charge to full discharge */
+    void rated(double spanWatts) {
+        ratedSpanWatts = spanWatts;
+    }
+
+    /** @param readingWatts 0 if it is not known, since energy that was not metered is not claimed */
+    void metered(int readingWatts, long nowMillis) {
+        sum(nowMillis);
+        watts = readingWatts;
+        wattsMillis = nowMillis;
+    }
+
+    /** @param counter NaN if it could not be read */
+    void counted(double counter, long nowMillis) {
+        sum(nowMillis);
+        if (!Double.isFinite(counter)) {
+            bridging = true;
+            return;
+        }
+        if (counter != count) {
+            joules += isCredible(counter - count, nowMillis) ? counter - count : readJoules;
+            count = counter;
+            movedMillis = nowMillis;
+            readJoules = 0;
+            bridging = false;
+        } else if (Math.abs(readJoules) > STEP_JOULES) {
+            bridging = true;
+            warnings.failed("follow the energy counter", "it stands still, so the power readings are used");
+        }
+        countedMillis = nowMillis;
+    }
+
+    /** The total at the border between two records. */
+    double atBorder(long nowMillis) {
+        if (nowMillis - countedMillis > USABLE_COUNT_MILLIS) {
+            count = Double.NaN;
+        }
+        return bridging ? joules + readJoules : joules;
+    }
+
+    private boolean isCredible(double movedJoules, long nowMillis) {
+        if (Double.isNaN(movedJoules)) {
+            return false;
+        }
+        double seconds = Math.min(nowMillis - movedMillis, Agent.MAX_HOLD_MILLIS) / 1_000.0;
+        if (Math.abs(movedJoules) > MARGIN * Math.max(ratedSpanWatts, steeredSpanWatts) * seconds + STEP_JOULES) {
+            warnings.failed("follow the energy counter", "it jumped, so the power readings are used");
+            return false;
+        }
+        return !bridging
+                || readJoules == 0
+                || Math.abs(movedJoules - readJoules) <= STEP_JOULES + AGREEMENT * Math.abs(readJoules);
+    }
+
+    private void sum(long nowMillis) {
+        long millis = Math.min(nowMillis, wattsMillis + Agent.MAX_PERIOD_MILLIS) - summedMillis;
+        if (millis > 0) {
+            readJoules +=
+                    Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * (millis / 1_000.0);
+        }
+        summedMillis = nowMillis;
+    }
+}

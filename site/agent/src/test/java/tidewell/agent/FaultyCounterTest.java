@@ -1,0 +1,97 @@
+package tidewell.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Report;
+
+/** 2 kW for 30 s, with a fault from 7 s on. */
+class FaultyCounterTest implements Inverter {
+    private static final double JOULES_AT_THE_FAULT = 14_000;
+
+    private final MemoryJournal journal = new MemoryJournal(100);
+    private DoubleUnaryOperator counter = joules -> joules;
+    private int falseWatts;
+    private int watts;
+    private double joules;
+
+    private void assertRecordsAreTrue() {
+        var agent = new Agent(1, this, journal);
+        for (long nowMillis = 0; nowMillis <= 32_000; nowMillis += 100) {
+            agent.expire(nowMillis);
+            if (nowMillis % 2_000 == 0 && nowMillis < 28_000) {
+                var command = Command.newBuilder()
+                        .setBootId(1)
+                        .setApplyByMs(60_000)
+                        .setSetpointW(2_000)
+                        .setHoldMs(4_000);
+                agent.handle(1, Stamp.of(nowMillis + 1, 0), command.build(), nowMillis);
+            }
+            if (nowMillis % 500 == 0 && agent.takeTurn(nowMillis)) {
+                agent.report(0, nowMillis);
+            }
+            joules += watts / 10.0;
+        }
+        assertThat(journal.records())
+                .allMatch(record -> record.getDeliveredW() >= 0 && record.getDeliveredW() <= 4_000);
+        assertThat(journal.records().stream()
+                        .mapToDouble(record -> record.getDeliveredW() * (record.getInForceMs() / 1_000.0))
+                        .sum())
+                .isCloseTo(60_000, within(3_600.0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {4.3e10, 1e7, -1e7})
+    void aCounterThatResets(double before) {
+        counter = total -> total < JOULES_AT_THE_FAULT ? total + before : total - JOULES_AT_THE_FAULT;
+        assertRecordsAreTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {JOULES_AT_THE_FAULT, Double.NaN, Double.POSITIVE_INFINITY, 7.7e12})
+    void aCounterThatSticks(double shown) {
+        counter = total -> total < JOULES_AT_THE_FAULT ? total : shown;
+        assertRecordsAreTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 20_000})
+    void aCounterThatSticksAndGoesOnIsNotCountedTwice(double missed) {
+        counter = total -> total < 34_000 ? Math.min(total, JOULES_AT_THE_FAULT) : total - missed;
+        assertRecordsAreTrue();
+    }
+
+    @Test
+    void aCounterInTensOfWattHours() {
+        counter = total -> Math.floor(total / 36_000 + 0.7) * 36_000;
+        assertRecordsAreTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-2_000, 65_535})
+    void aSoundCounterIsBelievedBeforeAWrongReading(int shownWatts) {
+        falseWatts = shownWatts - 2_000;
+        assertRecordsAreTrue();
+    }
+
+    @Override
+    public void steer(int setpointWatts) {
+        watts = setpointWatts;
+    }
+
+    @Override
+    public double deliveredJoules() {
+        return counter.applyAsDouble(joules);
+    }
+
+    @Override
+    public void read(Report.Builder report) {
+        report.setDeliveredW(watts + falseWatts).setDischargeLimitW(5_000).setChargeLimitW(5_000);
+    }
+}

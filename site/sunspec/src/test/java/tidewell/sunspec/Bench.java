@@ -1,0 +1,88 @@
+package tidewell.sunspec;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import tidewell.agent.Agent;
+import tidewell.agent.DirectUnit;
+import tidewell.agent.MemoryJournal;
+import tidewell.protocol.unit.Admission;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Report;
+import tidewell.protocol.unit.ShardHolders;
+import tidewell.protocol.unit.Welcome;
+
+/** A run of the agent on a modelled inverter, with the calls that {@link Site} makes, in virtual time. */
+final class Bench {
+    final ModelledInverter device;
+    final SunSpecInverter inverter;
+    final MemoryJournal journal = new MemoryJournal(1_000);
+    final DirectUnit unit;
+    final List<String> complaints = new ArrayList<>();
+    Report report = Report.getDefaultInstance();
+    private long pollDueMillis;
+    private long epoch;
+
+    Bench(ModelledInverter device) {
+        this.device = device;
+        inverter = new SunSpecInverter(device, () -> device.nowMillis, 5_000);
+        unit = new DirectUnit("u0", inverter, journal, () -> device.nowMillis);
+        unit.receive(Downlink.newBuilder()
+                .setWelcome(Welcome.newBuilder()
+                        .addShards(ShardHolders.getDefaultInstance())
+                        .addUnits(Admission.newBuilder().setUnit("u0").setSlot(0)))
+                .build());
+    }
+
+    /** It knows its baseline. */
+    static Bench ready(ModelledInverter device) {
+        var bench = new Bench(device);
+        bench.pass(8_000);
+        return bench;
+    }
+
+    void pass(long millis) {
+        for (long passed = 0; passed < millis; passed += 20) {
+            device.pass(20);
+            unit.tick();
+            if (device.nowMillis % Agent.LOOK_PERIOD_MILLIS == 0 && device.nowMillis >= pollDueMillis) {
+                try {
+                    inverter.poll();
+                } catch (IOException failure) {
+                    complaints.add(String.valueOf(failure.getMessage()));
+                    pollDueMillis = device.nowMillis + 500;
+                }
+            }
+            if (device.nowMillis % Agent.REPORT_PERIOD_MILLIS == 0) {
+                report = unit.report().orElseThrow().getReports(0);
+            }
+        }
+    }
+
+    void command(int watts, int holdMillis) {
+        var command = Command.newBuilder()
+                .setBootId(report.getBootId())
+                .setApplyByMs(device.nowMillis + 1_000)
+                .setSetpointW(watts)
+                .setHoldMs(holdMillis);
+        unit.receive(Downlink.newBuilder()
+                .setCommands(Commands.newBuilder().setToken(1).setEpoch(++epoch).addCommands(command))
+                .build());
+    }
+
+    /** A command every 2 s. */
+    void keep(int watts, long millis) {
+        for (long passed = 0; passed < millis; passed += 2_000) {
+            command(watts, 4_000);
+            pass(2_000);
+        }
+    }
+
+    double recordedJoules() {
+        return journal.records().stream()
+                .mapToDouble(record -> record.getDeliveredW() * (record.getInForceMs() / 1_000.0))
+                .sum();
+    }
+}

@@ -1,0 +1,157 @@
+package tidewell.sunspec;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/** A 5 kW inverter's registers in virtual time, with no scaling. Only a write of WSet restarts its timer. */
+final class ModelledInverter implements Bus {
+    private static final int METER = 40_002;
+    private static final int RATINGS = METER + 155;
+    private static final int CONTROLS = RATINGS + 52;
+    private static final int STORAGE = CONTROLS + 67;
+    private static final int EXTRA = STORAGE + 9;
+    private static final int ENABLED = CONTROLS + 22;
+    private static final int SETPOINT = CONTROLS + 25;
+    private static final int TIMER = CONTROLS + 32;
+
+    private final int[] words = new int[1 << 16];
+    private long revertsMillis = Long.MAX_VALUE;
+    private long changedMillis;
+    private int goalWatts = 300;
+    private int batteryAt;
+    private boolean connected = true;
+
+    long nowMillis;
+    int ownWatts = 300;
+    int sunWatts;
+    int batteryWatts = 300;
+    int lagMillis;
+    /** The battery's, less what it would have done for its owner. */
+    double trueJoules;
+
+    IntUnaryOperator meter = watts -> watts;
+    /** From the seconds that are written to those that the register keeps, and from those to the ones it counts. */
+    IntUnaryOperator keptSeconds = seconds -> seconds;
+
+    IntUnaryOperator countedSeconds = seconds -> seconds;
+    boolean refusesRelease;
+    int releases;
+
+    int calls;
+    int failingFrom = Integer.MAX_VALUE;
+    int failingCalls;
+    /** A write that fails is made all the same, as when only its answer is lost. */
+    boolean failedWritesAct;
+
+    ModelledInverter() {
+        put(40_000, 0x5375, 0x6E53);
+        put(METER, 701, 153, 0, 0, 0, 1);
+        put(RATINGS, 702, 50);
+        Arrays.fill(words, RATINGS + 2, RATINGS + 45, 5_000);
+        put(CONTROLS, 704, 65);
+        put(STORAGE, 713, 7, 0, 0, 60);
+        put(EXTRA, 0xFFFF);
+    }
+
+    /** Model 714, with a PV port and then one of this type. */
+    void addPorts(int secondType) {
+        put(EXTRA, 714, 68, 0, 0, 2);
+        put(EXTRA + 45, secondType);
+        put(EXTRA + 70, 0xFFFF);
+        batteryAt = EXTRA + 57;
+    }
+
+    void addBatteryModel() {
+        put(EXTRA, 802, 62);
+        put(EXTRA + 64, 0xFFFF);
+        batteryAt = EXTRA + 47;
+    }
+
+    boolean steered() {
+        return words[ENABLED] == 1;
+    }
+
+    void leaveRemoteControl() {
+        words[ENABLED] = 0;
+    }
+
+    /** As another client would. */
+    void setTimer(int seconds) {
+        words[TIMER] = seconds;
+        restartTimer();
+    }
+
+    private void restartTimer() {
+        revertsMillis =
+                words[TIMER] == 0 ? Long.MAX_VALUE : nowMillis + 1_000L * countedSeconds.applyAsInt(words[TIMER]);
+    }
+
+    void pass(long millis) {
+        if (nowMillis >= revertsMillis) {
+            leaveRemoteControl();
+        }
+        int wanted = steered() ? (short) words[SETPOINT] : ownWatts;
+        changedMillis = wanted == goalWatts ? changedMillis : nowMillis;
+        goalWatts = wanted;
+        batteryWatts = nowMillis >= changedMillis + lagMillis ? goalWatts : batteryWatts;
+        trueJoules += (batteryWatts - ownWatts) * (millis / 1_000.0);
+        nowMillis += millis;
+    }
+
+    private void put(int address, int... values) {
+        System.arraycopy(values, 0, words, address, values.length);
+    }
+
+    private void mayFail() throws IOException {
+        if (++calls >= failingFrom && calls - failingFrom < failingCalls) {
+            connected = false;
+        }
+        if (!connected) {
+            throw new IOException("timed out");
+        }
+    }
+
+    @Override
+    public boolean connected() {
+        return connected;
+    }
+
+    @Override
+    public void connect() throws IOException {
+        connected = true;
+        mayFail();
+    }
+
+    @Override
+    public int[] read(int address, int count) throws IOException {
+        mayFail();
+        if (address == METER && count > 2) {
+            words[METER + 10] = meter.applyAsInt(batteryWatts + sunWatts) & 0xFFFF;
+        }
+        words[batteryAt] = (int) Math.round(batteryWatts + 0.03 * Math.abs(batteryWatts)) & 0xFFFF;
+        words[TIMER + 2] = steered() ? Math.clamp((revertsMillis - nowMillis) / 1_000, 0, 0xFFFF) : 0;
+        return Arrays.copyOfRange(words, address, address + count);
+    }
+
+    @Override
+    public void write(int address, int... values) throws IOException {
+        if (!failedWritesAct) {
+            mayFail();
+        }
+        if (address == ENABLED && values[0] == 0) {
+            releases++;
+            if (refusesRelease) {
+                throw new Refusal("exception 4");
+            }
+        }
+        put(address, values);
+        words[TIMER] = keptSeconds.applyAsInt(words[TIMER]);
+        if (address <= SETPOINT && SETPOINT < address + values.length) {
+            restartTimer();
+        }
+        if (failedWritesAct) {
+            mayFail();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package tidewell.sunspec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.unit.DeliveryRecord;
+
+/** A setpoint lasts for its hold, and no longer, whatever becomes of the agent. */
+class SetpointEndsTest {
+    private final ModelledInverter device = new ModelledInverter();
+
+    private void assertItEndsWithoutTheAgent() {
+        device.pass(10_000);
+        device.pass(20);
+        assertThat(device.steered()).isFalse();
+    }
+
+    @Test
+    void anOrderlyStopReleasesTheInverterAndClosesTheOpenRecord() {
+        var bench = Bench.ready(device);
+        bench.command(2_000, 10_000);
+        bench.pass(7_000);
+
+        var caller = new NodeLinks.Caller("p01", "u0", null);
+        new Site(bench.unit, bench.inverter, caller, List.of(), () -> device.nowMillis, _ -> {}).close();
+        bench.command(2_000, 10_000);
+
+        assertThat(device.steered()).isFalse();
+        assertThat(bench.journal.records())
+                .extracting(DeliveryRecord::getEpoch, DeliveryRecord::getInForceMs)
+                .containsExactly(tuple(1L, 7_000));
+    }
+
+    @Test
+    void aStopJustAfterAFailedPollStillReleasesIt() {
+        var bench = Bench.ready(device);
+        bench.command(2_000, 10_000);
+        device.failingFrom = device.calls + 1;
+        device.failingCalls = 1;
+        bench.pass(100);
+        bench.unit.stop();
+
+        assertThat(device.steered()).isFalse();
+    }
+
+    @Test
+    void itLastsForItsOwnHoldAndNotForTheOneBefore() {
+        var bench = Bench.ready(device);
+        bench.command(2_000, 3_000);
+        bench.pass(1_000);
+        bench.command(2_500, 7_000);
+        bench.pass(6_900);
+
+        assertThat(device.steered()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3_600})
+    void theLookThatSeesAChangedTimerEndsIt(int seconds) {
+        var bench = Bench.ready(device);
+        bench.command(2_000, 4_000);
+        device.setTimer(seconds);
+        bench.pass(100);
+
+        assertItEndsWithoutTheAgent();
+    }
+
+    @Test
+    void anInverterThatReplacesAShortTimeIsGivenTheLongest() {
+        device.keptSeconds = seconds -> seconds > 0 && seconds < 10 ? 60 : seconds;
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 20_000);
+        bench.command(2_000, 4_000);
+
+        assertThat(device.steered()).isTrue();
+        assertItEndsWithoutTheAgent();
+    }
+
+    @Test
+    void anInverterThatCountsALongerTimeOfItsOwnIsWithdrawn() {
+        device.countedSeconds = _ -> 300;
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 20_000);
+        bench.command(2_000, 4_000);
+
+        assertThat(bench.report.getWithdrawn()).isTrue();
+        assertItEndsWithoutTheAgent();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "7, false", "7, true"})
+    void whicheverCallsToTheBusFail(int calls, boolean failedWritesAct) {
+        for (int first = 1; first <= 400; first++) {
+            var failing = new ModelledInverter();
+            failing.countedSeconds = seconds -> 10;
+            var bench = Bench.ready(failing);
+            failing.failingFrom = failing.calls + first;
+            failing.failingCalls = calls;
+            failing.failedWritesAct = failedWritesAct;
+            bench.keep(2_000, 4_000);
+            bench.command(1_000, 3_000);
+            bench.pass(5_000);
+            assertThat(failing.steered()).as("steered, from call %d", first).isFalse();
+            assertThat(bench.recordedJoules()).as("from call %d", first).isLessThan(failing.trueJoules + 1_000);
+
+            bench.pass(20_000);
+            bench.keep(-1_000, 2_000);
+            assertThat(failing.batteryWatts)
+                    .as("afterwards, from call %d", first)
+                    .isEqualTo(-700);
+        }
+    }
+}

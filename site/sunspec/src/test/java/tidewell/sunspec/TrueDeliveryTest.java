@@ -1,0 +1,181 @@
+package tidewell.sunspec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.testkit.ExpectedToFail;
+
+/** What is reported and recorded is what the battery did for the pool. */
+class TrueDeliveryTest {
+    private final ModelledInverter device = new ModelledInverter();
+
+    private void assertRecordsAreTrue(Bench bench) {
+        bench.pass(12_000);
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, within(1_000.0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 100", "3000, 1000", "-3000, 1000", "32767, 100", "32767, 900"})
+    void aWrongReadingIsNotTheBaseline(int wrongWatts, int millis) {
+        var bench = Bench.ready(device);
+        device.meter = _ -> wrongWatts;
+        bench.pass(millis);
+        device.meter = watts -> watts;
+        bench.keep(2_000, 20_000);
+
+        assertThat(device.batteryWatts).isEqualTo(2_300);
+        assertRecordsAreTrue(bench);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32_767, 6_000, -6_000, 0})
+    void aWrongReadingIsNeitherReportedNorRecorded(int wrongWatts) {
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 4_000);
+        bench.pass(400);
+        device.meter = _ -> wrongWatts;
+        bench.pass(100);
+        device.meter = watts -> watts;
+
+        assertThat(bench.report.getDeliveredW()).isEqualTo(2_000);
+        assertRecordsAreTrue(bench);
+    }
+
+    @Test
+    void aReadingOfTheWrongSignIsReportedAndNotRecorded() {
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 4_000);
+        device.meter = watts -> -watts;
+        bench.keep(2_000, 12_000);
+
+        assertThat(bench.report.getDeliveredW()).isEqualTo(-2_600);
+        assertThat(bench.journal.records()).allMatch(record -> record.getDeliveredW() >= 0);
+    }
+
+    @Test
+    void anInverterThatLeavesRemoteControlDeliversNothingAndGetsANewBaseline() {
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 6_000);
+        device.leaveRemoteControl();
+        device.ownWatts = 2_300;
+        bench.pass(500);
+        assertThat(bench.report.getDeliveredW()).isZero();
+        assertThat(bench.report.getWithdrawn()).isTrue();
+
+        bench.keep(2_000, 20_000);
+        assertThat(device.batteryWatts).isEqualTo(4_300);
+        assertRecordsAreTrue(bench);
+    }
+
+    @Test
+    void anInverterThatOnlyAcknowledgesDeliversNothing() {
+        var bench = Bench.ready(device);
+        for (int command = 0; command < 20; command++) {
+            bench.command(2_000, 4_000);
+            device.leaveRemoteControl();
+            device.ownWatts = 2_300;
+            bench.pass(500);
+            assertThat(bench.report.getDeliveredW()).isZero();
+        }
+        assertThat(bench.recordedJoules()).isZero();
+    }
+
+    @Test
+    void aRefusedReleaseIsRepeatedOnlyUntilTheTimerHasEndedTheSetpoint() {
+        var bench = Bench.ready(device);
+        device.refusesRelease = true;
+        bench.command(2_000, 4_000);
+        bench.pass(1_000);
+        bench.command(0, 4_000);
+        bench.pass(10_000);
+        device.ownWatts = 1_800;
+        bench.pass(60_000);
+
+        assertThat(bench.report.getDeliveredW()).isZero();
+        assertThat(bench.report.getBaselineW()).isEqualTo(1_800);
+        assertThat(device.releases).isBetween(1, 20);
+    }
+
+    @Test
+    void aSetpointThatIsStillFadingAtARestartIsNotTheBaseline() {
+        device.lagMillis = 4_000;
+        var earlier = Bench.ready(device);
+        earlier.keep(3_000, 20_000);
+        earlier.inverter.steer(0);
+        device.pass(2_000);
+
+        var bench = new Bench(device);
+        bench.pass(500);
+        bench.keep(1_000, 60_000);
+
+        assertThat(bench.report.getDeliveredW()).isEqualTo(1_000);
+        assertThat(device.batteryWatts).isEqualTo(1_300);
+    }
+
+    @Test
+    void theHouseIsNotTakenForAFadingSetpoint() {
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 4_000);
+        bench.command(0, 10_000);
+        bench.pass(1_000);
+        device.ownWatts = 2_300;
+
+        assertRecordsAreTrue(bench);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {714, 802})
+    void theSunIsNoDelivery(int model) {
+        if (model == 714) {
+            device.addPorts(1);
+        } else {
+            device.addBatteryModel();
+        }
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 2_000);
+        assertThat(bench.report.getDeliveredW()).isEqualTo(2_000);
+        device.sunWatts = 2_000;
+        bench.keep(2_000, 60_000);
+        bench.pass(12_000);
+
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(2));
+    }
+
+    @Test
+    void aHybridThatHidesItsBatteryIsRefused() {
+        device.addPorts(5);
+        assertThat(Bench.ready(device).complaints).isNotEmpty().allMatch(text -> text.contains("has a PV port"));
+    }
+
+    @Test
+    void theBaselineIsTakenAnewWithinFiveMinutes() {
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 2_000);
+        device.ownWatts = 1_300;
+        int withdrawnMillis = 0;
+        for (int passed = 0; passed < 310_000 && bench.report.getBaselineW() == 300; passed += 2_000) {
+            bench.keep(2_000, 2_000);
+            withdrawnMillis += bench.report.getWithdrawn() ? 2_000 : 0;
+        }
+        bench.keep(2_000, 2_000);
+
+        assertThat(withdrawnMillis).isBetween(6_000, 8_000);
+        assertThat(device.batteryWatts).isEqualTo(3_300);
+    }
+
+    @Test
+    @ExpectedToFail("S5")
+    void whatTheHouseWouldHaveDrawnMeanwhileIsNoDelivery() {
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 6_000);
+        device.ownWatts = 2_300;
+        bench.keep(2_000, 54_000);
+
+        assertRecordsAreTrue(bench);
+    }
+}
