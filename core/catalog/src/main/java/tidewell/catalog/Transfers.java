@@ -2,10 +2,13 @@ package tidewell.catalog;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.Commanding;
+import tidewell.protocol.log.Unit;
 
 /** Enrols a moved unit in its new slot once no command to the old one can be applied or in force. */
 final class Transfers {
@@ -22,6 +25,7 @@ final class Transfers {
 
     void step(Draft draft, Census census) {
         var directory = draft.base().directory();
+        var retiredSlots = new HashMap<String, Map<String, Integer>>();
         for (var pool : directory.poolRows()) {
             String name = pool.getSettings().getName();
             var confirmation = confirmations.get(name);
@@ -35,7 +39,7 @@ final class Transfers {
                         .units(pool, 0)
                         .map(FoundUnit::getRow)
                         .filter(row -> row.hasTransfer() && row.getTransfer().getVersion() <= confirmation.version())
-                        .forEach(row -> complete(draft, name, row));
+                        .forEach(row -> complete(draft, name, row, retiredSlots));
             }
         }
     }
@@ -46,9 +50,25 @@ final class Transfers {
                 .isPresent();
     }
 
-    private static void complete(Draft draft, String oldPool, UnitRow row) {
+    private static void complete(
+            Draft draft, String oldPool, UnitRow row, Map<String, Map<String, Integer>> retiredSlots) {
         draft.rewrite(
                 oldPool, row.toBuilder().clearTransfer().setSuperseded(true).build());
-        draft.enrol(row.getTransfer().getPool(), row.getTransfer().getUnit());
+        String pool = row.getTransfer().getPool();
+        var unit = row.getTransfer().getUnit().toBuilder().clearFormerSlot();
+        Optional.ofNullable(retiredSlots
+                        .computeIfAbsent(pool, _ -> lastRetiredSlots(draft.base(), pool))
+                        .get(unit.getName()))
+                .ifPresent(unit::setFormerSlot);
+        draft.enrol(pool, unit.build());
+    }
+
+    /** By name. A unit that comes back may still hold the records of that slot's commands. */
+    private static Map<String, Integer> lastRetiredSlots(Contents contents, String pool) {
+        return contents.units(contents.directory().poolRow(pool).orElseThrow(), 0)
+                .map(FoundUnit::getRow)
+                .filter(Draft::retired)
+                .map(UnitRow::getUnit)
+                .collect(Collectors.toMap(Unit::getName, Unit::getSlot, Math::max));
     }
 }

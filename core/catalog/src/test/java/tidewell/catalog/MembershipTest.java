@@ -243,4 +243,21 @@ class MembershipTest {
                         .getCountsMap())
                 .isEqualTo(Map.of("unchanged", 1));
     }
+
+    @Test
+    void aUnitThatComesBackToAPoolIsEnrolledWithItsLastSlotThere() {
+        var cluster = cluster(3);
+        cluster.insist(0, Edits.fleet(16, 8));
+        for (String pool : List.of("p1", "p0", "p1", "p0")) {
+            cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", pool))));
+            cluster.run(30_000);
+        }
+        var units = cluster.node(0).units;
+        assertThat(units.get("p0")).map(MembershipTest::formerSlot).containsExactly(-1, -1, 0, 2);
+        assertThat(units.get("p1")).map(MembershipTest::formerSlot).containsExactly(-1, -1, -1, 2);
+    }
+
+    private static int formerSlot(Unit unit) {
+        return unit.hasFormerSlot() ? unit.getFormerSlot() : -1;
+    }
 }

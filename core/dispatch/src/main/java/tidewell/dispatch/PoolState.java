@@ -38,6 +38,7 @@ final class PoolState {
 
     private final Roster roster = new Roster();
     private final FormerMakers formerMakers = new FormerMakers();
+    private final Reenrolments reenrolments = new Reenrolments();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
     private Allocation last = Allocation.getDefaultInstance();
     private Heirs heirs = Heirs.in(PoolSettings.getDefaultInstance());
@@ -57,6 +58,7 @@ final class PoolState {
 
     void apply(Enrolment enrolment) {
         enrolment.getUnitsList().forEach(this::noteFormerMaker);
+        reenrolments.apply(enrolment, roster);
         roster.apply(enrolment);
         heirs = Heirs.in(settings());
         storedThrough = Arrays.copyOf(storedThrough, roster.size());
@@ -79,6 +81,7 @@ final class PoolState {
             throw new IllegalStateException("epoch %d revision %d is out of order in the log"
                     .formatted(allocation.getEpoch(), allocation.getRevision()));
         }
+        reenrolments.apply(allocation);
         boolean newTarget = allocation.getRevision() == 0 && allocation.getKeptMs() == 0;
         if (newTarget && allocation.getSeq() <= last.getSeq()) {
             // The operator has started counting again, so the former count's seqs will mean other targets.
@@ -134,6 +137,10 @@ final class PoolState {
 
     Roster roster() {
         return roster;
+    }
+
+    Reenrolments reenrolments() {
+        return reenrolments;
     }
 
     Heirs heirs() {
@@ -229,6 +236,7 @@ final class PoolState {
                 .setLast(last)
                 .addAllFormerMakers(formerMakers.all())
                 .addAllRecent(recentBySeq.values())
+                .addAllReenrolments(reenrolments.all())
                 .setLargestFenceMs(largestFenceMillis);
         Arrays.stream(storedThrough).forEach(head::addStoredThrough);
         return Stream.concat(Stream.of(head.build().toByteString()), roster.chunks().stream())
@@ -250,6 +258,7 @@ final class PoolState {
         chunks.subList(1, end).forEach(chunk -> enrol.accept(Messages.trusted(Enrolment.parser(), chunk)));
         last = markedIfRunOut(head.getLast().toBuilder());
         formerMakers.restore(head.getFormerMakersList());
+        reenrolments.restore(head.getReenrolmentsList());
         recentBySeq.clear();
         head.getRecentList().forEach(this::remember);
         largestFenceMillis = head.getLargestFenceMs();

@@ -45,7 +45,7 @@ final class RecordQueue {
         return Math.max(queuedThrough[slot], state.storedThrough(slot));
     }
 
-    /** The unit's records up to this stamp are stored in the log that this shard was split from. */
+    /** The unit's records up to this stamp are stored in the log that this shard was split from, or under its former slot. */
     void inherit(int slot, long stamp) {
         if (stamp > mark(slot) && makeRoom()) {
             entries.getLast().addInheritedSlots(slot).addInheritedStamps(stamp);

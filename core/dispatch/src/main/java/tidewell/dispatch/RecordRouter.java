@@ -1,29 +1,44 @@
 package tidewell.dispatch;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.LateRecords;
+import tidewell.dispatch.wire.Reenrolment;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
-import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
+import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Receipt;
 import tidewell.protocol.unit.Receipts;
 import tidewell.protocol.unit.Report;
 
 /**
- * Gets each delivery record into the log that sent its command, for one term. That is this log, unless the unit has
- * moved to a new shard with records unstored. A receipt covers all earlier records, so the new shard then stores none of
- * the unit's until its parent has the old ones. Whatever is lost on the way, the unit repeats.
+ * Gets each delivery record into the log that sent its command, under that command's slot, for one term. That is
+ * elsewhere if the unit has moved to a new shard or a new slot with records unstored. A receipt covers all earlier
+ * records, so none of the unit's are then stored here until the old ones are. Whatever is lost on the way, the unit
+ * repeats.
  */
 final class RecordRouter {
     private static final int MAX_LATE_REPORTS_A_TICK = 256;
 
+    /** In place of a log's number: whichever owns the slot, which only the coordinator knows. */
+    private static final int OWNER = -2;
+
+    /** The unit in this slot has records of a former one, up to this stamp. */
+    private record Debt(int slot, long throughStamp) {}
+
     private final Parts parts;
     private final PoolState state;
     private final RecordQueue queue;
-    private final Map<Integer, Report> lateBySlot = new LinkedHashMap<>();
+    /** By log, and then by the pool's slot. */
+    private final Map<Integer, Map<Integer, Report>> late = new TreeMap<>();
+
+    private final Map<Integer, Debt> debtByFormerSlot = new HashMap<>();
 
     RecordRouter(Parts parts, RecordQueue queue) {
         this.parts = parts;
@@ -32,18 +47,12 @@ final class RecordRouter {
     }
 
     void take(Report report) {
-        PoolSettings settings = state.settings();
-        Shard own = Shards.slotsOf(settings);
+        Shard own = Shards.slotsOf(state.settings());
         int poolSlot = Shards.poolSlot(own, report.getSlot());
         if (poolSlot >= own.getInheritedSlots() || !hasRecordsOfParent(report)) {
-            queue.take(report, state.heirs().lastEpochOf(report.getSlot()));
-        } else if (own.getStage() == Shard.Stage.OWNING && lateBySlot.size() < MAX_LATE_REPORTS_A_TICK) {
-            lateBySlot.put(
-                    poolSlot,
-                    Report.newBuilder()
-                            .setSlot(poolSlot)
-                            .addAllRecords(report.getRecordsList())
-                            .build());
+            takeHere(report);
+        } else if (own.getStage() == Shard.Stage.OWNING) {
+            passOn(own.getParent(), poolSlot, report.getRecordsList());
         }
     }
 
@@ -52,39 +61,122 @@ final class RecordRouter {
         long afterEpoch = state.afterEpoch();
         return Stamp.epoch(mark) <= afterEpoch
                 && report.getRecordsList().stream()
-                        .anyMatch(record -> record.getEpoch() <= afterEpoch
-                                && Stamp.of(record.getEpoch(), record.getRevision()) > mark);
+                        .anyMatch(record -> record.getEpoch() <= afterEpoch && stampOf(record) > mark);
+    }
+
+    private void takeHere(Report report) {
+        int slot = report.getSlot();
+        long lastEpoch = state.heirs().lastEpochOf(slot);
+        Reenrolment reenrolment = state.reenrolments().of(slot).orElse(null);
+        if (reenrolment == null) {
+            queue.take(report, lastEpoch);
+            return;
+        }
+        // Which slot had a command from before a restore is not known, so its record stays where it was handed in.
+        long restoredEpoch = parts.ledger().epochBase();
+        queue.take(report, Math.min(lastEpoch, restoredEpoch));
+        List<DeliveryRecord> former = report.getRecordsList().stream()
+                .filter(record -> stampOf(record) > queue.mark(slot))
+                .takeWhile(record -> isOfFormerSlot(record, reenrolment))
+                .toList();
+        if (former.isEmpty()) {
+            queue.take(report, lastEpoch);
+        } else if (former.getFirst().getEpoch() > restoredEpoch) {
+            passBack(slot, reenrolment.getFormerPoolSlot(), former);
+        }
+    }
+
+    /**
+     * Shards count an epoch's revisions apart, so within one epoch the first command here may have the lower stamp. The
+     * unit has shown its old records before it got that command.
+     */
+    private boolean isOfFormerSlot(DeliveryRecord record, Reenrolment reenrolment) {
+        Debt debt = debtByFormerSlot.get(reenrolment.getFormerPoolSlot());
+        return reenrolment.getFirstStamp() == Stamp.NONE
+                || stampOf(record) < reenrolment.getFirstStamp()
+                || (debt != null
+                        && stampOf(record) <= debt.throughStamp()
+                        && record.getEpoch() == Stamp.epoch(reenrolment.getFirstStamp()));
+    }
+
+    private void passBack(int slot, int formerPoolSlot, List<DeliveryRecord> records) {
+        debtByFormerSlot.put(formerPoolSlot, new Debt(slot, stampOf(records.getLast())));
+        Shard own = Shards.slotsOf(state.settings());
+        if (Shards.owns(own, formerPoolSlot)) {
+            int formerSlot = Shards.localSlot(own, formerPoolSlot);
+            take(Report.newBuilder().setSlot(formerSlot).addAllRecords(records).build());
+            storedUnderFormerSlot(formerPoolSlot, state.storedThrough(formerSlot));
+        } else {
+            passOn(OWNER, formerPoolSlot, records);
+        }
+    }
+
+    private void storedUnderFormerSlot(int formerPoolSlot, long stamp) {
+        Debt debt = debtByFormerSlot.get(formerPoolSlot);
+        if (debt != null) {
+            queue.inherit(debt.slot(), Math.min(stamp, debt.throughStamp()));
+        }
+    }
+
+    private void passOn(int log, int poolSlot, List<DeliveryRecord> records) {
+        Map<Integer, Report> reports = late.computeIfAbsent(log, _ -> new LinkedHashMap<>());
+        if (reports.size() < MAX_LATE_REPORTS_A_TICK) {
+            reports.put(
+                    poolSlot,
+                    Report.newBuilder().setSlot(poolSlot).addAllRecords(records).build());
+        }
     }
 
     void tick() {
-        if (!lateBySlot.isEmpty()) {
+        late.forEach((log, reports) -> {
             var message = GroupMessage.newBuilder()
                     .setLateRecords(LateRecords.newBuilder()
                             .setShard(parts.groups().shard())
-                            .setParent(state.settings().getShard().getParent())
+                            .setParent(log)
                             .setLeaderNode(parts.world().node())
-                            .addAllReports(lateBySlot.values()));
+                            .addAllReports(reports.values()));
             parts.groups().poolReplicas().forEach(replica -> parts.groups().send(replica.node(), Shards.NONE, message));
-            lateBySlot.clear();
-        }
+        });
+        late.clear();
     }
 
-    /** On the coordinator, and then on the parent's leader if that is another. */
-    void take(LateRecords late) {
-        if (late.getParent() != parts.groups().shard()) {
+    /** On the coordinator, and then on the leader of the log that is to store them if that is another. */
+    void take(LateRecords records) {
+        if (records.getParent() == OWNER) {
+            records.getReportsList().stream()
+                    .collect(Collectors.groupingBy(report -> ownerOf(report.getSlot())))
+                    .forEach((log, reports) -> take(records.toBuilder()
+                            .setParent(log)
+                            .clearReports()
+                            .addAllReports(reports)
+                            .build()));
+        } else if (records.getParent() == parts.groups().shard()) {
+            store(records);
+        } else {
             parts.planner()
                     .shards()
-                    .leaderOf(late.getParent())
+                    .leaderOf(records.getParent())
                     .ifPresent(node -> parts.groups()
                             .send(
                                     node,
-                                    late.getParent(),
-                                    GroupMessage.newBuilder().setLateRecords(late)));
-            return;
+                                    records.getParent(),
+                                    GroupMessage.newBuilder().setLateRecords(records)));
         }
+    }
+
+    /** A shard is listed after the one that it was split from. */
+    private int ownerOf(int poolSlot) {
+        return state.settings().getShardsList().reversed().stream()
+                .filter(shard -> shard.getStage() == Shard.Stage.OWNING && Shards.owns(shard, poolSlot))
+                .map(Shard::getNumber)
+                .findFirst()
+                .orElse(Shards.NONE);
+    }
+
+    private void store(LateRecords records) {
         Shard own = Shards.slotsOf(state.settings());
         var receipts = Receipts.newBuilder();
-        for (Report report : late.getReportsList()) {
+        for (Report report : records.getReportsList()) {
             int slot = Shards.localSlot(own, report.getSlot());
             if (state.roster().has(slot)) {
                 take(report.toBuilder().setSlot(slot).build());
@@ -97,18 +189,26 @@ final class RecordRouter {
         }
         parts.groups()
                 .send(
-                        late.getLeaderNode(),
-                        late.getShard(),
+                        records.getLeaderNode(),
+                        records.getShard(),
                         GroupMessage.newBuilder().setReceipts(receipts));
     }
 
-    /** The parent's answer. */
+    /** The other log's answer. */
     void stored(Receipts receipts) {
+        Shard own = Shards.slotsOf(state.settings());
         for (Receipt receipt : receipts.getReceiptsList()) {
-            int slot = Shards.localSlot(Shards.slotsOf(state.settings()), receipt.getSlot());
-            if (state.roster().has(slot)) {
-                queue.inherit(slot, Stamp.of(receipt.getEpoch(), receipt.getRevision()));
+            int slot = Shards.localSlot(own, receipt.getSlot());
+            long stamp = Stamp.of(receipt.getEpoch(), receipt.getRevision());
+            if (!Shards.owns(own, receipt.getSlot())) {
+                storedUnderFormerSlot(receipt.getSlot(), stamp);
+            } else if (state.roster().has(slot)) {
+                queue.inherit(slot, stamp);
             }
         }
+    }
+
+    private static long stampOf(DeliveryRecord record) {
+        return Stamp.of(record.getEpoch(), record.getRevision());
     }
 }

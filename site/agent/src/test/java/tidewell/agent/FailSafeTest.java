@@ -123,7 +123,7 @@ class FailSafeTest {
     }
 
     /** Commands that are replaced and that run out, new tokens, reports and receipts. Gives the number of calls. */
-    private static int play(int failingFrom, int failingCalls, boolean failedWritesAct) {
+    private static int play(int failingFrom, int failingCalls, boolean failedWritesAct, long linkedFromMillis) {
         var hardware = new Hardware();
         var agent = new Agent(BOOT, hardware, hardware);
         hardware.calls = 0;
@@ -150,7 +150,7 @@ class FailSafeTest {
                         .isZero();
             }
             agent.look(nowMillis);
-            if (nowMillis % 500 == 0 && agent.takeTurn(nowMillis)) {
+            if (nowMillis >= linkedFromMillis && nowMillis % 500 == 0 && agent.takeTurn(nowMillis)) {
                 for (DeliveryRecord record : agent.report(0, nowMillis).getRecordsList()) {
                     // As a pool does, which takes no record below the newest that it has.
                     if (stored.isEmpty() || record.getEpoch() > stored.lastKey()) {
@@ -162,7 +162,12 @@ class FailSafeTest {
             callsAtWork = nowMillis < 8_000 ? hardware.calls : callsAtWork;
         }
         assertThat(stored.keySet()).as("stored, from call %d", failingFrom).containsExactlyElementsOf(applied);
-        assertThat(hardware.appended).as("saved, from call %d", failingFrom).isEqualTo(applied);
+        // A record that gets its receipt first need not be saved any more.
+        assertThat(hardware.appended)
+                .as("saved, from call %d", failingFrom)
+                .doesNotHaveDuplicates()
+                .isSorted()
+                .containsAll(linkedFromMillis > 0 ? applied : List.of());
         assertThat(agent.drained()).isTrue();
         hardware.failingCalls = 0;
         assertThat(send(agent, 9, 99, 30_000)).isEqualTo(Outcome.APPLIED);
@@ -172,9 +177,10 @@ class FailSafeTest {
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "3, false", "3, true", "40, false", "40, true"})
     void whicheverCallsFail(int failingCalls, boolean failedWritesAct) {
-        int calls = play(Integer.MAX_VALUE, 0, false);
+        int calls = play(Integer.MAX_VALUE, 0, false, 0);
         for (int first = 1; first <= calls; first++) {
-            play(first, failingCalls, failedWritesAct);
+            play(first, failingCalls, failedWritesAct, 0);
+            play(first, failingCalls, failedWritesAct, 28_000);
         }
     }
 

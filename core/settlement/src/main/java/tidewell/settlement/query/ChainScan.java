@@ -210,22 +210,22 @@ public final class ChainScan {
         }
     }
 
-    /** The records whose commands were lost with all that came after a backup. */
+    /** The records that stand beside no command. */
     void unmatched(Visitor<Unmatched.Row> visitor) throws IOException {
         var unmatched = new Unmatched(selection);
-        for (long number = first; number <= last; number++) {
-            SegmentFile file = open(number);
-            unmatched.noteGap(file.link().afterStamp(), file.revisions());
+        for (long number : selected()) {
+            Link link = chain.link(number);
+            unmatched.searchIn(link.afterStamp(), link.throughStamp(), () -> open(number));
         }
-        tail.ifPresent(entries -> unmatched.noteGap(entries.head().throughStamp(), Revisions.of(entries.revisions())));
-        if (!unmatched.anyGap()) {
-            return;
-        }
+        Optional<Draft> unsealed =
+                tail.map(entries -> entries.draft(new Tail.Range(selection.fromStamp(), selection.throughStamp())));
+        unsealed.ifPresent(
+                draft -> unmatched.searchIn(tail.orElseThrow().head().throughStamp(), Long.MAX_VALUE, () -> draft));
         for (long number : segments()) {
             unmatched.visit(open(number), visitor);
         }
-        if (tail.isPresent()) {
-            unmatched.visit(tail.get().draft(new Tail.Range(selection.fromStamp(), selection.throughStamp())), visitor);
+        if (unsealed.isPresent()) {
+            unmatched.visit(unsealed.get(), visitor);
         }
     }
 

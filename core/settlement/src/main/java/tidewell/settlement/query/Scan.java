@@ -80,7 +80,7 @@ public final class Scan {
         scanOf(record.own().name()).revisions(visitor);
     }
 
-    /** The records whose commands were lost with all that came after a backup. */
+    /** The records that stand beside no command. */
     public void unmatched(Visitor<Unmatched.Row> visitor) throws IOException {
         for (String log : record.logs()) {
             scanOf(log).unmatched(visitor);

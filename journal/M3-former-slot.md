@@ -1,0 +1,13 @@
+# M3: Records that got their receipt vanished if the unit had a new slot
+
+**Showed.** A unit that was retired and enrolled again handed in 23 records. They were in no table, and their commands stayed `unheard`.
+
+**Cause.** A record was stored under the slot that reported it, and joined by slot. `unmatched.csv` looked only in the gaps that a restore leaves.
+
+**Fix.** The catalog gives a returning unit its `former_slot`, and a log notes the stamp of its first command to the new one (`Reenrolments`). `RecordRouter` passes older records to the former slot, in whichever shard, by the way that a split already used. The receipt waits for that. `unmatched.csv` now lists every record without a command, which also shows those that earlier releases stored.
+
+**Test.** `RecordsOfAnEarlierSlotTest`, `RecordsOfAFormerSlotTest` with shards, and `MembershipTest.aUnitThatComesBack*`.
+
+**Left.** Records are only listed as unmatched, and not paid, if they were stored before this release, or if both a restore and a new slot lie between command and record. Two shards number one epoch's revisions apart. If a target stands from before the retirement until after the return, the leader tells the slots apart by what the unit showed before its first command, and a change of leader in that second can misfile them.
+
+**Cost.** `unmatched.csv` reads the blocks of its period. A snapshot has about 20 bytes for each such slot, in a field that 0.4.0 ignores.

@@ -1,0 +1,13 @@
+# S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery
+
+**Showed.** 34 Wh were billed for 3.3 when the house drew more during an activation. The sun, a setpoint still fading at a restart, and readings of the wrong sign were billed too.
+
+**Cause.** Model 701 was taken for the battery, and the baseline was held without limit.
+
+**Fix.** `BatteryMeter` reads the battery's own power from model 714 or 802, and refuses a hybrid that has neither. Every start waits for the settling time. Power that no recent setpoint explains is reported, so that the pool names the meter, and is not claimed. The baseline is taken anew after 150 to 300 s.
+
+**Test.** `TrueDeliveryTest`.
+
+**Open.** The house. While the inverter is steered, none of its registers shows what it would have done, so two houses that differ give the same readings. Only a meter at the house could tell them apart. The error now lasts at most five minutes. `whatTheHouseWouldHaveDrawnMeanwhileIsNoDelivery` is expected to fail. A hybrid with neither model 714 nor 802 cannot be told from a plain battery either.
+
+**Cost.** A unit that is steered without pause is withdrawn for 2 to 5% of the time. While the sun shines, the battery's AC power is known only to within its losses.

@@ -1,0 +1,210 @@
+package tidewell.verification.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.agent.Agent;
+import tidewell.agent.Inverter;
+import tidewell.agent.MemoryJournal;
+import tidewell.agent.Outcome;
+import tidewell.catalog.ShardTree;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.dispatch.Offer;
+import tidewell.dispatch.PoolReplica;
+import tidewell.dispatch.Surroundings;
+import tidewell.dispatch.UnitLink;
+import tidewell.planner.Planner;
+import tidewell.protocol.Commanding;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Pools;
+import tidewell.protocol.Shards;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Report;
+import tidewell.protocol.unit.Reports;
+import tidewell.testkit.NoLedger;
+import tidewell.testkit.SteadyLog;
+import tidewell.testkit.VirtualTime;
+
+/** A pool of two shards, in which a silent unit is retired and enrolled again while it holds records. */
+class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
+    private static final List<Layout.Holder> HOLDERS = List.of(new Layout.Holder(0, "virtual:0"));
+
+    private record Delivery(int poolSlot, long stamp) {}
+
+    private final VirtualTime time = new VirtualTime(0);
+    private final Map<Integer, PoolReplica> replicas = new TreeMap<>();
+    private final List<Unit> units = new ArrayList<>();
+    private final Agent agent = new Agent(1, this, new MemoryJournal(1_000));
+    private final List<Delivery> applied = new ArrayList<>();
+    private final List<Delivery> stored = new ArrayList<>();
+    private final ShardTree empty = new ShardTree(PoolRow.newBuilder()
+                    .setSettings(Pools.defaults("p01", 5_000).toBuilder().setKeepTargetMs(120_000))
+                    .build())
+            .split(2);
+    private long version;
+    private long seq;
+    private int slot;
+    private int watts;
+    private boolean speaks = true;
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void eachRecordIsStoredOnceUnderItsCommandsSlot(int newSlot, boolean targetStands) {
+        units.add(unit(0, "u0").build());
+        for (int shard = Shards.NONE; shard < 2; shard++) {
+            start(shard);
+        }
+        pass(10_000, false);
+        pass(10_000, true);
+        pass(targetStands ? 20_000 : 0, false);
+        speaks = false;
+        pass(15_000, !targetStands);
+        units.set(0, unit(0, "u0").setStanding(Unit.Standing.RETIRED).build());
+        define();
+        pass(14_000, !targetStands);
+        assertThat(stored.size()).as("stored before it is back").isLessThan(applied.size());
+
+        IntStream.range(1, newSlot)
+                .forEach(other -> units.add(unit(other, "other").build()));
+        units.add(unit(newSlot, "u0").setFormerSlot(0).build());
+        define();
+        pass(2_000, !targetStands);
+        slot = newSlot;
+        speaks = true;
+        pass(10_000, !targetStands);
+        pass(10_000, true);
+        pass(200_000, false);
+
+        assertThat(new TreeSet<>(applied.stream().map(Delivery::poolSlot).toList()))
+                .containsExactly(0, newSlot);
+        assertThat(stored).isEqualTo(applied);
+        assertThat(agent.drained()).isTrue();
+    }
+
+    private static Unit.Builder unit(int slot, String name) {
+        return PoolWorld.unit(slot).toBuilder().setName(name);
+    }
+
+    private void start(int shard) {
+        var replica = new PoolReplica(
+                new Surroundings(0, shard + 2, time, time, (_, _) -> {}, _ -> {}),
+                Planner.create(),
+                new NoLedger(),
+                shard,
+                (_, to, message) -> time.schedule(() -> replica(to).receiveFromGroup(0, message), to == 0 ? 200 : 1));
+        replicas.put(shard, replica);
+        var buckets = IntStream.range(0, 2).mapToObj(number -> Layout.Bucket.heldBy(number, HOLDERS, number));
+        replica.layout(new Layout(1, HOLDERS, HOLDERS, buckets.toList()));
+        define();
+        replica.start(new SteadyLog(0, List.of(0), entry -> commit(shard, entry)));
+    }
+
+    private PoolReplica replica(int shard) {
+        return Objects.requireNonNull(replicas.get(shard));
+    }
+
+    private void define() {
+        var tree = new ShardTree(empty.pool().toBuilder().setSlots(units.size()).build());
+        version++;
+        replicas.forEach((shard, replica) -> {
+            PoolSettings settings = shard == Shards.NONE
+                    ? tree.pool().getSettings()
+                    : tree.settingsOf(tree.shards().get(shard));
+            replica.define(version, settings, tree.unitsOf(settings, units));
+        });
+    }
+
+    private void commit(int shard, ByteString entry) {
+        time.execute(() -> replica(shard).appended(SteadyLog.TERM, entry));
+        time.schedule(() -> replica(shard).apply(SteadyLog.TERM, entry), 5);
+        var records = parse(entry).getDeliveries();
+        for (int i = 0; i < records.getSlotsCount(); i++) {
+            stored.add(new Delivery(2 * records.getSlots(i) + shard, records.getStamps(i)));
+        }
+    }
+
+    private static Entry parse(ByteString entry) {
+        try {
+            return Entry.parseFrom(entry);
+        } catch (InvalidProtocolBufferException problem) {
+            throw new AssertionError(problem);
+        }
+    }
+
+    private void pass(long millis, boolean withTargets) {
+        for (long passed = 0; passed < millis; passed += 100) {
+            if (withTargets && passed % 2_000 == 0) {
+                replica(Shards.NONE).offer(new Offer(++seq, 3_000 + seq % 3 * 500, 0), _ -> {});
+            }
+            time.pass(100);
+            agent.expire(time.nowMillis());
+            if (speaks && passed % 500 == 0) {
+                var reports = Reports.newBuilder().setShard(slot % 2).addReports(agent.report(slot, time.nowMillis()));
+                replica(slot % 2).reports(this, reports.build().toByteString(), time.nowMillis());
+            }
+        }
+    }
+
+    @Override
+    public void send(Downlink message) {
+        var commands = message.getCommands();
+        long stamp = Stamp.of(commands.getEpoch(), commands.getRevision());
+        for (var command : commands.getCommandsList()) {
+            if (agent.handle(commands.getToken(), stamp, command, time.nowMillis()) == Outcome.APPLIED
+                    && !Commanding.isKeepAlive(command)) {
+                applied.add(new Delivery(command.getSlot(), stamp));
+            }
+        }
+        message.getReceipts()
+                .getReceiptsList()
+                .forEach(receipt -> agent.stored(Stamp.of(receipt.getEpoch(), receipt.getRevision())));
+    }
+
+    @Override
+    public boolean speaksFor(Unit enrolled) {
+        return true;
+    }
+
+    @Override
+    public boolean congested() {
+        return false;
+    }
+
+    @Override
+    public void reject(String reason) {
+        throw new AssertionError(reason);
+    }
+
+    @Override
+    public void steer(int setpointWatts) {
+        watts = setpointWatts;
+    }
+
+    @Override
+    public double deliveredJoules() {
+        return 0;
+    }
+
+    @Override
+    public void read(Report.Builder report) {
+        report.setDeliveredW(watts)
+                .setBaselineW(0)
+                .setChargePct(50)
+                .setDischargeLimitW(Battery.RATED_WATTS)
+                .setChargeLimitW(Battery.RATED_WATTS);
+    }
+}
