@@ -34,6 +34,9 @@ final class Cells implements AutoCloseable {
     /** Of the last row: the separators for each line break, in those of its cells that have both. */
     private final BitSet separatorsPerBreak = new BitSet();
 
+    /** Of the last row: a cell ends where the same column of a later row would. */
+    private boolean endsInItsColumn;
+
     Cells(Reader text, char separator) {
         this.separator = separator;
         parser = MAPPER.reader(CsvSchema.emptySchema().withColumnSeparator(separator))
@@ -55,6 +58,7 @@ final class Cells implements AutoCloseable {
     boolean next(List<String> row) {
         row.clear();
         separatorsPerBreak.clear();
+        endsInItsColumn = false;
         if (parser.nextToken() != JsonToken.START_ARRAY) {
             return false;
         }
@@ -66,7 +70,7 @@ final class Cells implements AutoCloseable {
                 throw new StreamConstraintsException("the row is too long");
             }
             if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
-                noteLines(cell);
+                noteLines(cell, row.size());
             }
             if (row.size() < MAX_COLUMNS) {
                 row.add(cell.replace('\u00A0', ' ').strip());
@@ -76,10 +80,13 @@ final class Cells implements AutoCloseable {
         return true;
     }
 
-    private void noteLines(String cell) {
+    private void noteLines(String cell, int column) {
         int breaks = (int) (cell + ".").lines().count() - 1;
         int separators = (int) cell.chars().filter(c -> c == separator).count();
         linesRead += breaks;
+        String lastLine = cell.substring(Math.max(cell.lastIndexOf('\n'), cell.lastIndexOf('\r')));
+        endsInItsColumn |=
+                column > 1 && lastLine.chars().filter(c -> c == separator).count() == column;
         if (separators > 0 && separators % breaks == 0) {
             separatorsPerBreak.set(separators / breaks);
         }
@@ -87,7 +94,7 @@ final class Cells implements AutoCloseable {
 
     /** Whether a cell of the last row is what two stray quotes in one column make of the rows between them. */
     boolean swallowedRows(int columns) {
-        return separatorsPerBreak.get(columns - 1);
+        return endsInItsColumn || separatorsPerBreak.get(columns - 1);
     }
 
     long linesRead() {

@@ -6,6 +6,7 @@ import java.util.regex.Pattern;
 /**
  * Taking a thousands separator for a decimal mark is wrong a thousandfold. So a table keeps to one mark, and 1.500 or
  * 1,500 is read only if that mark has been seen before or is the one that goes with the table's separator.
+ * None goes with tabs, which a spreadsheet of any country puts between cells that are copied.
  */
 final class DecimalMark {
     private static final Pattern GROUPED_THOUSANDS = Pattern.compile("[-+]?[1-9][0-9]{0,2}[.,][0-9]{3}");
@@ -14,7 +15,11 @@ final class DecimalMark {
     private char seen;
 
     DecimalMark(char separator) {
-        usual = separator == ';' ? ',' : '.';
+        usual = switch (separator) {
+            case ';' -> ',';
+            case ',' -> '.';
+            default -> 0;
+        };
     }
 
     /** What is wrong with the table's next number, and what to do. */
@@ -29,7 +34,8 @@ final class DecimalMark {
         }
         if (mark != usual && GROUPED_THOUSANDS.matcher(number).matches()) {
             return Optional.of("the '" + mark + "' in " + TextFiles.quote(number)
-                    + " may mark decimals or thousands. Write it like 1234" + usual + "5.");
+                    + " may mark decimals or thousands. Write it like 1234 or 1234" + (usual == 0 ? mark : usual)
+                    + "5.");
         }
         seen = mark;
         return Optional.empty();

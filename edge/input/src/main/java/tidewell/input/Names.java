@@ -10,7 +10,6 @@ public final class Names {
     public static final int MAX_LENGTH = 64;
 
     private static final Pattern POOL = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
-    private static final String FORMULA_STARTS = "=+-@";
 
     private Names() {}
 
@@ -22,7 +21,7 @@ public final class Names {
         if (name.length() > MAX_LENGTH) {
             return Optional.of("the name has " + name.length() + " characters. Use at most " + MAX_LENGTH + ".");
         }
-        if (looksLikeFormula(name)) {
+        if (Formulas.begins(name)) {
             return Optional.of(TextFiles.quote(name)
                     + " would be taken for a formula in a spreadsheet. Start the name with a letter or digit.");
         }
@@ -54,9 +53,5 @@ public final class Names {
         String difference = name.equalsIgnoreCase(other) ? "letter case" : "spacing, or how its letters are encoded";
         return "%s differs from %s (%s) only in %s. Spell them alike, or make them differ by more."
                 .formatted(TextFiles.quote(name), TextFiles.quote(other), place, difference);
-    }
-
-    static boolean looksLikeFormula(String text) {
-        return !text.isEmpty() && (FORMULA_STARTS.indexOf(text.charAt(0)) >= 0 || text.charAt(0) < ' ');
     }
 }

@@ -50,9 +50,11 @@ public final class TableWriter implements AutoCloseable {
     }
 
     public TableWriter text(String text) {
-        String safe = Names.looksLikeFormula(text) ? "'" + text : text;
+        String safe = Formulas.begins(text) ? "'" + text : text;
         if (needsQuotes(safe)) {
-            cell().append('"').append(safe.replace("\"", "\"\"")).append('"');
+            cell().append('"')
+                    .append(Formulas.disarmWithin(safe).replace("\"", "\"\""))
+                    .append('"');
         } else {
             cell().append(safe);
         }

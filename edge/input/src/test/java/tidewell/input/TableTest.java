@@ -56,6 +56,7 @@ class TableTest {
                         "pool,sold_kw,note\na,1,\"\nb,2,\"\nc,3,",
                         "line 2: a quote that opens here takes in the rows up to line 3"),
                 arguments("pool;note;sold_kw\r\na;\"big;1\r\nb;;2\r\nc;19\";3", "takes in the rows up to line 4"),
+                arguments("pool,sold_kw,note,band_pct\na,1,\"big\nb,2,19\"", "takes in the rows up to line 3"),
                 arguments("pool,sold_kw\na,5d", "is not a number"),
                 arguments("pool,sold_kw\na,1e999", "is not a number"),
                 arguments("pool,sold_kw\na,1,5", "line 2: the row has 3 cells"),
@@ -196,7 +197,7 @@ class TableTest {
                     .number(2e7)
                     .endRow();
         }
-        assertThat(out).hasToString("'=1+1,\"a;=1\",-3,-0.00001,,20000000\n");
+        assertThat(out).hasToString("'=1+1,\"a;'=1\",-3,-0.00001,,20000000\n");
     }
 
     private static List<String> owners(String rows) {

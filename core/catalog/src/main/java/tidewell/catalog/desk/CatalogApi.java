@@ -143,16 +143,16 @@ public final class CatalogApi {
     }
 
     private Response editSchedule(Request request) throws InterruptedException {
-        var sheet = ScheduleSheet.read(
+        var edits = ScheduleSheet.read(
                 source(request),
                 text(request, MAX_POOLS_BYTES),
                 request.query("zone").map(Moments::zone));
-        var edits = sheet.edits().setNowS(clock.wallSeconds());
+        edits.setNowS(clock.wallSeconds());
         boolean energy = edits.getEditsList().stream().anyMatch(ScheduleEdit::hasScheduledW);
         return change(
                 request,
                 energy ? question().setEnergySchedule(edits) : question().setSchedule(edits),
-                sheet.unread());
+                List.of());
     }
 
     private Response editUnits(Request request) throws InterruptedException {

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.catalog.wire.ScheduleEdits;
-import tidewell.input.Headings;
 import tidewell.input.Moments;
 import tidewell.input.PoolRow;
 import tidewell.input.Table;
@@ -46,20 +45,16 @@ final class ScheduleSheet {
 
     private ScheduleSheet() {}
 
-    static Sheets.Sheet<ScheduleEdits.Builder> read(String source, Reader text, Optional<ZoneId> zone) {
+    static ScheduleEdits.Builder read(String source, Reader text, Optional<ZoneId> zone) {
         var edits = ScheduleEdits.newBuilder();
-        var unread = new ArrayList<String>();
-        Table.read(source, text, List.of("pool", "from"), row -> {
-            if (edits.getEditsCount() == 0) {
-                unread.addAll(Headings.unread(row, COLUMNS));
-            }
+        Table.readStrictly(source, text, List.of("pool", "from"), COLUMNS, row -> {
             if (edits.getEditsCount() == MAX_ROWS) {
                 throw row.error("there are more than " + MAX_ROWS + " rows. Split the table.");
             }
             edits.addEdits(edit(row, zone));
         });
         Sheets.refuseEmpty(source, edits.getEditsCount());
-        return new Sheets.Sheet<>(edits, unread);
+        return edits;
     }
 
     private static ScheduleEdit.Builder edit(Table row, Optional<ZoneId> zone) {
