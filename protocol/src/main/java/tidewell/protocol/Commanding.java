@@ -4,6 +4,9 @@ import tidewell.protocol.unit.Command;
 
 /** What units and nodes both know of commands. */
 public final class Commanding {
+    /** A unit whose meter is later than this cannot be steered by it, and gets no load. */
+    public static final int LONGEST_METER_LAG_MILLIS = 10_000;
+
     /** No setpoint lasts longer without a new command, whatever its hold says and whatever keeps it alive. */
     public static final int LONGEST_HOLD_MILLIS = 10_000;
 

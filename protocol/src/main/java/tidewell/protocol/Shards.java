@@ -10,8 +10,8 @@ public final class Shards {
     /** The number that stands for a pool's own log, where a shard's is expected. */
     public static final int NONE = -1;
 
-    /** One log saves a commit and a hop for every target, and is kept for as long as a small machine can carry it. */
-    public static final int MAX_UNITS_IN_ONE_LOG = 150_000;
+    /** One log saves a commit and a hop for every target, and is kept for as long as it can carry units of real hardware. */
+    public static final int MAX_UNITS_IN_ONE_LOG = 50_000;
 
     /** Enough for the largest pool, and their addresses fit the 2 KiB that a unit allows for a Welcome. */
     public static final int MAX_AT_ONCE = 47;
@@ -38,7 +38,8 @@ public final class Shards {
     public static int countFor(int units) {
         return units <= MAX_UNITS_IN_ONE_LOG
                 ? 1
-                : Math.min(MAX_AT_ONCE, primeFrom(Math.ceilDiv(units, UNITS_PER_NEW_SHARD)));
+                : Math.min(
+                        MAX_AT_ONCE, primeFrom(Math.max(LEAST_TO_SPARE_ONE, Math.ceilDiv(units, UNITS_PER_NEW_SHARD))));
     }
 
     /** Fleets are often listed maker by maker in turn, and only a prime count gives every shard all of them. */

@@ -68,7 +68,8 @@ final class Founders {
         var homes = census.homes(directory);
         var next = new ArrayList<>(group.getReplicasList());
         next.removeAll(missing);
-        missing.forEach(_ -> loads.bestHome(group, next, homes).ifPresent(next::add));
+        missing.forEach(_ ->
+                loads.bestHome(group, next, group.getReplicasCount(), homes).ifPresent(next::add));
         if (next.size() < group.getReplicasCount()) {
             return;
         }

@@ -79,7 +79,7 @@ public final class Loads {
     List<Integer> place(PoolRowOrBuilder pool, Set<Integer> candidates) {
         var chosen = new ArrayList<Integer>();
         for (int i = 0; i < pool.getWantedReplicas(); i++) {
-            bestHome(pool, chosen, candidates).ifPresent(chosen::add);
+            bestHome(pool, chosen, pool.getWantedReplicas(), candidates).ifPresent(chosen::add);
         }
         chosen.sort(Comparator.comparingLong(node -> founded.getOrDefault(node, 0L)));
         chosen.forEach(node -> add(pool, node));
@@ -91,7 +91,10 @@ public final class Loads {
     Optional<Integer> homeFor(PoolRow pool, Optional<Integer> leaver, Set<Integer> candidates) {
         var staying = new ArrayList<>(pool.getReplicasList());
         leaver.ifPresent(staying::remove);
-        return bestHome(pool, staying, candidates);
+        // A successor's site is judged as Sites.moved will judge it, or whether there is one would change with the
+        // loads.
+        return bestHome(
+                pool, staying, leaver.isPresent() ? pool.getReplicasCount() : pool.getWantedReplicas(), candidates);
     }
 
     Sites sites() {
@@ -123,7 +126,7 @@ public final class Loads {
     }
 
     /** The lightest. One that would run out of sockets comes only for lack of others, and one in a full site last. */
-    Optional<Integer> bestHome(PoolRowOrBuilder pool, List<Integer> fellows, Set<Integer> candidates) {
+    Optional<Integer> bestHome(PoolRowOrBuilder pool, List<Integer> fellows, int size, Set<Integer> candidates) {
         Optional<Integer> best = Optional.empty();
         int leastFlaws = Integer.MAX_VALUE;
         for (var nodes = lightestFirst.iterator(); leastFlaws > 0 && nodes.hasNext(); ) {
@@ -131,7 +134,7 @@ public final class Loads {
             if (candidates.contains(node)
                     && !fellows.contains(node)
                     && !pool.getReplicasList().contains(node)) {
-                int flaws = 2 * sites.added(fellows, node, pool.getWantedReplicas()) + (overflows(pool, node) ? 1 : 0);
+                int flaws = 2 * sites.added(fellows, node, size) + (overflows(pool, node) ? 1 : 0);
                 if (flaws < leastFlaws) {
                     best = Optional.of(node);
                     leastFlaws = flaws;

@@ -16,9 +16,7 @@ final class Splits {
     /** A pool that is split while it runs is without one new shard's units at a time, and must be able to spare them. */
     private static final int LEAST_WHILE_RUNNING = 11;
 
-    /** A shard is split once it has this many units, into this many. */
-    private static final int MAX_UNITS_IN_A_SHARD = 75_000;
-
+    /** A shard that outgrows one log is split into this many. */
     private static final int CHILDREN_OF_A_SHARD = 3;
 
     private final Map<String, Handover> handoverByPool = new HashMap<>();
@@ -62,7 +60,7 @@ final class Splits {
             int needed = Shards.countFor(pool.getUnits());
             return needed == 1 ? 1 : Math.max(needed, LEAST_WHILE_RUNNING);
         }
-        return pool.getUnits() / present > MAX_UNITS_IN_A_SHARD ? Math.min(most, CHILDREN_OF_A_SHARD) : 1;
+        return pool.getUnits() / present > Shards.MAX_UNITS_IN_ONE_LOG ? Math.min(most, CHILDREN_OF_A_SHARD) : 1;
     }
 
     /** Gives each of the pool's logs that has no children this many, and returns their rows, still to be placed. */

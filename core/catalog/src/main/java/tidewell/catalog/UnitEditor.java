@@ -15,6 +15,7 @@ import tidewell.input.FleetRow;
 import tidewell.input.InputException;
 import tidewell.input.TextFiles;
 import tidewell.input.Words;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Owners;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.Unit.Standing;
@@ -185,11 +186,26 @@ final class UnitEditor {
         unit = edit.getOwnerFromUs() > request.getAskedUs()
                 ? owned(unit.toBuilder().setOwner(edit.getFormerOwner()).build(), edit)
                 : unit.toBuilder().setOwner(edit.getOwner()).build();
+        checkLag(unit, edit, restores(edit));
         if (!restores(edit)) {
             checkRatings(unit, edit);
         }
         draft.enrol(edit.getPool(), unit);
         tally.changed("enrolled", () -> "enrol " + edit.getName() + " in " + edit.getPool());
+    }
+
+    /** {@code stored}: the lag is one that an earlier release took, which must not bar a restore or another change. */
+    private void checkLag(Unit unit, UnitEdit edit, boolean stored) {
+        if (unit.getMeterLagMs() > Commanding.LONGEST_METER_LAG_MILLIS && unit.getStanding() != Standing.RETIRED) {
+            var problem = refusal(
+                    edit,
+                    "has a meter_lag_ms of %d, and gets no load with one over %d. Give it a quicker meter, or leave it out."
+                            .formatted(unit.getMeterLagMs(), Commanding.LONGEST_METER_LAG_MILLIS));
+            if (!stored) {
+                throw problem;
+            }
+            tally.warn(String.valueOf(problem.getMessage()));
+        }
     }
 
     private void checkRatings(Unit unit, UnitEdit edit) {
@@ -207,6 +223,7 @@ final class UnitEditor {
     private UnitRow edited(String home, UnitRow row, UnitEdit edit) {
         String pool = row.hasTransfer() ? row.getTransfer().getPool() : home;
         var unit = owned(merged(inService(row), edit), edit);
+        checkLag(unit, edit, unit.getMeterLagMs() == inService(row).getMeterLagMs());
         if (Ratings.differ(inService(row), unit)) {
             checkRatings(unit, edit);
         }

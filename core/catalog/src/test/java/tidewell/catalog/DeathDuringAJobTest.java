@@ -161,6 +161,16 @@ class DeathDuringAJobTest {
     }
 
     @Test
+    void aPoolThatGrowsIsMendedWithinTheDeadNodesSite() {
+        var cluster = withPools(empty(6, "a", "b", "c", "a", "b", "c"), 1);
+        cluster.crash(2);
+
+        cluster.insist(0, Edits.replicas("p0", 5));
+
+        cluster.await(() -> !hosts(cluster, 2) && row(cluster).getReplicasCount() == 5, MENDED_MILLIS);
+    }
+
+    @Test
     void aLeaverKeepsItsPlaceIfItsSuccessorDiesBeforeItVotes() {
         var cluster = withPools(empty(4), 1);
         cluster.insist(0, Edits.replicas("p0", 1));

@@ -66,6 +66,22 @@ class FollowingTest {
     }
 
     @Test
+    void aCopyThatIsConfirmedHasWhatAnotherNodeWasJustTold() {
+        var cluster = clusterWithFleet(10, 1);
+        cluster.insist(0, Edits.pools(1000, 1000, 1000, 1000, 1000));
+        var behind = cluster.nodes().stream()
+                .map(Cluster.Node::catalog)
+                .filter(catalog -> catalog.directory().pool("p4").isEmpty())
+                .findFirst()
+                .orElseThrow();
+
+        var listed = behind.confirm().thenApply(_ -> behind.directory().pool("p4"));
+        cluster.await(listed::isDone, 100);
+
+        assertThat(listed.join()).isPresent();
+    }
+
+    @Test
     void anEmptyDiskLearnsItsPoolsFromBystandersWhileEveryMemberIsDown() {
         var cluster = clusterWithFleet(10, 1);
         var before = Map.copyOf(cluster.node(7).hosted);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolEdits;
+import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Shard;
@@ -131,6 +132,15 @@ class ShardingTest {
         cluster.insist(0, Edits.units(List.of(Edits.unit("one-more", "p0")).stream()));
         cluster.run(2_000);
         assertThat(cluster.directory().shardsOf("p0")).hasSize(11);
+    }
+
+    @Test
+    void noLogIsLeftWithSeventyThousandUnits() {
+        var pool = PoolRow.newBuilder().setUnits(70_000).build();
+        var split = new ShardTree(pool.toBuilder().setUnits(5 * 70_000).build()).split(5);
+
+        assertThat(Shards.countFor(70_000)).isEqualTo(Shards.LEAST_TO_SPARE_ONE);
+        assertThat(List.of(new ShardTree(pool), split)).allMatch(tree -> Splits.childrenDue(tree) > 1);
     }
 
     @Test

@@ -2,10 +2,12 @@ package tidewell.node.api;
 
 import java.net.URI;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
+import tidewell.catalog.wire.Outcome;
 import tidewell.input.TextFiles;
 import tidewell.node.peer.Calls;
 import tidewell.web.HttpException;
@@ -14,6 +16,9 @@ import tidewell.web.Request;
 /** Finds the pool that a request names. */
 public final class Whereabouts {
     static final String UNINFORMED = "this node knows no such pool, and cannot reach the catalog now: try another";
+
+    /** Short enough for a target to be answered in time. */
+    private static final long CONFIRM_MILLIS = 1_000;
 
     private final Catalog catalog;
     private final Calls calls;
@@ -28,12 +33,20 @@ public final class Whereabouts {
     /** Empty if this node cannot tell yet. A pool that is known not to exist is a 404. */
     Optional<Placement> find(Request request) {
         String pool = request.path("pool");
-        boolean informed = catalog.informed();
+        boolean current = catalog.directory().pool(pool).isEmpty() && catalog.informed() && confirmed();
         Optional<Placement> placement = catalog.directory().pool(pool);
-        if (placement.isEmpty() && informed) {
+        if (placement.isEmpty() && current) {
             throw HttpException.notFound("there is no pool " + TextFiles.quote(pool) + ": GET /v1/pools lists them");
         }
         return placement;
+    }
+
+    /** The pool may have been created a moment ago. */
+    private boolean confirmed() {
+        return catalog.confirm()
+                .thenApply(outcome -> outcome.getStatus() == Outcome.Status.DONE)
+                .completeOnTimeout(false, CONFIRM_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** The answer to a read of a pool that this node cannot serve: a redirect to another replica. */

@@ -199,6 +199,8 @@ paths:
       tags: [fleet]
       x-access: read_filtered
       summary: Lists pools and their settings
+      parameters:
+        - $ref: "#/components/parameters/stale"
       responses:
         "200":
           description: The pools.
@@ -233,6 +235,8 @@ paths:
       tags: [fleet]
       x-access: read_filtered
       summary: Lists what pools have sold, from the quarter-hour in progress on
+      parameters:
+        - $ref: "#/components/parameters/stale"
       responses:
         "200":
           description: A row for each stretch in which nothing changes.
@@ -856,6 +860,11 @@ components:
       headers: {Location: {schema: {type: string}}}
       content: {application/json: {schema: {type: object, properties: {location: {type: string}}}}}
   parameters:
+    stale:
+      name: stale
+      in: query
+      description: Answers from this node's own copy, however old. Without it the list is current, or the answer is 503.
+      schema: {type: boolean}
     pool:
       name: pool
       in: path

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -100,12 +101,15 @@ public final class CatalogApi {
                                                 state))));
     }
 
-    private Response listPools(Request request) {
+    private Response listPools(Request request) throws InterruptedException {
         return Response.json(
                 Map.of("pools", readable(request).map(CatalogApi::json).toList()));
     }
 
-    private Stream<PoolRow> readable(Request request) {
+    private Stream<PoolRow> readable(Request request) throws InterruptedException {
+        if (!request.flag("stale")) {
+            await(catalog.confirm(), "");
+        }
         return catalog.directory().poolRows().stream()
                 .filter(Directory::isPool)
                 .filter(pool -> request.identity().mayRead(pool.getSettings().getName()));
@@ -136,7 +140,7 @@ public final class CatalogApi {
         return change(request, question().setPools(sheet.edits().setLeap(leap)), sheet.unread());
     }
 
-    private Response listSchedule(Request request) {
+    private Response listSchedule(Request request) throws InterruptedException {
         return Response.json(new ScheduleSheet.Listing(readable(request)
                 .flatMap(pool -> ScheduleSheet.list(pool.getSettings(), clock.wallSeconds()).stream())
                 .toList()));
@@ -261,9 +265,13 @@ public final class CatalogApi {
     }
 
     private Outcome ask(CatalogRequest.Builder question, String source) throws InterruptedException {
+        return await(catalog.submit(question.build()), source);
+    }
+
+    private static Outcome await(Future<Outcome> answer, String source) throws InterruptedException {
         Outcome outcome;
         try {
-            outcome = catalog.submit(question.build()).get(MAX_WAIT_SECONDS, TimeUnit.SECONDS);
+            outcome = answer.get(MAX_WAIT_SECONDS, TimeUnit.SECONDS);
         } catch (ExecutionException | TimeoutException late) {
             throw HttpException.unavailable("the catalog has not answered yet. Sending the request again is safe.");
         }

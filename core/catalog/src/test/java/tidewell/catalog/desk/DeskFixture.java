@@ -28,6 +28,7 @@ abstract class DeskFixture {
     @TempDir
     Path root;
 
+    Cluster cluster;
     WebServer server;
     volatile Instant now = Instant.parse("2027-01-05T09:05:00Z");
 
@@ -46,7 +47,7 @@ abstract class DeskFixture {
 
     @BeforeEach
     void start() throws IOException {
-        var cluster = new Cluster(root, 4, 1);
+        cluster = new Cluster(root, 4, 1);
         var router = new Router();
         CatalogApi.mount(router, cluster.node(3).catalog(), clock);
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)

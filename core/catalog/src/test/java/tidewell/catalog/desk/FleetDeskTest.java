@@ -33,6 +33,19 @@ class FleetDeskTest extends DeskFixture {
     }
 
     @Test
+    void aMeterTooLateToSteerByIsRefusedButComesBackFromABackup() throws IOException {
+        String row = "u1,north,m1,cloud,5,5,10,15000";
+        assertThat(run("units", "apply", file(HEADER.strip() + ",meter_lag_ms\n" + row), "--odd-ratings"))
+                .contains("refused", "over 10000");
+
+        assertThat(run("units", "apply", file(HEADER.strip() + ",meter_lag_ms,superseded\n" + row + ",false")))
+                .contains("1 enrolled", "gets no load");
+        assertThat(run("units", "change", "u1", "charge_kw=4")).contains("1 changed");
+        assertThat(run("units", "change", "u1", "meter_lag_ms=10001")).contains("refused");
+        assertThat(run("units", "change", "u1", "meter_lag_ms=10000")).contains("1 changed");
+    }
+
+    @Test
     void aUnitKeepsItsMeterLagAndCommandGapUntilTheyAreChanged() throws IOException {
         String table = HEADER.strip() + ",meter_lag_ms,command_gap_ms\nu1,north,m1,cloud,5,5,10,750,5000\n";
         assertThat(run("units", "apply", file(table))).endsWith("1 enrolled\n");
