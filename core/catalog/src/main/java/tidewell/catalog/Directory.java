@@ -60,7 +60,7 @@ public final class Directory {
         return largestOddUpTo(Math.min(MAX_SEATS, nodes));
     }
 
-    public static int largestOddUpTo(int count) {
+    static int largestOddUpTo(int count) {
         return (count - 1) | 1;
     }
 

@@ -26,7 +26,7 @@ record Health(Directory directory, Census census, PoolRow pool) {
     /** The group can copy nothing until some of its nodes are back. */
     boolean lostMajority() {
         var voters = Lineups.of(pool).voters();
-        return 2 * voters.stream().filter(census::dead).count() > voters.size();
+        return 2 * voters.stream().filter(census::dead).count() >= voters.size();
     }
 
     boolean readyOrLost(List<Integer> nodes) {

@@ -1,6 +1,5 @@
 package tidewell.catalog;
 
-import java.util.ArrayList;
 import java.util.List;
 import tidewell.catalog.wire.Move.Stage;
 import tidewell.catalog.wire.NodeRow;
@@ -8,27 +7,36 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.replication.Lineup;
 
 /**
- * Who should vote in each Raft group. It is always an odd number: with an even one, a site that has only its share of the
- * replicas could hold half the votes.
+ * Who should vote in each Raft group. A move never makes their number even for long: a site that has only its share of the
+ * replicas could then hold half the votes.
  */
-final class Lineups {
+public final class Lineups {
     private Lineups() {}
 
     /** A successor gets its vote only as the leaver is released, and a group that grows gains two votes at once. */
     static Lineup of(PoolRow pool) {
         var move = pool.getMove();
-        var seats = new ArrayList<>(pool.getReplicasList());
-        if (move.getVoting()) {
-            seats.add(move.getNode());
-        } else if (move.getStage() == Stage.RELINKING && move.hasSuccessor()) {
-            seats.set(seats.indexOf(move.getSuccessor()), move.getNode());
-        }
-        List<Integer> voters = List.copyOf(seats.subList(0, Directory.largestOddUpTo(seats.size())));
+        List<Integer> voters = move.getVoting()
+                ? Directory.hosts(pool)
+                : counted(pool).stream()
+                        .map(node -> move.hasSuccessor() && node == move.getSuccessor() ? move.getNode() : node)
+                        .toList();
         List<Integer> leavers = move.getStage() == Stage.RELEASING ? List.of(move.getNode()) : List.of();
         List<Integer> learners = Directory.hosts(pool).stream()
                 .filter(node -> !voters.contains(node) && !leavers.contains(node))
                 .toList();
         return new Lineup(voters, learners, leavers);
+    }
+
+    /** The replicas of which a commit takes a majority. */
+    public static List<Integer> counted(PoolRow pool) {
+        int count = pool.getReplicasCount();
+        return pool.getReplicasList().subList(0, pool.getLastWaits() ? Directory.largestOddUpTo(count) : count);
+    }
+
+    /** Whether a group that has this many replicas is only passing an even size. */
+    static boolean passesEven(PoolRow pool, int replicas) {
+        return replicas % 2 == 0 && replicas != pool.getWantedReplicas();
     }
 
     /** Those that are released wait for every member, but for one that is known to be away. */

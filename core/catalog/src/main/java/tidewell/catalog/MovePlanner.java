@@ -64,7 +64,7 @@ final class MovePlanner {
     private boolean mend(PoolRow pool) {
         var health = health(pool);
         for (int lost : health.lost()) {
-            if (pool.getReplicasCount() > pool.getWantedReplicas()) {
+            if (pool.getReplicasCount() > pool.getWantedReplicas() && canSpare(pool, lost)) {
                 return shrink(pool, lost);
             }
             var home = health.homeInPlaceOf(lost, loads);
@@ -87,6 +87,12 @@ final class MovePlanner {
 
     private boolean startWanted(PoolRow pool) {
         var evicted = evicted(pool);
+        if (pool.getLastWaits()
+                && pool.getReplicasCount() == pool.getWantedReplicas()
+                && health(pool).allReady()) {
+            Mover.row(draft, pool).clearLastWaits();
+            return true;
+        }
         if (pool.getReplicasCount() > pool.getWantedReplicas()) {
             return evicted.or(() -> leastNeeded(pool))
                     .filter(leaver -> shrink(pool, leaver))
@@ -140,13 +146,22 @@ final class MovePlanner {
     private boolean shrink(PoolRow pool, int leaver) {
         var health = health(pool);
         var rest = without(pool, leaver);
-        if (leaver == coordinator(pool) || !health.readyOrLost(rest)) {
+        if (leaver == coordinator(pool) || !health.readyOrLost(rest) || !canSpare(pool, leaver)) {
             return false;
         }
         // Of an even number the last may lose its vote, so that place goes to one that is lost.
         var ordered = rest.stream().sorted(Comparator.comparing(health::isLost)).toList();
-        Mover.relayOut(draft, pool, ordered).setMove(Mover.move(Stage.RELINKING, leaver));
+        Mover.relayOut(draft, pool, ordered)
+                .setLastWaits(Lineups.passesEven(pool, rest.size()))
+                .setMove(Mover.move(Stage.RELINKING, leaver));
         return true;
+    }
+
+    /** The replicas that are left and not lost make as large a majority as the smaller group needs. */
+    private boolean canSpare(PoolRow pool, int leaver) {
+        var rest = without(pool, leaver);
+        int size = rest.size() - (Lineups.passesEven(pool, rest.size()) ? 1 : 0);
+        return rest.stream().filter(node -> !health(pool).isLost(node)).count() > size / 2;
     }
 
     private int coordinator(PoolRow pool) {

@@ -160,6 +160,20 @@ class DeathDuringAJobTest {
         assertThat(cluster.commits("p0", 10_000)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 5})
+    void aPoolIsListedAsLargerOnlyOnceACommitTakesAMajorityOfThatSize(int size) {
+        var cluster = withPools(empty(7), 1);
+        cluster.insist(0, Edits.replicas("p0", 1));
+        cluster.await(() -> Directory.hosts(row(cluster)).size() == 1, 60_000);
+
+        cluster.insist(0, Edits.replicas("p0", size));
+        cluster.await(() -> Lineups.counted(row(cluster)).size() == size, 60_000);
+        Lineups.counted(row(cluster)).subList(size / 2, size).forEach(cluster::crash);
+
+        assertThat(cluster.commits("p0", 60_000)).isFalse();
+    }
+
     @Test
     void aPoolThatGrowsIsMendedWithinTheDeadNodesSite() {
         var cluster = withPools(empty(6, "a", "b", "c", "a", "b", "c"), 1);

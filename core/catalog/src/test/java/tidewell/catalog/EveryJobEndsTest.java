@@ -33,7 +33,10 @@ class EveryJobEndsTest {
         GROW,
         SHRINK,
         SPLIT,
-        CREATE
+        CREATE,
+        GROW_TO_FOUR,
+        SHRINK_TO_FOUR,
+        DRAIN_OF_FOUR
     }
 
     @TempDir
@@ -53,8 +56,14 @@ class EveryJobEndsTest {
         cluster.realLogs = true;
         cluster.insist(0, Edits.pools(4000, 3000, 2000));
         cluster.insist(0, Edits.fleet(30, 3));
-        if (job == Job.SHRINK || (job != Job.GROW && random.nextInt(4) == 0)) {
-            cluster.insist(0, Edits.replicas("p0", 5));
+        int size = switch (job) {
+            case GROW, GROW_TO_FOUR -> 3;
+            case DRAIN_OF_FOUR -> 4;
+            case SHRINK, SHRINK_TO_FOUR -> 5;
+            default -> random.nextInt(4) == 0 ? 5 : 3;
+        };
+        if (size > 3) {
+            cluster.insist(0, Edits.replicas("p0", size));
             cluster.await(() -> settled(cluster), 60_000);
         }
         assertThat(cluster.commits("p0", 10_000)).isTrue();
@@ -106,11 +115,12 @@ class EveryJobEndsTest {
     private static CatalogRequest.Builder request(Job job, int subject) {
         return switch (job) {
             case ADD -> Edits.add(NEWCOMER);
-            case DRAIN -> Edits.state(subject, State.DRAINING);
+            case DRAIN, DRAIN_OF_FOUR -> Edits.state(subject, State.DRAINING);
             case REMOVE -> Edits.state(subject, State.LEAVING);
             case REPLACE -> Edits.replace(subject, NEWCOMER);
             case GROW -> Edits.replicas("p0", 5);
             case SHRINK -> Edits.replicas("p0", 3);
+            case GROW_TO_FOUR, SHRINK_TO_FOUR -> Edits.replicas("p0", 4);
             case SPLIT -> Edits.shards("p0", 2);
             case CREATE -> Edits.pools(4000, 3000, 2000, 1000, 1000, 1000);
         };
@@ -145,7 +155,7 @@ class EveryJobEndsTest {
     private static boolean settled(PoolRow pool) {
         var shards = pool.getSettings().getShardsList();
         return !pool.hasMove()
-                && pool.getReplicasCount() == pool.getWantedReplicas()
+                && Lineups.counted(pool).size() == pool.getWantedReplicas()
                 && shards.size() >= pool.getWantedShards()
                 && shards.stream().allMatch(shard -> shard.getStage() == Shard.Stage.OWNING);
     }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
+import tidewell.catalog.Lineups;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.PoolSetting;
 import tidewell.catalog.wire.CatalogRequest;
@@ -124,7 +125,7 @@ public final class CatalogApi {
         json.put("replicas", pool.getWantedReplicas());
         json.put("common_address", pool.getCommonAddress());
         json.put("shards", Directory.shardCount(pool));
-        json.put("nodes", pool.getReplicasList().subList(0, Directory.largestOddUpTo(pool.getReplicasCount())));
+        json.put("nodes", Lineups.counted(pool));
         json.put("units", pool.getUnits());
         json.put("direct_units", pool.getDirectUnits());
         json.put("moving_units", pool.getTransfers());

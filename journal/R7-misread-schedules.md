@@ -1,0 +1,16 @@
+# R7: Tables of awards and trades were misread
+
+**Seen.** `08:00-08:15` was loaded as 16:15. An end under `to` or no heading was dropped. `18.000` between tabs was 18 kW. `1200,5,800` scheduled 800 kW.
+
+**Cause.** The range matched a UTC offset, unread columns only drew a warning, tabs were taken to go with a decimal point, and short rows were allowed.
+
+**Fix.** A negative offset after a time without seconds is refused, unless it is written with `T` and is the named zone's own, or has four digits. No decimal mark is usual between tabs or bars.
+A schedule is read by `Table.readStrictly`, which refuses every column that is not read but notes, cells under no heading, a quote that may hold a row, and
+any sign of a split number. Other tables now also see short rows between two stray quotes, from their third column on.
+
+**Tests.** `ScheduleSheetTest`, and a case of `TableTest`.
+
+**Open.** `1200,5,800` under `up_kw,down_kw,scheduled_kw` is also a lawful full row. If every row is full, nothing tells the two apart. That case is an expected failure.
+Tables of units and pools still take short rows, as `docs/reference/tables.md` says.
+
+**Cost.** Some schedules that were read rightly are now refused, with what to change.
