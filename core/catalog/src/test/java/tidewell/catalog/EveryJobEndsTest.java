@@ -43,9 +43,7 @@ class EveryJobEndsTest {
     Path root;
 
     static Stream<Arguments> cases() {
-        return Stream.of(Job.values())
-                .flatMap(job -> IntStream.range(0, Integer.getInteger("jobs.seeds", 6))
-                        .mapToObj(seed -> Arguments.of(job, seed)));
+        return Stream.of(Job.values()).flatMap(job -> seeds().mapToObj(seed -> Arguments.of(job, seed)));
     }
 
     @ParameterizedTest(name = "{0} {1}")
@@ -110,6 +108,58 @@ class EveryJobEndsTest {
         if (cluster.insist(desk, Edits.state(dead, State.LEAVING)).getStatus() == Outcome.Status.DONE) {
             cluster.await(() -> cluster.directory().node(dead).isEmpty() && settled(cluster), 120_000);
         }
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("jobs.seeds", 6));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void jobsThatCrossEachOtherAndOutagesEndOnceTheNodesAreBack(int seed) {
+        var random = new SplittableRandom(seed);
+        var cluster = new Cluster(root, FOUNDERS, seed, random.nextBoolean() ? SITES : List.of());
+        cluster.realLogs = true;
+        cluster.start(NEWCOMER);
+        cluster.insist(0, Edits.pools(4000, 3000, 2000));
+        assertThat(cluster.commits("p0", 10_000)).isTrue();
+        cluster.run(3_000);
+        List<ByteString> committed = List.copyOf(logs(cluster).findFirst().orElseThrow().applied);
+
+        for (int round = 0; round < 25; round++) {
+            int node = random.nextInt(FOUNDERS + 1);
+            var up = cluster.nodes().stream().filter(each -> each.running).toList();
+            switch (random.nextInt(8)) {
+                case 0, 1 -> {
+                    if (up.size() > FOUNDERS - 1 && cluster.node(node).running) {
+                        cluster.crash(node);
+                    }
+                }
+                case 2 -> startAll(cluster);
+                case 3 -> cluster.node(node).whole = random.nextBoolean();
+                case 4 -> cluster.ask(up.getFirst().id, Edits.replicas("p" + random.nextInt(3), random.nextInt(1, 6)));
+                case 5 -> cluster.ask(up.getFirst().id, Edits.state(node, State.FILLING));
+                default ->
+                    cluster.ask(up.getFirst().id, request(Job.values()[random.nextInt(Job.values().length)], node));
+            }
+            cluster.run(random.nextInt(10) == 0 ? Census.DEAD_MILLIS : random.nextInt(8_000));
+        }
+        startAll(cluster);
+        cluster.nodes().forEach(node -> node.whole = true);
+
+        for (int second = 0; second < 600 && !settled(cluster); second++) {
+            cluster.run(1_000);
+        }
+        assertThat(settled(cluster)).as("%s", cluster.directory().since(0)).isTrue();
+        for (var group : cluster.directory().groups()) {
+            assertThat(cluster.commits(group.pool(), 10_000)).as(group.pool()).isTrue();
+        }
+        assertThat(logs(cluster))
+                .allSatisfy(log -> assertThat(log.applied).startsWith(committed.toArray(ByteString[]::new)));
+    }
+
+    private static void startAll(Cluster cluster) {
+        List.copyOf(cluster.nodes()).stream().filter(node -> !node.running).forEach(node -> cluster.start(node.id));
     }
 
     private static CatalogRequest.Builder request(Job job, int subject) {
