@@ -175,6 +175,21 @@ class DeathDuringAJobTest {
     }
 
     @Test
+    void aPoolThatGrowsWhileNodesDieIsNeverListedAsLargerThanItsVotersMakeIt() {
+        var cluster = withPools(empty(7), 1);
+        int survivor = row(cluster).getReplicas(0);
+        cluster.crash(row(cluster).getReplicas(2));
+        cluster.run(3_000);
+        cluster.insist(survivor, Edits.replicas("p0", 5));
+        cluster.await(() -> row(cluster).getReplicasCount() == 4, MENDED_MILLIS);
+
+        cluster.crash(row(cluster).getReplicas(3));
+
+        cluster.await(() -> Lineups.counted(row(cluster)).size() == 5, MENDED_MILLIS);
+        assertThat(cluster.node(survivor).log("p0").orElseThrow().voters()).hasSizeGreaterThanOrEqualTo(4);
+    }
+
+    @Test
     void aPoolThatGrowsIsMendedWithinTheDeadNodesSite() {
         var cluster = withPools(empty(6, "a", "b", "c", "a", "b", "c"), 1);
         cluster.crash(2);
