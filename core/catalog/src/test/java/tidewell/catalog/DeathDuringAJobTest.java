@@ -232,7 +232,7 @@ class DeathDuringAJobTest {
         founders.forEach(cluster::kill);
         founders.subList(0, 2).forEach(cluster::wipe);
         founders.subList(0, 2).forEach(cluster::start);
-        cluster.node(3).catalog.vouch();
+        var _ = cluster.node(3).catalog.vouch(List.of());
 
         cluster.run(MENDED_MILLIS);
 

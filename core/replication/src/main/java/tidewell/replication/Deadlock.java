@@ -1,76 +1,96 @@
 package tidewell.replication;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import tidewell.protocol.ReplicatedLog;
-import tidewell.replication.format.Envelope;
 import tidewell.replication.format.Standing;
 
 /**
  * A group removed a dead member, and then lost a voter before that one was back. Most replicas run, but only half of the
- * voters, so they can elect nobody. They must not go on by themselves: the silent voter may be starting on an old disk,
- * and rely on this roster. On a person's word that it is gone, this gives it a {@link StandIn}.
+ * voters, so they can elect nobody. They must not go on by themselves: the lost voter may be starting on an old disk, and
+ * rely on this roster, or may have gone on with a later one. On a person's word that it is gone, it gets a {@link StandIn}.
  */
 final class Deadlock {
-    /** A word that found nothing to do is not kept for some later deadlock. */
-    private static final long WORD_KEPT_MILLIS = 10_000;
-
     private final int self;
     private final Presence presence;
-    private final RaftTime time;
-    private long wordUntilMillis;
+    private final Lineage lineage;
+    private final Map<Integer, Standing> standings = new TreeMap<>();
     private Optional<StandIn> standIn = Optional.empty();
 
-    Deadlock(int self, Presence presence, RaftTime time) {
+    Deadlock(int self, Presence presence, Lineage lineage) {
         this.self = self;
         this.presence = presence;
-        this.time = time;
+        this.lineage = lineage;
     }
 
-    /** The voters that it waits for, or none if it is not in this state. */
-    List<Integer> waitingFor(Engine engine, List<Integer> wanted) {
-        if (engine.leader() != ReplicatedLog.NOBODY) {
-            return List.of();
-        }
+    void answered(int node, Standing standing) {
+        standings.put(node, standing);
+    }
+
+    /** The voters that would have to be given up. Only a replica that can be elected without them names any. */
+    List<Integer> lostVoters(Engine engine, List<Integer> wanted) {
         List<Integer> voters = engine.roster().getVotersList();
-        List<Integer> silent = voters.stream()
-                .filter(node -> node != self && !presence.alive(node))
-                .toList();
-        boolean oneIsBack = wanted.stream().anyMatch(node -> !voters.contains(node) && presence.alive(node));
-        return oneIsBack && voters.contains(self) && 2 * silent.size() == voters.size() ? silent : List.of();
+        List<Integer> lost =
+                voters.stream().filter(node -> node != self && !able(node)).toList();
+        boolean stuck = engine.leader() == ReplicatedLog.NOBODY
+                && voters.contains(self)
+                && 2 * lost.size() == voters.size()
+                && back(engine, wanted).isPresent()
+                && others().noneMatch(node -> outranks(node, engine));
+        return stuck ? lost : List.of();
     }
 
-    void vouch() {
-        wordUntilMillis = time.runMillis() + WORD_KEPT_MILLIS;
-    }
-
-    /** If the one that is back has the longer log, it was promoted after all, and can be elected as usual. */
-    void answered(int node, Standing standing, Engine engine, List<Integer> wanted) {
-        List<Integer> voters = engine.roster().getVotersList();
-        if (time.runMillis() < wordUntilMillis
-                && wanted.contains(node)
-                && !voters.contains(node)
-                && engine.last().reaches(new Position(standing.getLastTerm(), standing.getLastIndex()))) {
-            waitingFor(engine, wanted).stream().findFirst().ifPresent(silent -> {
-                wordUntilMillis = 0;
-                standIn = Optional.of(new StandIn(silent, voters.size()));
-            });
+    /** Does nothing, and says so, unless every lost voter is among those that are gone. */
+    boolean giveUp(Collection<Integer> gone, Engine engine, List<Integer> wanted) {
+        List<Integer> lost = lostVoters(engine, wanted);
+        if (lost.isEmpty() || !gone.containsAll(lost)) {
+            return false;
         }
+        lineage.branch(Stream.concat(Stream.of(self), others()).toList(), lost, engine.logEnd());
+        // The lost voters may have led any of those terms, and left entries of it with the others.
+        engine.skipToTerm(
+                others().mapToInt(node -> standings.get(node).getTerm()).max().orElseThrow());
+        standIn = Optional.of(new StandIn(
+                lost.getFirst(),
+                back(engine, wanted).orElseThrow(),
+                engine.roster().getVotersCount()));
+        return true;
     }
 
-    boolean standsIn() {
-        return standIn.isPresent();
+    Optional<StandIn> standIn(Engine engine) {
+        standIn = standIn.filter(it -> engine.roster().getVotersCount() == it.voters());
+        return standIn;
     }
 
-    void tick(Engine engine) {
-        standIn = standIn.filter(
-                it -> !presence.alive(it.node()) && engine.roster().getVotersCount() == it.voters());
+    /** Only an emptied disk lets a voter that was given up be heard again, and then it speaks for itself. */
+    void heard(int node) {
+        standIn = standIn.filter(it -> it.gone() != node);
     }
 
-    void sent(int node, Envelope request, Consumer<Envelope> answered) {
-        standIn.filter(it -> it.node() == node)
-                .flatMap(it -> it.answer(request))
-                .ifPresent(answered);
+    private Optional<Integer> back(Engine engine, List<Integer> wanted) {
+        return others().filter(node -> wanted.contains(node)
+                        && !engine.roster().getVotersList().contains(node))
+                .findFirst();
+    }
+
+    /** What a learner alone holds was never committed, unless it knows of a promotion that this replica missed. */
+    private boolean outranks(int node, Engine engine) {
+        Standing theirs = standings.get(node);
+        List<Integer> voters = engine.roster().getVotersList();
+        return !engine.last().reaches(new Position(theirs.getLastTerm(), theirs.getLastIndex()))
+                && (voters.contains(node) || !theirs.getLatest().getVotersList().equals(voters));
+    }
+
+    private Stream<Integer> others() {
+        return standings.keySet().stream().filter(node -> node != self && able(node));
+    }
+
+    private boolean able(int node) {
+        Standing theirs = standings.get(node);
+        return presence.alive(node) && (theirs == null || !theirs.getCannotWrite());
     }
 }

@@ -34,6 +34,7 @@ import tidewell.replication.Membership.Step;
 import tidewell.replication.RaftTime.Pace;
 import tidewell.replication.format.Ballot;
 import tidewell.replication.format.Envelope;
+import tidewell.replication.format.LogEnd;
 import tidewell.replication.format.Roster;
 import tidewell.replication.format.Standing;
 
@@ -111,7 +112,11 @@ final class Engine implements RaftNodeExecutor, Transport {
                 .build();
         state = node.state();
         elections = new Elections(node, parts, outcome, damaged);
-        followers = new Followers(node, parts.time, parts.roundTrip, post);
+        followers = new Followers(node, parts.time, parts.roundTrip, (to, request) -> {
+            if (commitsAreDurable()) {
+                post.send(to, request);
+            }
+        });
         watchdog = new Watchdog(node, elections, followers, parts, random);
     }
 
@@ -205,6 +210,12 @@ final class Engine implements RaftNodeExecutor, Transport {
                         .run());
     }
 
+    void skipToTerm(int term) {
+        if (term > state.term()) {
+            node.toFollower(term);
+        }
+    }
+
     void handOver(int member) {
         node.transferLeadership(new Peer(member));
     }
@@ -241,7 +252,15 @@ final class Engine implements RaftNodeExecutor, Transport {
     }
 
     Standing.Builder standing() {
-        return RestartRule.standing(state.term(), last(), Codec.roster(state.committedGroupMembers()), roster());
+        return RestartRule.standing(state.term(), last(), committedRoster(), roster());
+    }
+
+    Roster committedRoster() {
+        return Codec.roster(state.committedGroupMembers());
+    }
+
+    long committedRosterIndex() {
+        return state.committedGroupMembers().getLogIndex();
     }
 
     @SuppressWarnings("ReferenceEquality") // MicroRaft makes a new one for each change.
@@ -265,11 +284,13 @@ final class Engine implements RaftNodeExecutor, Transport {
         return Peer.nodeOf(state.leader());
     }
 
-    /** MicroRaft commits the entry that opens a sole voter's term, and all before it, without waiting for the disk. */
     boolean leads() {
-        return leading()
-                && applier.applied().term() == state.term()
-                && (state.leaderElectionQuorumSize() > 1 || persistence.syncedTerm() == state.term());
+        return leading() && applier.applied().term() == state.term() && commitsAreDurable();
+    }
+
+    /** MicroRaft commits the entry that opens a sole voter's term, and all before it, without waiting for the disk. */
+    private boolean commitsAreDurable() {
+        return state.leaderElectionQuorumSize() > 1 || persistence.syncedTerm() == state.term();
     }
 
     private boolean leading() {
@@ -352,6 +373,10 @@ final class Engine implements RaftNodeExecutor, Transport {
 
     private RaftNodeImpl node() {
         return node;
+    }
+
+    LogEnd logEnd() {
+        return last().logEnd(Math.max(state.commitIndex(), committedRosterIndex()));
     }
 
     Position last() {

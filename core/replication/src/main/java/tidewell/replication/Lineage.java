@@ -1,78 +1,191 @@
 package tidewell.replication;
 
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidewell.replication.format.Ancestor;
+import tidewell.replication.format.Ballot;
 import tidewell.replication.format.Envelope;
+import tidewell.replication.format.LogEnd;
 
 /**
- * Tells two foundings of one group apart. A sole founder that has lost its disk, and hears nobody, cannot know that the
- * group exists. Its new log would use the old one's terms and indexes, and Raft would take the two for the same. So it
- * draws a random mark, which every replica keeps and every message carries.
+ * Keeps forks of a group's history apart. A replica that goes on alone, or without voters that a person gave up, cannot
+ * know what the others did. Its log may use their terms and indexes, and Raft would take the two for the same. So it
+ * first draws a random mark, which every replica keeps and every message carries, with the marks that came before.
  */
 final class Lineage {
     private static final Logger LOG = LoggerFactory.getLogger(Lineage.class);
 
-    /** The group has several founders, or was founded before there were marks, or this replica has yet to learn it. */
+    /** No replica has ever had to draw a mark, or this one has yet to learn it. */
     private static final long UNMARKED = 0;
+
+    /** A log from further back is kept out as a fork would be. */
+    private static final int MAX_ANCESTORS = 32;
+
+    private record Line(long mark, List<Ancestor> ancestors) {
+        boolean descendsFrom(long older) {
+            return ancestors.stream().anyMatch(ancestor -> ancestor.getLineage() == older);
+        }
+
+        /** The step at which the line parted from a log that the node wrote under an earlier mark. */
+        Optional<Ancestor> parting(int node, long older, LogEnd end) {
+            return ancestors.stream()
+                    .dropWhile(ancestor -> ancestor.getLineage() != older)
+                    .filter(ancestor -> !ancestor.getHeirsList().contains(node) && leavesOut(ancestor, node, end))
+                    .findFirst();
+        }
+
+        boolean takes(int node, long theirs, LogEnd end) {
+            return theirs == mark
+                    || ((theirs == UNMARKED || descendsFrom(theirs))
+                            && parting(node, theirs, end).isEmpty());
+        }
+
+        /** A sole voter's next term replaces what a learner got of its last one, and what it had not yet synced itself. */
+        private static boolean leavesOut(Ancestor step, int node, LogEnd end) {
+            if (step.getGoneCount() == 0) {
+                return end.getTerm() > step.getLogEnd().getTerm() || refutes(end, step);
+            }
+            return step.getGoneList().contains(node)
+                    || !position(step.getLogEnd()).reaches(position(end));
+        }
+    }
 
     private final RaftLog.Group group;
     private final Store store;
-    private long mark;
-    private Optional<String> conflict = Optional.empty();
+    private final RandomGenerator random;
+    private final Map<Integer, String> conflicts = new TreeMap<>();
+    private final Set<Integer> supersededBy = new TreeSet<>();
+    private Line line;
 
-    Lineage(RaftLog.Group group, Store store, long storedMark) {
+    Lineage(RaftLog.Group group, Store store, Ballot stored, RandomGenerator random) {
         this.group = group;
         this.store = store;
-        mark = storedMark;
+        this.random = random;
+        line = new Line(stored.getLineage(), stored.getAncestorsList());
     }
 
     /** Called when no member has any history. */
-    void found(RandomGenerator random) {
+    void found() {
         if (group.foundsAlone()) {
-            adopt(random.nextLong() | 1);
+            adopt(new Line(draw(), List.of()));
         }
     }
 
-    /** Whether a message belongs to this replica's history. One with an empty log follows whoever leads. */
-    boolean admits(int from, Envelope envelope, boolean logEmpty) {
-        long theirs = envelope.getLineage();
-        if (theirs == UNMARKED || theirs == mark) {
-            // Once the founder has been emptied, it speaks with no mark and then with this one.
-            conflict = conflict.filter(_ -> from != group.founders().getFirst());
-            return true;
+    /**
+     * Starts a line that goes on from {@code end}: without the nodes that are gone, or else as the only voter.
+     *
+     * @param heirs the nodes whose logs it has heard of
+     */
+    void branch(Collection<Integer> heirs, Collection<Integer> gone, LogEnd end) {
+        var last = Ancestor.newBuilder()
+                .setLineage(line.mark)
+                .addAllHeirs(heirs)
+                .addAllGone(gone)
+                .setLogEnd(end);
+        long dropped = Math.max(0, line.ancestors.size() + 1 - MAX_ANCESTORS);
+        adopt(new Line(
+                draw(),
+                Stream.concat(line.ancestors.stream().skip(dropped), Stream.of(last.build()))
+                        .toList()));
+    }
+
+    /**
+     * Whether a message belongs to this replica's history. One with an empty log follows whoever leads.
+     *
+     * @param alone this replica is the only voter that it knows of
+     */
+    boolean admits(int from, Envelope envelope, LogEnd end, boolean alone) {
+        var theirs = new Line(envelope.getLineage(), envelope.getAncestorsList());
+        LogEnd theirEnd = envelope.getLogEnd();
+        boolean earlier = line.descendsFrom(theirs.mark);
+        boolean mayJoin = !earlier && (end.getIndex() == 0 || theirs.takes(group.self(), line.mark, end));
+        if (mayJoin && theirs.mark != line.mark && (theirs.descendsFrom(line.mark) || Envelopes.isRequest(envelope))) {
+            adopt(theirs);
         }
-        if (mark == UNMARKED || logEmpty) {
-            if (Envelopes.isRequest(envelope)) {
-                adopt(theirs);
-            }
-            return true;
+        if (mayJoin || line.takes(from, theirs.mark, theirEnd) || (envelope.hasLogEnd() && theirEnd.getIndex() == 0)) {
+            conflicts.remove(from);
+            supersededBy.remove(from);
+            return supersededBy.isEmpty();
         }
-        if (conflict.isEmpty()) {
-            conflict = Optional.of(describe(from));
-            LOG.error(conflict.orElseThrow());
+        if (earlier) {
+            blame(from, line.parting(from, theirs.mark, theirEnd).orElseThrow(), group.self(), from, theirEnd);
+        } else if (theirs.descendsFrom(line.mark)) {
+            blame(from, theirs.parting(group.self(), line.mark, end).orElseThrow(), from, group.self(), end);
+        } else {
+            // With a full list, theirs may be an ancestor that has been forgotten.
+            forked(from, alone && line.ancestors.size() < MAX_ANCESTORS ? group.self() : from);
         }
         return false;
     }
 
-    void stamp(Envelope.Builder envelope) {
-        envelope.setLineage(mark);
+    /** The group has gone on without this replica's log, so the replica must take no part until it is emptied. */
+    boolean superseded() {
+        return !supersededBy.isEmpty();
     }
 
-    Optional<String> conflict() {
-        return conflict;
+    void stamp(Envelope.Builder envelope, LogEnd end) {
+        envelope.setLineage(line.mark).addAllAncestors(line.ancestors).setLogEnd(end);
     }
 
-    private void adopt(long next) {
-        mark = next;
-        store.lineage(next);
+    /** A node that no longer belongs to the group may keep whatever log it has. */
+    Optional<String> conflict(Predicate<Integer> belongs) {
+        return conflicts.keySet().stream()
+                .filter(belongs.or(supersededBy::contains))
+                .findFirst()
+                .map(conflicts::get);
     }
 
-    private String describe(int peer) {
-        int founder = group.founders().getFirst();
-        return ("%s was founded twice, so nodes %d and %d ignore each other. Node %d lost its disk while it could not hear"
-                        + " the others: stop it, empty its data folder, and start it while they run")
-                .formatted(group.name(), group.self(), peer, founder);
+    private long draw() {
+        return random.nextLong() | 1;
+    }
+
+    private void adopt(Line next) {
+        line = next;
+        store.lineage(next.mark, next.ancestors);
+    }
+
+    private void blame(int peer, Ancestor parting, int wentOn, int stayed, LogEnd stayedEnd) {
+        if (parting.getGoneCount() == 0) {
+            forked(peer, refutes(stayedEnd, parting) ? wentOn : stayed);
+        } else {
+            keepOut(peer, stayed, "%s went on without node %d, which a person gave up".formatted(group.name(), stayed));
+        }
+    }
+
+    private void forked(int peer, int stray) {
+        keepOut(
+                peer,
+                stray,
+                "%s was founded twice, so nodes %d and %d ignore each other. Node %d lost its disk, or got an old one, while it could not hear the others"
+                        .formatted(group.name(), group.self(), peer, stray));
+    }
+
+    private void keepOut(int peer, int stray, String cause) {
+        if (stray == group.self()) {
+            supersededBy.add(peer);
+        }
+        String conflict = cause + ": stop it, move its data folder away, and start it empty while the others run";
+        if (conflicts.put(peer, conflict) == null) {
+            LOG.error(conflict);
+        }
+    }
+
+    /** A true sole voter holds every committed entry. */
+    private static boolean refutes(LogEnd end, Ancestor aloneFrom) {
+        return end.getCommittedIndex() > aloneFrom.getLogEnd().getIndex();
+    }
+
+    private static Position position(LogEnd end) {
+        return new Position(end.getTerm(), end.getIndex());
     }
 }

@@ -1,6 +1,7 @@
 package tidewell.replication;
 
 import java.util.Comparator;
+import tidewell.replication.format.LogEnd;
 
 /** A place in the log, ordered as Raft orders logs: by term, then by index. */
 record Position(int term, long index) implements Comparable<Position> {
@@ -11,6 +12,14 @@ record Position(int term, long index) implements Comparable<Position> {
 
     boolean reaches(Position other) {
         return compareTo(other) >= 0;
+    }
+
+    LogEnd logEnd(long committedIndex) {
+        return LogEnd.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setCommittedIndex(committedIndex)
+                .build();
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.StateMachine;
 import tidewell.protocol.Wire;
 import tidewell.replication.RaftTime.Pace;
+import tidewell.replication.ReplicaStatus.Need;
 import tidewell.replication.ReplicaStatus.Phase;
 import tidewell.replication.format.Envelope;
 import tidewell.replication.format.Roster;
@@ -68,6 +70,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final RollCall rollCall;
     private final Reads reads;
     private final Deadlock deadlock;
+    private final SettledRoster settled;
     private final Set<Integer> unreadablePeers = new HashSet<>();
     private Optional<String> damage;
     private List<Integer> wanted = List.of();
@@ -94,12 +97,13 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         tickDueMillis = time.realMillis();
         roundTrip = new RoundTrip(clock);
         presence = new Presence(time);
-        deadlock = new Deadlock(group.self, presence, time);
         store = new Store(disk, header, found, clock, steps);
         applier = new Applier(machine);
-        lineage = new Lineage(group, store, found.lineage());
+        lineage = new Lineage(group, store, found.ballot(), random);
+        deadlock = new Deadlock(group.self, presence, lineage);
         var parts = new Engine.Parts(group, store, applier, time, roundTrip, presence, steps, this::send);
         rollCall = new RollCall(parts, found, lineage, random);
+        settled = new SettledRoster(store, rollCall.standing().getCommitted());
         reads = new Reads(group.self, rollCall::engine, this::send, clock, roundTrip, random);
     }
 
@@ -170,12 +174,31 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     /**
      * A person's word that this disk holds all that the replica ever acknowledged. The replica stops waiting for those
-     * who do not answer, also in a {@link Deadlock}. If the word is wrong, committed entries may be lost.
+     * who do not answer, and speaks for none of them. If the word is wrong, committed entries may be lost.
      */
-    public void vouch() {
-        LOG.warn("{}: the disk is vouched for, so the replica does not wait for {}", group.name, waitingFor());
-        rollCall.vouch();
-        deadlock.vouch();
+    public boolean vouch() {
+        return vouch(List.of());
+    }
+
+    /**
+     * The same, and a word that these nodes will never bring their logs back. If they take in all the lost voters of a {@link
+     * Deadlock}, it ends, and they are kept out until they are emptied. What they committed without the replicas that run is lost.
+     *
+     * @return false if the replica was not waiting for this
+     */
+    public boolean vouch(Collection<Integer> gone) {
+        boolean waited = need() == Need.WORD_FOR_DISK || need() == Need.WORD_FOR_DAMAGE;
+        if (waited) {
+            LOG.warn("{}: the disk is vouched for, so the replica does not wait for {}", group.name, waitingFor());
+            rollCall.vouch();
+        }
+        boolean gaveUp = need() == Need.WORD_FOR_LOST_VOTERS
+                && deadlock.giveUp(gone, Objects.requireNonNull(rollCall.engine()), wanted);
+        if (gaveUp) {
+            LOG.warn("{} goes on without {}, which a person has given up", group.name, gone);
+        }
+        steps.endSoon();
+        return waited || gaveUp;
     }
 
     /**
@@ -197,29 +220,49 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         return new ReplicaStatus(
                 phase,
                 waitingFor(),
-                store.problem().or(lineage::conflict).or(() -> damage),
+                need(),
+                store.problem()
+                        .or(() -> lineage.conflict(node ->
+                                lineup.members().contains(node) || members().contains(node)))
+                        .or(() -> damage),
                 term(),
                 leader(),
-                voters(),
-                rollCall.standing().getLastIndex(),
+                settled.voters(roster()),
+                rollCall.logEnd().getIndex(),
                 applier.applied().index());
     }
 
     private List<Integer> waitingFor() {
         Engine engine = rollCall.engine();
-        if (engine != null && !rollCall.mustAsk()) {
-            return deadlock.waitingFor(engine, wanted);
+        if (lineage.superseded() || leader() != NOBODY) {
+            return List.of();
         }
-        return leader() == NOBODY ? rollCall.waitingFor() : List.of();
+        if (engine == null) {
+            return rollCall.waitingFor();
+        }
+        // One that is behind asks round after round, so the answers of those that run are always on their way.
+        return rollCall.mustAsk()
+                ? rollCall.waitingFor().stream()
+                        .filter(node -> !presence.alive(node))
+                        .toList()
+                : deadlock.lostVoters(engine, wanted);
+    }
+
+    private Need need() {
+        if (waitingFor().isEmpty()) {
+            return rollCall.damagedAndAlone() && !lineage.superseded() ? Need.WORD_FOR_DAMAGE : Need.NOTHING;
+        }
+        return rollCall.mustAsk() ? Need.WORD_FOR_DISK : Need.WORD_FOR_LOST_VOTERS;
     }
 
     public List<Integer> voters() {
         return roster().getVotersList();
     }
 
+    /** With any whose removal a restart could yet forget, since that restart would wait for it. */
     @Override
     public List<Integer> members() {
-        return roster().getMembersList();
+        return settled.members(roster());
     }
 
     @Override
@@ -231,13 +274,13 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     @Override
     public int leader() {
         Engine engine = rollCall.engine();
-        return engine == null || steps.stopped() ? NOBODY : engine.leader();
+        return engine == null || steps.stopped() || lineage.superseded() ? NOBODY : engine.leader();
     }
 
     @Override
     public boolean leads() {
         Engine engine = rollCall.engine();
-        return engine != null && !steps.stopped() && !deadlock.standsIn() && engine.leads();
+        return engine != null && mayServe(engine) && engine.leads();
     }
 
     /** A replica that should vote has not caught up until it does, since the group cannot spare another before then.
@@ -245,13 +288,16 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     @Override
     public boolean caughtUp() {
         Engine engine = rollCall.engine();
-        return floorDurable && engine != null && (engine.votes() || heldBack || !wanted.contains(group.self));
+        return floorDurable
+                && engine != null
+                && !lineage.superseded()
+                && (engine.votes() || heldBack || !wanted.contains(group.self));
     }
 
     @Override
     public boolean propose(ByteString entry) {
         Engine engine = rollCall.engine();
-        if (engine == null || steps.stopped() || deadlock.standsIn() || !engine.propose(entry)) {
+        if (engine == null || !mayServe(engine) || !engine.propose(entry)) {
             return false;
         }
         store.flush();
@@ -285,33 +331,55 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         disk.close();
     }
 
+    private boolean mayServe(Engine engine) {
+        return !steps.stopped()
+                && !lineage.superseded()
+                && deadlock.standIn(engine).isEmpty();
+    }
+
     private void receive(int node, Envelope envelope) {
-        Engine engine = rollCall.engine();
-        long lastIndex = engine == null
-                ? rollCall.standing().getLastIndex()
-                : engine.last().index();
-        if (!lineage.admits(node, envelope, lastIndex == 0)) {
+        if (!lineage.admits(node, envelope, rollCall.logEnd(), voters().equals(List.of(group.self)))) {
+            if (!lineage.superseded()) {
+                rollCall.forked(node);
+            }
+            if (envelope.hasAskWithNonce()) {
+                // The answer shows the asker that it has another history.
+                rollCall.answer(node, envelope.getAskWithNonce());
+            }
             return;
         }
         presence.heard(node);
         roundTrip.heard(node, envelope);
         rollCall.heard(node);
+        deadlock.heard(node);
+        Engine engine = rollCall.engine();
+        Optional<StandIn> restsOnSender = standIn().filter(it -> it.back() == node);
         switch (envelope.getKindCase()) {
-            case ASK_WITH_NONCE -> rollCall.answer(node, envelope.getAskWithNonce());
+            case ASK_WITH_NONCE -> {
+                if (restsOnSender.isPresent()) {
+                    rollCall.excuse(node, envelope.getAskWithNonce());
+                } else {
+                    rollCall.answer(node, envelope.getAskWithNonce());
+                }
+            }
             case STANDING -> {
                 rollCall.answered(node, envelope.getStanding());
-                if (engine != null) {
-                    deadlock.answered(node, envelope.getStanding(), engine, wanted);
-                }
+                deadlock.answered(node, envelope.getStanding());
             }
             case READ_WITH_NONCE -> reads.confirm(node, envelope.getReadWithNonce());
             case READ_CONFIRMED -> reads.confirmed(envelope.getReadConfirmed(), envelope.getLogIndex());
             default -> {
-                if (engine != null) {
+                if (engine != null && restsOnSender.isPresent() && Envelopes.isReply(envelope)) {
+                    restsOnSender.get().receive(envelope, engine);
+                } else if (engine != null) {
                     engine.receive(node, envelope);
                 }
             }
         }
+    }
+
+    private Optional<StandIn> standIn() {
+        return Optional.ofNullable(rollCall.engine()).flatMap(deadlock::standIn);
     }
 
     private void tick() {
@@ -327,13 +395,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             engine.tick(lateMillis);
             heldBack &= !engine.votes();
             reads.askAgain();
-            deadlock.tick(engine);
             if (engine.leads() || (engine.leader() == NOBODY && voters().size() % 2 == 0)) {
                 // The question shows a newcomer where the group is, and the answer shows that it runs.
-                List<Integer> settled = engine.leads() ? members() : List.of(group.self);
-                lineup.members().stream()
-                        .filter(node -> !settled.contains(node))
-                        .forEach(rollCall::ask);
+                List<Integer> known = engine.leads() ? roster().getMembersList() : List.of(group.self);
+                lineup.members().stream().filter(node -> !known.contains(node)).forEach(rollCall::ask);
             }
             if (engine.leads()) {
                 engine.reconcile(lineup);
@@ -346,6 +411,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         store.flush();
         if (engine != null) {
             engine.endStep();
+            settled.follow(engine);
         }
         applier.drain();
         reads.answer(applier.applied().index());
@@ -372,13 +438,18 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void send(int node, Envelope envelope) {
-        deadlock.sent(
-                node,
-                envelope,
-                answer -> steps.execute(
-                        () -> Objects.requireNonNull(rollCall.engine()).receive(node, answer)));
+        if (lineage.superseded() && !envelope.hasAskWithNonce() && !envelope.hasStanding()) {
+            return;
+        }
+        standIn().filter(it -> it.gone() == node).ifPresent(it -> {
+            Engine engine = Objects.requireNonNull(rollCall.engine());
+            StandIn.vote(envelope).ifPresent(vote -> steps.execute(() -> engine.receive(node, vote)));
+            if (it.passesOn(envelope, engine)) {
+                send(it.back(), envelope);
+            }
+        });
         wire.send(node, Envelopes.encode(envelope, head -> {
-            lineage.stamp(head);
+            lineage.stamp(head, rollCall.logEnd());
             roundTrip.stamp(node, head);
         }));
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import tidewell.replication.Frames.Ending;
 import tidewell.replication.StoredFile.Kind;
+import tidewell.replication.format.Ballot;
 import tidewell.replication.format.DiskRecord;
 import tidewell.replication.format.FileHeader;
 import tidewell.replication.format.LogItem;
@@ -27,13 +28,14 @@ final class Recovery {
     private Optional<String> damage = Optional.empty();
     private int term;
     private long committedIndex;
-    private long lineage;
+    private Ballot ballot = Ballot.getDefaultInstance();
 
     /**
      * @param repairs must be done, in order, before anything else is written
      * @param generation the highest in use
+     * @param ballot the last that was written, which names the lineage
      */
-    record Found(Stored stored, Optional<String> damage, List<DiskJob> repairs, long generation, long lineage) {}
+    record Found(Stored stored, Optional<String> damage, List<DiskJob> repairs, long generation, Ballot ballot) {}
 
     private Recovery(Disk disk, FileHeader header) {
         this.disk = disk;
@@ -54,7 +56,7 @@ final class Recovery {
         }
         var stored = new Stored(term, snapshot, List.copyOf(entries), committedIndex);
         return new Found(
-                stored, damage, repairs, files.isEmpty() ? 0 : files.getLast().generation(), lineage);
+                stored, damage, repairs, files.isEmpty() ? 0 : files.getLast().generation(), ballot);
     }
 
     private boolean readSnapshot(StoredFile file) throws IOException {
@@ -66,6 +68,7 @@ final class Recovery {
             return false;
         }
         var head = records.get(1).getSnapshot();
+        ballot = head.getBallot();
         var pieces = records.stream().skip(2).map(DiskRecord::getSnapshotPiece).toList();
         snapshot = Optional.of(new Snapshot(new Position(head.getTerm(), head.getIndex()), head.getRoster(), pieces));
         repairs.add(new KeptFile(file, scan.sound()));
@@ -99,7 +102,7 @@ final class Recovery {
 
     private boolean replay(DiskRecord record) {
         term = Math.max(term, record.getBallot().getTerm());
-        lineage = record.hasBallot() ? record.getBallot().getLineage() : lineage;
+        ballot = record.hasBallot() ? record.getBallot() : ballot;
         if (record.getCommittedIndex() > snapshotIndex() + entries.size()) {
             return false;
         }

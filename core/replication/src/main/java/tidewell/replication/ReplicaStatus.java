@@ -6,12 +6,15 @@ import java.util.Optional;
 /**
  * Where a replica stands, for a person.
  *
- * @param waitingFor the members whose answer the restart rule still needs. Past that, the silent voters without which a member that is back cannot be taken in
- * @param diskProblem a write that keeps failing, or damage that is not yet repaired
+ * @param waitingFor the members that it cannot go on without
+ * @param need what a person can say to end the wait
+ * @param diskProblem a write that keeps failing, damage that is not yet repaired, or a replica with another history
+ * @param voters without any whose vote is not yet committed
  */
 public record ReplicaStatus(
         Phase phase,
         List<Integer> waitingFor,
+        Need need,
         Optional<String> diskProblem,
         long term,
         int leader,
@@ -23,5 +26,16 @@ public record ReplicaStatus(
         ASKING,
         CATCHING_UP,
         CURRENT
+    }
+
+    /** Each is given by {@link RaftLog#vouch}. */
+    public enum Need {
+        NOTHING,
+        /** The restart rule lacks answers. */
+        WORD_FOR_DISK,
+        /** It found damage, and knows of no other voter. The word has it go on with what is left. */
+        WORD_FOR_DAMAGE,
+        /** Half of the voters are lost, and the word must name them. */
+        WORD_FOR_LOST_VOTERS
     }
 }

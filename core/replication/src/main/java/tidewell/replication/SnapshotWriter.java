@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.replication.StoredFile.Kind;
+import tidewell.replication.format.Ballot;
 import tidewell.replication.format.DiskRecord;
 import tidewell.replication.format.SnapshotHead;
 
@@ -22,8 +23,8 @@ final class SnapshotWriter {
     }
 
     /** A snapshot that is still waiting for its turn is dropped in favour of this one. */
-    void write(long generation, Snapshot snapshot, Runnable done) {
-        waiting = () -> worker.run(disk -> replace(disk, generation, snapshot), () -> {
+    void write(long generation, Snapshot snapshot, Ballot ballot, Runnable done) {
+        waiting = () -> worker.run(disk -> replace(disk, generation, snapshot, ballot), () -> {
             done.run();
             next();
         });
@@ -42,8 +43,8 @@ final class SnapshotWriter {
         }
     }
 
-    private void replace(Disk disk, long generation, Snapshot snapshot) throws IOException {
-        new WholeFile(new StoredFile(Kind.SNAPSHOT, generation), Frames.frame(records(snapshot))).run(disk);
+    private void replace(Disk disk, long generation, Snapshot snapshot, Ballot ballot) throws IOException {
+        new WholeFile(new StoredFile(Kind.SNAPSHOT, generation), Frames.frame(records(snapshot, ballot))).run(disk);
         for (StoredFile file : StoredFile.among(disk.list())) {
             if (file.generation() < generation) {
                 disk.delete(file.name());
@@ -51,8 +52,9 @@ final class SnapshotWriter {
         }
     }
 
-    private List<ByteString> records(Snapshot snapshot) {
+    private List<ByteString> records(Snapshot snapshot, Ballot ballot) {
         var head = SnapshotHead.newBuilder()
+                .setBallot(ballot)
                 .setIndex(snapshot.position().index())
                 .setTerm(snapshot.position().term())
                 .setRoster(snapshot.roster())

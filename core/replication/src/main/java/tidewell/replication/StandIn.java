@@ -4,28 +4,39 @@ import java.util.Optional;
 import tidewell.replication.format.Envelope;
 
 /**
- * Answers for a voter that a person has given up, where the group had already removed another member and cannot take
- * that one back without it. Half of an even number of voters holds every committed entry, so nothing is lost. It lasts
- * only until the roster has a new voter, and no entry of the state machine's is taken meanwhile.
+ * Fills the place of a voter that a person has given up, until the replica that is back has a vote of its own. The word
+ * gives the lost voter's vote. Its acknowledgements are those of the one that is back, so a commit still takes as many
+ * disks. No entry of the state machine's is taken meanwhile.
  *
  * @param voters how many there were when it began
  */
-record StandIn(int node, int voters) {
-    /** What a follower that has the whole log would answer. */
-    Optional<Envelope> answer(Envelope request) {
+record StandIn(int gone, int back, int voters) {
+    static Optional<Envelope> vote(Envelope request) {
         var answer = Envelope.newBuilder().setTerm(request.getTerm());
         if (request.hasPreVote()) {
-            answer.setPreVoteGranted(true);
-        } else if (request.hasVoteUnlessLed()) {
-            answer.setVoteGranted(true);
-        } else if (Envelopes.isRequest(request) && !request.getWantsNoReply()) {
-            answer.setAppended(Envelopes.EMPTY)
-                    .setLogIndex(request.getLogIndex() + request.getEntriesCount())
-                    .setFlow(request.getFlow())
-                    .setQuery(request.getQuery());
-        } else {
-            return Optional.empty();
+            return Optional.of(answer.setPreVoteGranted(true).build());
         }
-        return Optional.of(answer.build());
+        return request.hasVoteUnlessLed()
+                ? Optional.of(answer.setVoteGranted(true).build())
+                : Optional.empty();
+    }
+
+    /** Once it is a member, the one that is back gets requests of its own. */
+    boolean passesOn(Envelope request, Engine engine) {
+        return Envelopes.isRequest(request) && !isMember(engine);
+    }
+
+    void receive(Envelope reply, Engine engine) {
+        boolean member = isMember(engine);
+        if (member) {
+            engine.receive(back, reply);
+        }
+        if (!member || reply.hasAppended()) {
+            engine.receive(gone, reply);
+        }
+    }
+
+    private boolean isMember(Engine engine) {
+        return engine.roster().getMembersList().contains(back);
     }
 }

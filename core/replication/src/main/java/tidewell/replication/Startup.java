@@ -4,6 +4,8 @@ import static tidewell.replication.Codec.MODELS;
 
 import io.microraft.RaftConfig;
 import io.microraft.persistence.RestoredRaftState;
+import java.util.function.UnaryOperator;
+import tidewell.replication.format.Roster;
 
 /** The settings and the state that MicroRaft is started with. Its seconds are ticks: see {@link RaftTime}. */
 final class Startup {
@@ -32,22 +34,41 @@ final class Startup {
     /** The replica starts as one that has voted for itself, so it votes for nobody else in the adopted term. */
     static RestoredRaftState restored(RaftLog.Group group, Stored stored, RestartRule.Outcome outcome) {
         var self = new Peer(group.self());
-        var first = stored.firstRoster(group.founders()).toBuilder().setIndex(0);
-        if (first.getVotersCount() == 1 && !stored.last().reaches(outcome.floor())) {
-            // MicroRaft makes a sole founder leader as it starts. The log that this one lacks brings the real roster.
-            first.addMembers(Peer.NOBODY.node()).addVoters(Peer.NOBODY.node());
-        }
+        boolean behind = !stored.last().reaches(outcome.floor());
+        UnaryOperator<Roster> usable = behind ? Startup::neverAlone : UnaryOperator.identity();
+        Roster first = usable.apply(
+                stored.firstRoster(group.founders()).toBuilder().setIndex(0).build());
         return new RestoredRaftState(
                 MODELS.createRaftEndpointPersistentStateBuilder()
                         .setLocalEndpoint(self)
                         .setVoting(first.getVotersList().contains(group.self()))
                         .build(),
-                Codec.view(first.build()),
+                Codec.view(first),
                 MODELS.createRaftTermPersistentStateBuilder()
                         .setTerm(outcome.term())
                         .setVotedFor(self)
                         .build(),
-                stored.snapshot().map(Codec::snapshotEntry).orElse(null),
-                stored.entries().stream().map(Codec::entry).toList());
+                stored.snapshot()
+                        .map(found -> new Snapshot(found.position(), usable.apply(found.roster()), found.pieces()))
+                        .map(Codec::snapshotEntry)
+                        .orElse(null),
+                stored.entries().stream()
+                        .map(item -> item.hasRoster()
+                                ? item.toBuilder()
+                                        .setRoster(usable.apply(item.getRoster()))
+                                        .build()
+                                : item)
+                        .map(Codec::entry)
+                        .toList());
+    }
+
+    /** MicroRaft makes a sole voter leader as it starts. The log that this replica lacks brings the real roster. */
+    private static Roster neverAlone(Roster roster) {
+        return roster.getVotersCount() == 1
+                ? roster.toBuilder()
+                        .addMembers(Peer.NOBODY.node())
+                        .addVoters(Peer.NOBODY.node())
+                        .build()
+                : roster;
     }
 }

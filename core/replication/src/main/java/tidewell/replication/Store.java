@@ -10,6 +10,7 @@ import java.util.Optional;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 import tidewell.replication.StoredFile.Kind;
+import tidewell.replication.format.Ancestor;
 import tidewell.replication.format.Ballot;
 import tidewell.replication.format.DiskRecord;
 import tidewell.replication.format.FileHeader;
@@ -74,9 +75,9 @@ final class Store {
         worker = new DiskWorker(disk, loop);
         snapshots = new SnapshotWriter(new DiskWorker(disk, loop), this.header);
         generation = found.generation();
-        ballot = Ballot.newBuilder()
+        ballot = found.ballot().toBuilder()
                 .setTerm(found.stored().term())
-                .setLineage(found.lineage())
+                .clearVotedFor()
                 .build();
         List<DiskJob> repairs = found.repairs();
         steps.add(new Step() {
@@ -97,12 +98,20 @@ final class Store {
     }
 
     void ballot(Ballot cast) {
-        ballot = cast.toBuilder().setLineage(ballot.getLineage()).build();
+        ballot = cast.toBuilder()
+                .setLineage(ballot.getLineage())
+                .clearAncestors()
+                .addAllAncestors(ballot.getAncestorsList())
+                .build();
         add(DiskRecord.newBuilder().setBallot(ballot).build().toByteString());
     }
 
-    void lineage(long mark) {
-        ballot = ballot.toBuilder().setLineage(mark).build();
+    void lineage(long mark, List<Ancestor> ancestors) {
+        ballot = ballot.toBuilder()
+                .setLineage(mark)
+                .clearAncestors()
+                .addAllAncestors(ancestors)
+                .build();
         ballot(ballot);
     }
 
@@ -118,7 +127,7 @@ final class Store {
     void compact(Snapshot snapshot, List<LogItem> entriesAfter) {
         long fresh = startGeneration();
         entriesAfter.forEach(this::append);
-        whenDurable(() -> snapshots.write(fresh, snapshot, () -> {}));
+        whenDurable(() -> snapshots.write(fresh, snapshot, ballot, () -> {}));
     }
 
     /** Replaces the log with the leader's snapshot. Later writes wait for it, since they would leave a gap. */
@@ -127,7 +136,7 @@ final class Store {
         steps.add(new Step() {
             @Override
             void start(Runnable done) {
-                snapshots.write(fresh, snapshot, done);
+                snapshots.write(fresh, snapshot, ballot, done);
             }
         });
     }
@@ -161,6 +170,10 @@ final class Store {
 
     long backlogBytes() {
         return backlogBytes;
+    }
+
+    boolean cannotWrite() {
+        return worker.problem().isPresent();
     }
 
     Optional<String> problem() {

@@ -2,6 +2,7 @@ package tidewell.replication;
 
 import java.util.List;
 import java.util.Optional;
+import tidewell.replication.format.LogEnd;
 import tidewell.replication.format.LogItem;
 import tidewell.replication.format.Roster;
 import tidewell.replication.format.Standing;
@@ -27,6 +28,11 @@ record Stored(int term, Optional<Snapshot> snapshot, List<LogItem> entries, long
     /** The roster in force before the first of the entries. */
     Roster firstRoster(List<Integer> founders) {
         return snapshot.map(Snapshot::roster).orElseGet(() -> Codec.roster(0, founders, founders));
+    }
+
+    LogEnd logEnd(List<Integer> founders) {
+        return last().logEnd(Math.max(
+                snapshotIndex(), standing(founders).getCommitted().getIndex()));
     }
 
     Standing.Builder standing(List<Integer> founders) {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import tidewell.catalog.Catalog;
 import tidewell.node.clock.AgreedClock;
 import tidewell.node.pool.HostedPool;
@@ -198,20 +199,30 @@ public final class SelfCheck {
     }
 
     private void checkWait(String of, ReplicaStatus log, List<Finding> found, String... pools) {
-        if (log.phase() == ReplicaStatus.Phase.ASKING && !log.waitingFor().isEmpty()) {
-            found.add(Finding.warning(
-                    self + " has restarted, and takes no part in " + of + " until it hears from node"
-                            + (log.waitingFor().size() > 1 ? "s " : " ") + Text.list(log.waitingFor()),
-                    "Bring them back. If that cannot be, and this node's disk was neither replaced nor restored, run"
-                            + " `tidewell vouch " + premises.node() + "`.",
-                    pools));
-        } else if (log.phase() == ReplicaStatus.Phase.CURRENT
-                && !log.waitingFor().isEmpty()) {
-            found.add(Finding.warning(
-                    self + " cannot take a returned replica back into " + of + " without node "
-                            + Text.list(log.waitingFor()),
-                    "Bring that node back. If it is gone for good, run `tidewell vouch " + premises.node() + "`.",
-                    pools));
+        String nodes = (log.waitingFor().size() > 1 ? "nodes " : "node ") + Text.list(log.waitingFor());
+        String vouch = "tidewell vouch " + premises.node();
+        switch (log.need()) {
+            case NOTHING -> {}
+            case WORD_FOR_DISK ->
+                found.add(Finding.warning(
+                        self + " has restarted, and takes no part in " + of + " until it hears from " + nodes,
+                        "Bring them back. If that cannot be, and this node's disk was neither replaced nor restored, run `"
+                                + vouch + "`.",
+                        pools));
+            case WORD_FOR_DAMAGE ->
+                found.add(Finding.critical(
+                        self + " found damage in " + of + ", and knows of no other replica to repair it from",
+                        "Start any node that has one, or restore a backup. To go on with what is left, and lose the rest, run `"
+                                + vouch + "`.",
+                        pools));
+            case WORD_FOR_LOST_VOTERS ->
+                found.add(Finding.warning(
+                        self + " cannot take a returned replica back into " + of + " without " + nodes,
+                        "Bring that back, with a disk that takes writes. If it is gone for good, run `" + vouch
+                                + " --gone "
+                                + log.waitingFor().stream().map(String::valueOf).collect(Collectors.joining(","))
+                                + "`.",
+                        pools));
         }
     }
 

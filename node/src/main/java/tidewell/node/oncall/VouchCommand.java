@@ -1,12 +1,16 @@
 package tidewell.node.oncall;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tidewell.input.InputException;
 import tidewell.input.Subcommand;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
@@ -23,6 +27,18 @@ public final class VouchCommand implements Subcommand, Runnable {
     @Parameters(paramLabel = "NUMBER", description = "The node whose disk you vouch for.")
     private int number;
 
+    @Option(
+            names = "--gone",
+            split = ",",
+            paramLabel = "NUMBER",
+            description = "Also gives up these nodes for good, where `status` says that it cannot go on without them.")
+    private List<Integer> gone = new ArrayList<>();
+
+    @Option(
+            names = "--yes",
+            description = "Accepts what --gone may lose. Without it, the command only says what that is.")
+    private boolean accepted;
+
     @Mixin
     private NodeOptions node;
 
@@ -31,8 +47,18 @@ public final class VouchCommand implements Subcommand, Runnable {
 
     @Override
     public void run() {
+        String named = gone.stream().map(String::valueOf).collect(Collectors.joining(","));
+        if (!gone.isEmpty() && !accepted) {
+            throw new InputException(
+                    ("Nothing has changed. Giving up node %1$s loses every target and record that is on no node that runs."
+                                    + " There can be such only if node %2$d was down or cut off while node %1$s went on, and"
+                                    + " another node has lost its disk since. Node %1$s can then come back only with an empty"
+                                    + " data folder. If it cannot be brought back as it is, run this again with --yes.")
+                            .formatted(named, number));
+        }
         try (NodeClient client = node.client()) {
-            var vouched = client.post("/v1/nodes/" + number + "/vouch", Map.of(), OnCallRoutes.Vouched.class);
+            String path = "/v1/nodes/" + number + "/vouch" + (gone.isEmpty() ? "" : "?gone=" + named);
+            var vouched = client.post(path, Map.of(), VouchRoute.Vouched.class);
             var groups = new ArrayList<>(vouched.pools());
             if (vouched.catalog()) {
                 groups.addFirst("the catalog");
@@ -41,8 +67,10 @@ public final class VouchCommand implements Subcommand, Runnable {
                     .getOut()
                     .println(
                             groups.isEmpty()
-                                    ? "Node " + number + " was not waiting, so nothing has changed."
-                                    : "Node " + number + " no longer waits in " + Text.list(groups) + ".");
+                                    ? "Node " + number
+                                            + " was not waiting for this word, so nothing has changed. `tidewell status` says what it needs."
+                                    : "Node " + number + " no longer waits in " + Text.list(groups)
+                                            + ". If dispatch does not resume, `tidewell status` says what else it needs.");
         }
     }
 }

@@ -188,6 +188,12 @@ paths:
         Only for a disk that was neither replaced nor restored. Otherwise accepted targets may be lost.
       parameters:
         - $ref: "#/components/parameters/node"
+        - name: gone
+          in: query
+          description: >-
+            Nodes to give up for good, with commas between. What only they hold is lost, and they can come back only
+            with an empty data folder.
+          schema: {type: string}
       responses:
         "200":
           description: The groups that were waiting.

@@ -97,7 +97,15 @@ class HostedPoolsTest {
                         .isPresent());
         Sighting sound = pool.sighting().orElseThrow();
         var full = new ReplicaStatus(
-                ReplicaStatus.Phase.CURRENT, List.of(), Optional.of("no space"), 1, 0, List.of(0), 1, 1);
+                ReplicaStatus.Phase.CURRENT,
+                List.of(),
+                ReplicaStatus.Need.NOTHING,
+                Optional.of("no space"),
+                1,
+                0,
+                List.of(0),
+                1,
+                1);
 
         assertThat(new Sighting(sound.pool(), full, sound.members(), true, sound.takenMillis())
                         .ready(sound.takenMillis()))

@@ -147,8 +147,8 @@ class EverySafeguardIsNeededTest {
                         "keeping out until the answers are in",
                         new Mutant(
                                 "replication.RollCall",
-                                "vouched || rule.complete()",
-                                "engine == null || rule.complete()"),
+                                "if (mustAsk()) { if (rule.complete()) {",
+                                "if (mustAsk()) { if (engine == null || rule.complete()) {"),
                         "onlyHolderIsSilent",
                         Check.DURABLE),
                 restart(

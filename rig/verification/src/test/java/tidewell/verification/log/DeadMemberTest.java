@@ -2,6 +2,7 @@ package tidewell.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -136,24 +137,25 @@ class DeadMemberTest {
         assertThat(stage.cluster.leader()).isEmpty();
         assertThat(stage.log(survivor).status().waitingFor()).contains(lost);
 
-        stage.log(survivor).vouch();
+        List<Integer> gone = replicas == 3 ? List.of(lost) : List.of(lost, 4);
+        stage.log(survivor).vouch(gone);
 
         stage.commit(3);
         assertThat(stage.log(survivor).voters()).contains(2);
-        stage.cluster.wanted().forEach(stage.cluster::start);
+        gone.forEach(stage::wipe);
         stage.assertWell();
     }
 
     @Test
     void aWordGivenInGoodTimesOrToALoneReplicaChangesNothing() {
         var stage = new Stage(3);
-        stage.log(1).vouch();
+        stage.log(1).vouch(List.of(0));
         stage.cluster.crash(2);
         stage.writeFor(11_000);
         stage.cluster.kill(0);
         stage.time.run(100);
         int committed = stage.committed();
-        stage.log(1).vouch();
+        stage.log(1).vouch(List.of(0));
         stage.writeFor(11_000);
         stage.cluster.start(2);
         stage.writeFor(5_000);

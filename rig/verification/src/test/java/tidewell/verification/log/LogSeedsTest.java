@@ -24,6 +24,15 @@ class LogSeedsTest {
     }
 
     @Test
+    void trueWordsAndResizingLoseNothing() {
+        Seeds seeds = Seeds.run("kept log", LogWorld::runWithAKeeper, 200);
+
+        List.of(Check.values()).forEach(seeds::assertKept);
+        List.of("words for a disk", "voters given up", "growths from one", "growths", "shrinkings")
+                .forEach(seeds::assertSaw);
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         assertThat(LogWorld.run(7).timeline().fingerprint())
                 .isEqualTo(LogWorld.run(7).timeline().fingerprint())

@@ -7,6 +7,7 @@ import tidewell.replication.RaftLog;
 import tidewell.replication.ReplicaStatus;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Cluster;
+import tidewell.verification.world.Keeper;
 import tidewell.verification.world.NodeFaults;
 import tidewell.verification.world.Run;
 import tidewell.verification.world.Timeline;
@@ -91,6 +92,32 @@ public final class LogWorld {
         timeline.require(recovered, Check.RECOVERS, "%s", statuses(cluster));
         counts.put("entries", (long) cluster.chronicle.sequence().size());
         counts.put("elections", (long) cluster.chronicle.elections());
+        return new Run(seed, timeline, counts);
+    }
+
+    /** The same faults, while a person resizes the group and gives true words to the replicas that wait. */
+    public static Run runWithAKeeper(long seed) {
+        var timeline = new Timeline(seed);
+        var limits = new RaftLog.Limits((int) timeline.spread(5, 400), timeline.spread(100, 50_000));
+        var cluster = cluster(timeline, 1 + 2 * (int) (seed % 3), limits);
+        var counts = new TreeMap<String, Long>();
+        timeline.runUntil(cluster::settled, RECOVERY_MILLIS);
+        timeline.every(timeline.spread(30, 500), () -> {
+            cluster.running().forEach(replica -> replica.life.execute(replica.tenant::write));
+            cluster.onLoop(timeline.anyOf(cluster.wanted()), replica -> read(cluster, replica, counts));
+        });
+        var faults = new NodeFaults(cluster);
+        faults.makeNoMoves();
+        var keeper = new Keeper(cluster, faults, counts);
+        faults.begin(timeline.spread(300, 3_000));
+        timeline.run(2 * FAULTS_MILLIS);
+        faults.end();
+        keeper.end();
+
+        int before = cluster.chronicle.sequence().size();
+        boolean recovered = timeline.runUntil(
+                () -> cluster.chronicle.sequence().size() > before && cluster.settled(), 2 * RECOVERY_MILLIS);
+        timeline.require(recovered, Check.RECOVERS, "%s", statuses(cluster));
         return new Run(seed, timeline, counts);
     }
 

@@ -23,13 +23,18 @@ public final class Chronicle {
     public record Committed(long term, ByteString entry) {}
 
     private final Timeline timeline;
-    private final int majority;
+    private int majority;
     private final List<Committed> sequence = new ArrayList<>();
     private final Map<Committed, BitSet> syncedOn = new HashMap<>();
     private final Map<Long, Integer> leaders = new HashMap<>();
 
     Chronicle(Timeline timeline, int replicas) {
         this.timeline = timeline;
+        resize(replicas);
+    }
+
+    /** From now on the promises count on this many replicas. */
+    void resize(int replicas) {
         majority = replicas / 2 + 1;
     }
 

@@ -59,6 +59,7 @@ public final class Cluster<T extends Tenant> {
     private final Map<Integer, Replica<T>> running = new TreeMap<>();
     private final Map<Integer, Integer> refusals = new TreeMap<>();
     private final Set<Integer> joined = new HashSet<>();
+    private final Set<Integer> keptDown = new HashSet<>();
     private final List<Cut> cuts = new ArrayList<>();
     private List<Integer> wanted;
     private Weather weather = Weather.LAN;
@@ -73,9 +74,17 @@ public final class Cluster<T extends Tenant> {
         wanted = founders;
     }
 
-    /** Does nothing if the node runs. */
+    void keepDown(int node, boolean down) {
+        if (down) {
+            keptDown.add(node);
+        } else {
+            keptDown.remove(node);
+        }
+    }
+
+    /** Does nothing if the node runs, or is kept down. */
     public void start(int node) {
-        if (running.containsKey(node)) {
+        if (running.containsKey(node) || keptDown.contains(node)) {
             return;
         }
         timeline.tell("node " + node + " starts");

@@ -19,7 +19,8 @@ public final class NodeFaults {
 
     private final Cluster<?> cluster;
     private final Timeline timeline;
-    private final int replicas;
+    private int replicas;
+    private boolean moves = true;
     private final List<Runnable> menu = new ArrayList<>();
     private final List<Runnable> undone = new ArrayList<>();
     private final Map<Integer, List<Map<String, ByteString>>> backups = new HashMap<>();
@@ -53,6 +54,28 @@ public final class NodeFaults {
     /** No fault picks this node, so if it is down it stays down. */
     public void leaveAlone(int node) {
         leftAlone.add(node);
+    }
+
+    /** For a run in which another decides on the members. */
+    public void makeNoMoves() {
+        moves = false;
+    }
+
+    void resize(int size) {
+        replicas = size;
+    }
+
+    /** Its earlier disks are gone with it. */
+    void lost(int node) {
+        backups.remove(node);
+        forgetful.add(node);
+    }
+
+    /** Those that have lost state, and not yet caught up. */
+    Set<Integer> forgetful() {
+        forgetful.removeIf(other ->
+                cluster.find(other).filter(replica -> replica.log.caughtUp()).isPresent());
+        return forgetful;
     }
 
     /** Starts faults, about {@code gapMillis} apart, until {@link #end}. */
@@ -115,7 +138,8 @@ public final class NodeFaults {
 
     private void partition() {
         var side = new TreeSet<>(Set.of(victim()));
-        IntStream.range(0, timeline.random().nextInt(replicas - 1)).forEach(_ -> side.add(timeline.anyOf(nodes())));
+        IntStream.range(0, timeline.random().nextInt(Math.max(1, replicas - 1)))
+                .forEach(_ -> side.add(timeline.anyOf(nodes())));
         Cluster.Cut cut = cluster.cut(side, timeline.chance(0.4));
         forAWhile(() -> cluster.mend(cut));
     }
@@ -153,9 +177,7 @@ public final class NodeFaults {
     }
 
     private void forget(int node, String what, Runnable harm) {
-        forgetful.removeIf(other ->
-                cluster.find(other).filter(replica -> replica.log.caughtUp()).isPresent());
-        if (forgetful.contains(node) || forgetful.size() < (replicas - 1) / 2) {
+        if (forgetful().contains(node) || forgetful.size() < (replicas - 1) / 2) {
             forgetful.add(node);
             if (timeline.chance(0.5)) {
                 cluster.crash(node);
@@ -193,7 +215,7 @@ public final class NodeFaults {
     private void move() {
         var voters = new ArrayList<>(cluster.wanted());
         int newcomer = timeline.random().nextInt(replicas + SPARE_NODES);
-        if (!voters.contains(newcomer) && !cluster.chronicle.sequence().isEmpty()) {
+        if (moves && !voters.contains(newcomer) && !cluster.chronicle.sequence().isEmpty()) {
             voters.set(timeline.random().nextInt(replicas), newcomer);
             cluster.want(voters);
             cluster.start(newcomer);

@@ -1,0 +1,103 @@
+package tidewell.node.oncall;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.catalog.Catalog;
+import tidewell.catalog.NodeAddress;
+import tidewell.node.peer.Calls;
+import tidewell.node.pool.HostedPools;
+import tidewell.web.Access;
+import tidewell.web.HttpException;
+import tidewell.web.Request;
+import tidewell.web.Response;
+import tidewell.web.Router;
+
+/** A person's word for a node's disk, and for voters that are gone. */
+final class VouchRoute {
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** A replica that has not answered by then is restarting or stuck, and is left out of the answer. */
+    private static final long REPLICA_PATIENCE_SECONDS = 3;
+
+    private static final Logger LOG = LoggerFactory.getLogger(VouchRoute.class);
+
+    /** The groups on a node that were waiting for this word. */
+    record Vouched(int node, List<String> pools, boolean catalog) {}
+
+    record Word(String person, List<Integer> gone) {}
+
+    private static final Calls.Kind<String, Vouched> VOUCH = new Calls.Kind<>("vouch", String.class, Vouched.class);
+    private static final Calls.Kind<Word, Vouched> GIVE_UP = new Calls.Kind<>("give-up", Word.class, Vouched.class);
+
+    private final HostedPools pools;
+    private final Catalog catalog;
+    private final Calls calls;
+
+    VouchRoute(HostedPools pools, Catalog catalog, Calls calls) {
+        this.pools = pools;
+        this.catalog = catalog;
+        this.calls = calls;
+        calls.answer(VOUCH, person -> vouchHere(new Word(person, List.of())));
+        calls.answer(GIVE_UP, this::vouchHere);
+    }
+
+    void mount(Router router) {
+        router.post("/v1/nodes/{node}/vouch", Access.ADMINISTER, this::vouch);
+    }
+
+    private Response vouch(Request request) {
+        request.allowQueryKeys(List.of("gone"));
+        int node = known(String.valueOf(request.pathLong("node")));
+        List<Integer> gone = request.query("gone").stream()
+                .flatMap(list -> Arrays.stream(list.split(",", -1)))
+                .map(this::known)
+                .toList();
+        if (gone.contains(node)) {
+            return Response.error(400, "node " + node + " cannot be both vouched for and gone");
+        }
+        String person = request.identity().toString();
+        var answer = gone.isEmpty()
+                ? calls.ask(node, VOUCH, person, PATIENCE)
+                : calls.ask(node, GIVE_UP, new Word(person, gone), PATIENCE);
+        return answer.thenApply(Response::json)
+                .exceptionally(
+                        _ -> Response.error(504, "node " + node + " did not answer: ask it directly, with --node"))
+                .join();
+    }
+
+    private int known(String number) {
+        return catalog.directory().nodes().stream()
+                .map(NodeAddress::id)
+                .filter(id -> id.toString().equals(number))
+                .findAny()
+                .orElseThrow(
+                        () -> HttpException.notFound("there is no node " + number + ": `tidewell status` lists them"));
+    }
+
+    private CompletableFuture<Vouched> vouchHere(Word word) {
+        Map<String, CompletableFuture<Boolean>> byPool = new TreeMap<>();
+        pools.all().forEach(pool -> byPool.put(pool.placement().pool(), inTime(pool.vouch(word.gone()))));
+        var seat = inTime(catalog.vouch(word.gone()));
+        return CompletableFuture.allOf(byPool.values().toArray(CompletableFuture<?>[]::new))
+                .thenCombine(seat, (_, seatWaited) -> {
+                    var waited = byPool.entrySet().stream()
+                            .filter(pool -> pool.getValue().join())
+                            .map(Map.Entry::getKey);
+                    var vouched = new Vouched(calls.self(), waited.toList(), seatWaited);
+                    LOG.warn(
+                            "{} vouched for this node's disk, and gave up {}: {}", word.person(), word.gone(), vouched);
+                    return vouched;
+                });
+    }
+
+    private static CompletableFuture<Boolean> inTime(CompletableFuture<Boolean> changed) {
+        return changed.completeOnTimeout(false, REPLICA_PATIENCE_SECONDS, TimeUnit.SECONDS);
+    }
+}

@@ -1,0 +1,153 @@
+package tidewell.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tidewell.replication.ReplicaStatus.Need;
+
+/** A word for a disk speaks for no other node. Giving a voter up takes a word that names it. */
+class GivingUpTest {
+    private final Stage stage = new Stage(3);
+
+    @Test
+    void aTrueWordForADiskLosesNothing() {
+        leaveNodeOneBehindAndLoseTheOthers();
+
+        stage.log(1).vouch();
+        stage.writeFor(3_000);
+        stage.log(1).vouch();
+        stage.writeFor(3_000);
+        stage.cluster.start(0);
+        stage.writeFor(10_000);
+
+        stage.assertWell();
+    }
+
+    /** The word is wrong here, and entries are lost. But the two histories never mix. */
+    @Test
+    void aNodeThatWasGivenUpIsKeptOutUntilItIsEmptied() {
+        leaveNodeOneBehindAndLoseTheOthers();
+        assertThat(stage.log(1).vouch(List.of(0))).isTrue();
+        stage.await(stage.log(1)::leads, 3_000);
+        long lastIndex = stage.log(1).status().lastIndex();
+        long term = stage.log(1).term();
+
+        stage.cluster.start(0);
+        stage.time.run(5_000);
+
+        assertThat(stage.log(0).status().diskProblem().orElseThrow()).contains("without node 0", "gave up");
+        assertThat(stage.log(1).status().diskProblem().orElseThrow()).contains("without node 0");
+        assertThat(stage.log(0).caughtUp()).isFalse();
+        assertThat(stage.log(0).vouch()).isFalse();
+        assertThat(stage.log(0).status().lastIndex()).isGreaterThan(lastIndex);
+        assertThat(stage.log(1).leads()).isTrue();
+        assertThat(stage.log(1).term()).isEqualTo(term);
+
+        stage.restart(2, () -> {});
+        stage.await(stage.log(2)::caughtUp, 3_000);
+        stage.wipe(0);
+        stage.await(stage.log(0)::caughtUp, 3_000);
+        assertThat(stage.cluster.running())
+                .allMatch(replica -> replica.log.status().diskProblem().isEmpty());
+    }
+
+    @Test
+    void theDeadlockIsNamedAndEndedLongAfterTheWordForTheDisk() {
+        removeNodeTwo();
+        stage.cluster.cutPower(0);
+        stage.restart(1, () -> {});
+        stage.time.run(2_000);
+        assertThat(stage.log(1).vouch()).isTrue();
+        stage.time.run(12_000);
+        stage.cluster.start(2);
+        stage.time.run(2_000);
+
+        assertThat(stage.log(1).status().need()).isEqualTo(Need.WORD_FOR_LOST_VOTERS);
+        assertThat(stage.log(1).status().waitingFor()).containsExactly(0);
+        assertThat(stage.log(1).vouch()).isFalse();
+        assertThat(stage.log(1).vouch(List.of(2))).isFalse();
+        assertThat(stage.log(1).vouch(List.of(0))).isTrue();
+
+        stage.commit(3);
+        assertThat(stage.time.findings()).isEmpty();
+    }
+
+    @Test
+    void whatOnlyTheSurvivorHoldsIsNotCommittedBeforeTheReturnedReplicaHasIt() {
+        removeNodeTwo();
+        stage.cluster.kill(1);
+        assertThat(stage.cluster.replica(0).tenant.write()).isTrue();
+        int committed = stage.committed();
+        stage.cluster.volume(2).slow(2_000);
+        stage.cluster.start(2);
+        stage.time.run(3_000);
+
+        assertThat(stage.log(0).vouch(List.of(1))).isTrue();
+
+        stage.await(() -> stage.committed() > committed, 30_000);
+        assertThat(stage.time.findings()).isEmpty();
+    }
+
+    /** Node 1 cannot record that node 2 votes again, so it would trust its roster of two if node 0 lost its disk. */
+    @Test
+    void aVoterThatRunsAndCannotWriteIsNamedAndCanBeGivenUp() {
+        removeNodeTwo();
+        stage.cluster.volume(1).full(true);
+        stage.restart(1, () -> stage.time.run(3_000));
+        stage.cluster.start(2);
+        stage.time.run(12_000);
+
+        assertThat(stage.cluster.leader()).isEmpty();
+        assertThat(stage.log(0).status().waitingFor()).containsExactly(1);
+        assertThat(stage.log(0).vouch(List.of(1))).isTrue();
+
+        stage.commit(3);
+        assertThat(stage.time.findings()).isEmpty();
+    }
+
+    @Test
+    void aVoterThatWasOnlyCutOffTakesNoPartOnceItHearsThatItWasGivenUp() {
+        removeNodeTwo();
+        var cut = stage.cluster.cut(Set.of(0), false);
+        stage.cluster.start(2);
+        stage.writeFor(3_000);
+        assertThat(stage.log(1).vouch(List.of(0))).isTrue();
+        stage.commit(3);
+
+        stage.cluster.mend(cut);
+        stage.writeFor(5_000);
+
+        assertThat(stage.log(0).status().diskProblem().orElseThrow()).contains("gave up");
+        stage.wipe(0);
+        stage.assertWell();
+    }
+
+    private void removeNodeTwo() {
+        stage.cluster.crash(2);
+        stage.writeFor(1_000);
+        stage.commit(3);
+    }
+
+    /** Node 1 dies while node 2 is a learner. A power cut takes the other two, and node 2's disk. */
+    private void leaveNodeOneBehindAndLoseTheOthers() {
+        stage.cluster.crash(2);
+        stage.writeFor(1_000);
+        stage.cluster.start(2);
+        stage.await(() -> stage.log(1).members().contains(2), 1_000);
+        stage.time.run(20);
+        stage.cluster.crash(1);
+        stage.await(stage.log(2)::caughtUp, 2_000);
+        stage.commit(20);
+
+        stage.cluster.cutPower(0);
+        stage.cluster.cutPower(2);
+        stage.cluster.volume(2).replaceWith(Map.of());
+        stage.cluster.start(2);
+        stage.cluster.start(1);
+        stage.time.run(3_000);
+        assertThat(stage.log(1).status().waitingFor()).containsExactly(0);
+    }
+}
