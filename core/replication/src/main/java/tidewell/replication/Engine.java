@@ -165,6 +165,7 @@ final class Engine implements RaftNodeExecutor, Transport {
     }
 
     void disconnected(int member) {
+        followers.disconnected(member);
         watchdog.disconnected(member);
     }
 

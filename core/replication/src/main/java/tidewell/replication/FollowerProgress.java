@@ -10,7 +10,9 @@ final class FollowerProgress {
     private static final int LARGE_BYTES = 64 << 10;
 
     private static final long LEAST_ALLOWANCE_MILLIS = 1_000;
-    private static final long MOST_ALLOWANCE_MILLIS = 8_000;
+
+    /** A link of 32 kB/s carries the largest request in this time. Copies that come faster than they leave would fill it. */
+    private static final long MOST_ALLOWANCE_MILLIS = 128_000;
 
     /** A heartbeat goes at the second tick after the last message that asked for an answer. */
     private static final int HEARTBEAT_TICKS = 2;
@@ -113,6 +115,12 @@ final class FollowerProgress {
             allowanceMillis = Math.min(MOST_ALLOWANCE_MILLIS, allowanceMillis * 2);
         }
         return flow;
+    }
+
+    /** What was on its way is lost, so there is nothing to wait for. */
+    void disconnected() {
+        largeSentMillis = NEVER;
+        allowanceMillis = LEAST_ALLOWANCE_MILLIS;
     }
 
     boolean heartbeatDue(long tickNumber) {

@@ -133,6 +133,13 @@ final class Followers {
         return reply.toBuilder().setLogIndex(countedIndex).build();
     }
 
+    void disconnected(int member) {
+        FollowerProgress progress = progressOf(new Peer(member));
+        if (progress != null) {
+            progress.disconnected();
+        }
+    }
+
     /** Called in the step that appended a roster, before anything is counted under it. */
     void rosterAppended() {
         for (RaftEndpoint peer : state.remoteVotingMembers()) {

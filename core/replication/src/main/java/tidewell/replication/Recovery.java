@@ -93,10 +93,12 @@ final class Recovery {
                     disk.write(file.name() + SET_ASIDE, 0, bytes);
                     disk.sync(file.name() + SET_ASIDE);
                 });
-                repairs.add(new KeptFile(file, scan.sound()));
+                repairs.add(new WholeFile(file, scan.sound()));
                 return;
             }
-            repairs.add(new KeptFile(file, scan.sound()));
+            // The end of the last may be from a sync that failed. Linux holds such bytes as clean, and never writes
+            // them.
+            repairs.add(last ? new WholeFile(file, scan.sound()) : new KeptFile(file, scan.sound()));
         }
     }
 

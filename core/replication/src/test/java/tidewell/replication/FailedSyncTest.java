@@ -46,6 +46,20 @@ class FailedSyncTest {
         assertThat(SoleReplica.replay(new FileDisk(folder))).containsExactly(entry(5_000));
     }
 
+    /** The process died before it could cut them off. They read as sound, and no sync of that file writes them. */
+    @Test
+    void whatAnEarlierProcessFailedToSyncIsNotBelievedUntilItIsWrittenAgain(@TempDir Path cache) throws Exception {
+        try (var replica = new SoleReplica(new FileDisk(folder))) {
+            replica.commit(entry(5_000));
+        }
+        Path pagesThatSeemClean = Files.createLink(cache.resolve("log"), folder.resolve("0000000001.log"));
+        assertThat(SoleReplica.replay(new FileDisk(folder))).containsExactly(entry(5_000));
+
+        loseTheLast(1_000, pagesThatSeemClean);
+
+        assertThat(SoleReplica.replay(new FileDisk(folder))).containsExactly(entry(5_000));
+    }
+
     @Test
     void aBugInAWriteEndsTheReplicaAndDoesNotLeaveItWaiting() {
         var disk = new FileDisk(folder, (_, _) -> {
@@ -86,12 +100,15 @@ class FailedSyncTest {
     private Disk diskThatLosesTheLast(int bytes) {
         return new FileDisk(folder, (_, isFolder) -> {
             if (!isFolder && nextSyncFails.getAndSet(false)) {
-                Path log = folder.resolve("0000000001.log");
-                byte[] content = Files.readAllBytes(log);
-                Arrays.fill(content, content.length - bytes, content.length, (byte) 0);
-                Files.write(log, content);
+                loseTheLast(bytes, folder.resolve("0000000001.log"));
                 throw new IOException("Input/output error");
             }
         });
+    }
+
+    private static void loseTheLast(int bytes, Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        Arrays.fill(content, content.length - bytes, content.length, (byte) 0);
+        Files.write(file, content);
     }
 }

@@ -148,7 +148,7 @@ public final class Volume {
         public void rename(String from, String to) throws IOException {
             call();
             cached.put(to, read(from));
-            synced.put(to, synced.getOrDefault(from, ByteString.EMPTY));
+            markSynced(to, synced.getOrDefault(from, ByteString.EMPTY));
             cached.remove(from);
             synced.remove(from);
         }

@@ -1,0 +1,72 @@
+package tidewell.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidewell.replication.RaftLog;
+import tidewell.verification.world.Cluster;
+import tidewell.verification.world.Timeline;
+
+/** Large messages to node 2 queue for a link of 0.4 MB/s. Small ones pass them, as they do on a lane of their own. */
+class NarrowLinkTest {
+    private static final long BYTES_A_MILLISECOND = 400;
+    private static final int LARGE_BYTES = 2 << 20;
+    private static final int ENTRY_BYTES = 1 << 20;
+    private static final int ENTRIES = 24;
+
+    private final Timeline time = new Timeline(0);
+    private final Cluster<Scribe> cluster = LogWorld.cluster(time, 3, RaftLog.Limits.USUAL);
+    private long freeAtMillis;
+    private long queuedBytes;
+
+    @Test
+    void aReplicaThatReturnsIsNotSentTheSameEntriesAgainAndAgain() {
+        fallBehind();
+        cluster.filter(this::isSmall);
+
+        cluster.start(2);
+        boolean caughtUp = time.runUntil(cluster::settled, 3L * ENTRIES * ENTRY_BYTES / BYTES_A_MILLISECOND);
+
+        assertThat(queuedBytes).isLessThan(5L * ENTRIES * ENTRY_BYTES / 2);
+        assertThat(caughtUp).isTrue();
+        assertThat(time.findings()).isEmpty();
+    }
+
+    @Test
+    void whatWasLostWithAConnectionIsSentAgainAtOnce() {
+        fallBehind();
+        cluster.filter(packet -> packet.bytes().size() < LARGE_BYTES);
+        cluster.start(2);
+        time.run(70_000);
+
+        cluster.filter(_ -> true);
+        cluster.onLoop(0, leader -> leader.log.disconnected(2));
+
+        assertThat(time.runUntil(cluster::settled, 3_000)).isTrue();
+    }
+
+    private void fallBehind() {
+        time.runUntil(cluster::settled, 3_000);
+        cluster.crash(2);
+        IntStream.range(0, ENTRIES).forEach(entry -> {
+            var bytes = new byte[ENTRY_BYTES];
+            bytes[0] = (byte) entry;
+            assertThat(cluster.replica(0).log.propose(ByteString.copyFrom(bytes)))
+                    .isTrue();
+            time.run(100);
+        });
+    }
+
+    private boolean isSmall(Cluster.Packet packet) {
+        int bytes = packet.bytes().size();
+        if (packet.to() != 2 || bytes < LARGE_BYTES) {
+            return true;
+        }
+        queuedBytes += bytes;
+        freeAtMillis = Math.max(freeAtMillis, time.nowMillis()) + bytes / BYTES_A_MILLISECOND;
+        time.after(freeAtMillis - time.nowMillis(), () -> cluster.deliver(packet));
+        return false;
+    }
+}
