@@ -18,9 +18,13 @@ public final class NodeCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        NodeConfig config = NodeConfig.read(file);
-        WarmUp.start();
-        Node node = Node.start(config);
+        NodeConfig config;
+        Node node;
+        try (var _ = StartWatch.ofThisProcess()) {
+            config = NodeConfig.read(file);
+            WarmUp.start();
+            node = Node.start(config);
+        }
         var stopped = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             node.close();
