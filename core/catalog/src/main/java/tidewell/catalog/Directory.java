@@ -28,6 +28,7 @@ public final class Directory {
     private final Map<Integer, NodeAddress> founders;
     private final SortedMap<Integer, NodeRow> nodes;
     private final SortedMap<String, PoolRow> pools;
+    private final Origin origin;
     private @Nullable Recent recent;
 
     /** The rows, newest first. Every node asks the leader for each change, and must not cost it a pass over all rows. */
@@ -42,6 +43,11 @@ public final class Directory {
         this.founders = founders;
         this.nodes = nodes;
         this.pools = pools;
+        origin = nodes.values().stream()
+                .filter(row -> row.getClusterId() != 0)
+                .map(row -> new Origin(row.getClusterId(), row.getClusterIdVersion()))
+                .findFirst()
+                .orElse(new Origin(0, version));
     }
 
     /** Version 0, which every node derives from its configuration. */
@@ -66,6 +72,10 @@ public final class Directory {
 
     public long version() {
         return version;
+    }
+
+    public Origin origin() {
+        return origin;
     }
 
     public Optional<NodeAddress> node(int id) {

@@ -91,6 +91,14 @@ final class Draft {
         return row.getUnit().getStanding() == Unit.Standing.RETIRED;
     }
 
+    /** Gives a cluster that has no id this one. An empty cluster gets it with its first change, and is not changed for it. */
+    void identify(long id) {
+        var directory = base.directory();
+        if (directory.origin().id() == 0 && (directory.version() > 0 || !nodes.isEmpty() || !pools.isEmpty())) {
+            node(directory.nodeRows().getFirst().getId()).setClusterId(id).setClusterIdVersion(version());
+        }
+    }
+
     void discard() {
         nodes.clear();
         pools.clear();

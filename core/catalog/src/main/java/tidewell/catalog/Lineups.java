@@ -25,7 +25,7 @@ public final class Lineups {
         List<Integer> learners = Directory.hosts(pool).stream()
                 .filter(node -> !voters.contains(node) && !leavers.contains(node))
                 .toList();
-        return new Lineup(voters, learners, leavers);
+        return new Lineup(voters, learners, leavers, pool.getVersion());
     }
 
     /** The replicas of which a commit takes a majority. */
@@ -47,6 +47,6 @@ public final class Lineups {
                 .filter(row -> away && row.getSeat() == NodeRow.Seat.RELEASED)
                 .map(NodeRow::getId)
                 .toList();
-        return new Lineup(directory.seats(), List.of(), leavers);
+        return new Lineup(directory.seats(), List.of(), leavers, directory.version());
     }
 }

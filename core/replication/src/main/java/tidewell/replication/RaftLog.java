@@ -79,6 +79,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     /** It was kept from voting, and has not voted since. */
     private boolean heldBack;
 
+    private long newestLineup;
     private boolean appliedFloor;
     private boolean floorDurable;
     private long tickDueMillis;
@@ -157,6 +158,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     public void reconcileMembers(Lineup next) {
         lineup = next;
+        newestLineup = Math.max(newestLineup, next.version());
         wanted = next.voters();
         heldBack |= next.learners().contains(group.self);
         rollCall.expect(wanted);
@@ -348,6 +350,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             }
             return;
         }
+        newestLineup = Math.max(newestLineup, envelope.getLineupVersion());
         presence.heard(node);
         roundTrip.heard(node, envelope);
         rollCall.heard(node);
@@ -401,7 +404,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 lineup.members().stream().filter(node -> !known.contains(node)).forEach(rollCall::ask);
             }
             if (engine.leads()) {
-                engine.reconcile(lineup);
+                engine.reconcile(lineup.version() < newestLineup ? lineup.keeping(roster().getMembersList()) : lineup);
             }
         }
     }
@@ -450,6 +453,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         });
         wire.send(node, Envelopes.encode(envelope, head -> {
             lineage.stamp(head, rollCall.logEnd());
+            head.setLineupVersion(newestLineup);
             roundTrip.stamp(node, head);
         }));
     }

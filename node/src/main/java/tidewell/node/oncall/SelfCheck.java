@@ -109,6 +109,7 @@ public final class SelfCheck {
         var found = new ArrayList<Finding>();
         checkDisk(found);
         checkClock(found);
+        checkStrangers(found);
         subject.pools().all().forEach(pool -> checkPool(pool, nowMillis, found));
         subject.catalog().seatStatus().ifPresent(seat -> checkWait("the catalog", seat, found));
         subject.failures()
@@ -136,6 +137,17 @@ public final class SelfCheck {
                         self + " has trouble with its disk: " + problem,
                         "Free space, or replace the disk. Restart no other node until then.",
                         problems.keySet().toArray(String[]::new))));
+    }
+
+    private void checkStrangers(List<Finding> found) {
+        premises.peers()
+                .strangers()
+                .forEach(
+                        node -> found.add(
+                                Finding.critical(
+                                        "node " + node + " belongs to another founding of the cluster than " + self
+                                                + ", and they ignore each other",
+                                        "Stop the one that holds the cluster from before a restore, or a new and empty one. Move its data folder away before it starts again.")));
     }
 
     private void checkRecord(List<Finding> found) {

@@ -8,7 +8,9 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.ReadTimeoutException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tidewell.catalog.Origin;
 import tidewell.node.runtime.Sockets;
 
 /** A connection that another node dialled. Nothing goes back on it but a byte now and then, as a sign of life. */
@@ -17,6 +19,7 @@ final class Inbound extends ByteToMessageDecoder {
 
     private final Peers peers;
     private @Nullable Greeting greeting;
+    private @Nullable Origin origin;
     private long nextSignMillis = Long.MIN_VALUE;
 
     Inbound(Peers peers) {
@@ -55,8 +58,16 @@ final class Inbound extends ByteToMessageDecoder {
         if (bytes.readableBytes() - Integer.BYTES >= length) {
             ByteBuf frame = bytes.skipBytes(Integer.BYTES).readSlice(length);
             if (length > 0) {
-                peers.deliver(from, Message.read(frame));
+                receive(from, Message.read(frame));
             }
+        }
+    }
+
+    private void receive(int from, Message message) {
+        Optional<Origin> introduced = Strangers.introduced(message);
+        origin = introduced.orElse(origin);
+        if (peers.strangers.admits(from, origin) && introduced.isEmpty()) {
+            peers.deliver(from, message);
         }
     }
 

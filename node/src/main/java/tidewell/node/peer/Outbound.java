@@ -14,11 +14,14 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import tidewell.catalog.Origin;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally.Count;
 import tidewell.protocol.Background;
@@ -46,6 +49,10 @@ final class Outbound {
      * The groups of a node tick together, and a write costs far more than a message. So what follows a write within this time shares the next.
      */
     private static final long WRITE_GAP_MICROS = 1_000;
+
+    /** Not virtual threads: those that load classes hold their carriers, which can stall a node that is starting. */
+    private static final Executor RESOLVERS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("resolver").factory());
 
     private final Peers peers;
     private final int node;
@@ -108,7 +115,7 @@ final class Outbound {
         } else if (!dialling && !waiting.isEmpty()) {
             dialling = true;
             // A name server may take seconds, and this thread carries other nodes' heartbeats.
-            Thread.ofVirtual().name("resolver").start(() -> {
+            RESOLVERS.execute(() -> {
                 InetSocketAddress address = peers.resolve(node);
                 later(() -> dial(address), 0);
             });
@@ -160,6 +167,7 @@ final class Outbound {
         private final Channel channel;
         private int ticksToLive = peers.sockets.secure() ? HANDSHAKE_TICKS : DEAD_AFTER_TICKS;
         private int idleTicks;
+        private @Nullable Origin introduced;
         private boolean heard;
         private boolean closedByUs;
         private @Nullable String cause = "it closed the connection";
@@ -193,9 +201,20 @@ final class Outbound {
             idleTicks = 0;
             nextWriteNanos = System.nanoTime() + WRITE_GAP_MICROS * 1_000;
             while (!waiting.isEmpty()) {
+                introduce();
                 writeBuffer();
             }
             channel.flush();
+        }
+
+        private void introduce() {
+            Origin origin = peers.strangers.own();
+            if (!origin.equals(introduced)) {
+                introduced = origin;
+                ByteBuf frame = channel.alloc().ioBuffer();
+                Strangers.introduction(origin).writeFrame(frame);
+                Sockets.send(channel, frame);
+            }
         }
 
         private void writeBuffer() {

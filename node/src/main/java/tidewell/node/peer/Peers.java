@@ -12,9 +12,11 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidewell.catalog.Origin;
 import tidewell.node.runtime.AcceptLimiter;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
@@ -52,6 +54,7 @@ public final class Peers {
     final Clock clock;
     final Tally tally;
     final QuietLog log;
+    final Strangers strangers;
     private final int cluster;
     private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
     private final Map<Route, Outbound> lanes = new ConcurrentHashMap<>();
@@ -67,6 +70,17 @@ public final class Peers {
         this.clock = clock;
         this.tally = tally;
         this.log = new QuietLog(Peers.class, clock);
+        strangers = new Strangers(clock, log);
+    }
+
+    /** Says which founding of the cluster this node belongs to. Call it before the first message is sent or served. */
+    public void identify(Supplier<Origin> origin) {
+        strangers.identify(origin);
+    }
+
+    /** The nodes of another founding that have lately been heard. They are ignored, and told nothing but this node's origin. */
+    public List<Integer> strangers() {
+        return strangers.nodes();
     }
 
     /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
@@ -110,8 +124,9 @@ public final class Peers {
         } else if (node == self) {
             deliver(self, message);
         } else if (addresses.containsKey(node)) {
-            lanes.computeIfAbsent(new Route(node, Lane.of(message)), route -> new Outbound(this, node, route.lane()))
-                    .send(message);
+            Message told = strangers.contains(node) ? Strangers.introduction(strangers.own()) : message;
+            lanes.computeIfAbsent(new Route(node, Lane.of(told)), route -> new Outbound(this, node, route.lane()))
+                    .send(told);
         }
     }
 

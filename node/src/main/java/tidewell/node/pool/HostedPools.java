@@ -1,6 +1,7 @@
 package tidewell.node.pool;
 
-import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -9,14 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
 import tidewell.catalog.PoolHost;
 import tidewell.catalog.ReplicaView;
 import tidewell.dispatch.PoolStatus;
-import tidewell.input.Folders;
 import tidewell.node.peer.Message;
 import tidewell.node.peer.Part;
 import tidewell.node.runtime.Tally;
@@ -27,10 +25,10 @@ import tidewell.protocol.log.Unit;
 /** The pools and shards that this node replicates. The catalog starts, changes and drops them. */
 public final class HostedPools implements PoolHost, AutoCloseable {
     private static final long REFRESH_PATIENCE_MILLIS = 300;
-    private static final Logger LOG = LoggerFactory.getLogger(HostedPools.class);
 
     private final Premises premises;
     private final Consumer<NodeAddress> locate;
+    private final DroppedLogs dropped;
     private final Map<String, HostedPool> pools = new ConcurrentHashMap<>();
     private final Map<String, UnitIndex> indexByPool = new ConcurrentHashMap<>();
 
@@ -38,6 +36,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     public HostedPools(Premises premises, Consumer<NodeAddress> locate) {
         this.premises = premises;
         this.locate = locate;
+        dropped = new DroppedLogs(premises.logs().resolveSibling("dropped"));
         for (Part part : List.of(Part.RAFT, Part.DISPATCH, Part.LEDGER, Part.SHARES)) {
             premises.peers().on(part, this::receive);
         }
@@ -113,15 +112,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
         }
         pool.stop();
         index(Shards.poolOf(name)).dropped(Shards.numberOf(name));
-        try {
-            Folders.delete(pool.folder());
-        } catch (IOException problem) {
-            LOG.warn(
-                    "{} has moved away, and its folder {} could not be deleted: {}",
-                    name,
-                    pool.folder(),
-                    problem.toString());
-        }
+        dropped.add(pool.folder(), Instant.EPOCH.plus(premises.clock().wallMicros(), ChronoUnit.MICROS));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -123,11 +124,18 @@ class HostedPoolsTest {
     }
 
     @Test
-    void aDroppedPoolLeavesNoLog() throws Exception {
+    void aDroppedPoolsLogIsSetAsideForADay() throws Exception {
         awaitAccepted(host("a"), 1, 1);
         pools.drop("a");
         assertThat(pools.replicas()).isEmpty();
         assertThat(logs).isEmptyDirectory();
+        Path dropped = logs.resolveSibling("dropped");
+        assertThat(dropped).isDirectoryRecursivelyContaining("glob:**/a/*.log");
+
+        new DroppedLogs(dropped).add(logs.resolve("b"), Instant.now().plus(DroppedLogs.KEPT.dividedBy(2)));
+        assertThat(dropped).isNotEmptyDirectory();
+        new DroppedLogs(dropped).add(logs.resolve("b"), Instant.now().plus(DroppedLogs.KEPT.multipliedBy(2)));
+        assertThat(dropped).isEmptyDirectory();
     }
 
     private HostedPool host(String name) {

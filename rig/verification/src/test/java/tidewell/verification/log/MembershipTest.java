@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import tidewell.replication.Lineup;
 
 class MembershipTest {
     private final Stage stage = new Stage(3);
@@ -76,6 +77,24 @@ class MembershipTest {
         assertThat(stage.cluster.leader()).isEmpty();
         stage.cluster.mend(cut);
         stage.assertWell();
+    }
+
+    /** It would take the pool back to a commit on two disks, while the catalog lists five. */
+    @Test
+    void aLeaderThatHasMissedAGrowthDropsNobody() {
+        List<Integer> five = List.of(0, 1, 2, 3, 4);
+        move(five);
+        five.forEach(node -> stage.log(node).reconcileMembers(new Lineup(five, List.of(), List.of(), 2)));
+        stage.writeFor(500);
+
+        stage.restart(1, () -> {});
+        stage.log(1).reconcileMembers(new Lineup(List.of(0, 1, 2), List.of(), List.of(), 1));
+        stage.await(stage.log(1)::caughtUp, 3_000);
+        stage.log(0).handOver(1);
+        stage.await(stage.log(1)::leads, 3_000);
+        stage.writeFor(3_000);
+
+        assertThat(stage.log(1).voters()).hasSameElementsAs(five);
     }
 
     private void move(List<Integer> voters) {
