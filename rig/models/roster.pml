@@ -6,6 +6,10 @@
  * entry. Entry 0 is the founding, after which replica 0 leads term 1. Votes and acknowledgements are counted at any
  * time after they were given. restart.pml checks each step of the rule itself, on a fixed roster.
  *
+ * Every other replica has a true disk, and never waits here. So each stands for one that a person has vouched for.
+ *
+ * With FROM_ONE, replica 0 founds the group alone and adds the others, and it is told that all three are wanted.
+ *
  * Each NO_* flag takes out one safeguard.
  */
 
@@ -18,6 +22,11 @@
 #endif
 #define NOBODY NODES
 #define ALL 7
+#ifdef FROM_ONE
+#define FOUNDERS 1
+#else
+#define FOUNDERS ALL
+#endif
 
 #define flag(i) (1 << (i))
 #define has(set, i) (((set) & flag(i)) != 0)
@@ -92,8 +101,16 @@ inline meet(other) {
             may_change && has(members_of(me), other) && members_of(me) == ALL && count(voters_of(me) & ~flag(other)) == 2 ->
             change(ALL & ~flag(other), ALL & ~flag(other)); acked[me * NODES + other] = 0
         }
-    :: d_step { may_change && !has(members_of(me), other) -> change(ALL, voters_of(me)) }
-    :: d_step { may_change && has(members_of(me) & ~voters_of(me), other) -> change(ALL, ALL) }
+    :: d_step { may_change && !has(members_of(me), other) -> change(members_of(me) | flag(other), voters_of(me)) }
+    :: d_step { may_change && has(members_of(me) & ~voters_of(me), other) -> change(members_of(me), voters_of(me) | flag(other)) }
+#ifdef NO_WORD_OF_ITS_OWN
+    /* The word for a disk also casts the vote of a silent voter, if the replica that is back has no longer a log. */
+    :: d_step {
+            role[me] == candidate && me != forgetful && voters_of(me) == (flag(me) | flag(other)) &&
+            position(log[me]) >= position(log[NODES - me - other]) ->
+            backers[me] = backers[me] | flag(other)
+        }
+#endif
     :: d_step {
             role[me] == candidate && has(voters_of(me), other) && takes_part(other) && reaches_floor(other, log[me]) &&
             (term[me] > term[other] || (term[me] == term[other] && voted[other] == NOBODY)) &&
@@ -163,10 +180,15 @@ inline forget(node, entry) {
 init {
     byte node, entry;
     atomic {
-        term_of[0] = 1; chain[0] = 1; members[0] = ALL; voters[0] = ALL; role[0] = leader;
+        term_of[0] = 1; chain[0] = 1; members[0] = FOUNDERS; voters[0] = FOUNDERS; role[0] = leader;
         run replica(0); run replica(1); run replica(2)
     }
+end_whole:
     atomic {
+#ifdef FROM_ONE
+        /* A disk may be lost only once there are others to hold what it held. */
+        has(committed, roster[log[0]]) && count(voters_of(0)) > 1;
+#endif
         select (node : 0 .. 2);
         select (entry : 0 .. ENTRIES - 1);
         entry = (has(chain[log[node]], entry) -> entry : 0);
@@ -186,6 +208,9 @@ end:
                 needed = needed | (is_later(roster[answer[i]]) -> members[roster[answer[i]]] : 0);
                 setters = setters | (is_later(roster[answer[i]]) -> voters[roster[answer[i]]] : 0)
             }
+#ifndef NO_ASKING_THE_WANTED
+            needed = (setters == flag(forgetful) -> ALL : needed);
+#endif
 #ifdef NO_ASKING_LEARNERS
             needed = setters;
 #endif
