@@ -13,6 +13,9 @@ final class Presence {
     /** One closed connection may be the network's doing. New ones that fail for this long are not. */
     private static final long REFUSING_MILLIS = 400;
 
+    /** What a process sent before it died may be read this long after its connection closed, and is no sign of life. */
+    private static final long LAST_WORDS_MILLIS = 50;
+
     private record Refusals(long firstMillis, long lastMillis) {}
 
     private final RaftTime time;
@@ -25,7 +28,8 @@ final class Presence {
 
     void heard(int node) {
         heardMillis.put(node, time.runMillis());
-        refusals.remove(node);
+        refusals.computeIfPresent(
+                node, (_, seen) -> time.runMillis() - seen.firstMillis < LAST_WORDS_MILLIS ? seen : null);
     }
 
     void disconnected(int node) {
