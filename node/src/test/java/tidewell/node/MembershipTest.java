@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tidewell.catalog.desk.NodesCommand;
 import tidewell.input.Folders;
+import tidewell.node.oncall.VouchCommand;
 import tidewell.settlement.cli.BackupCommand;
 import tidewell.settlement.cli.RestoreCommand;
 
@@ -108,8 +109,12 @@ class MembershipTest {
                 () -> cluster.get(1, "/v1/status")
                         .body()
                         .contains("cannot take a returned replica back into its pools without node 2"));
+        assertThat(cluster.get(1, "/v1/status").body()).contains("`tidewell vouch 1 --gone 2`");
+        assertThat(vouch("1")).contains("was not waiting for this word");
+        assertThat(vouch("1", "--gone=2")).contains("Nothing has changed", "loses every target", "--yes");
+        assertThat(cluster.get(1, "/v1/status").body()).contains("cannot take");
         Eventually.holds("the word is taken for both pools", () -> {
-            cluster.send(1, "POST", "/v1/nodes/1/vouch", "application/json", "{}");
+            vouch("1", "--gone=2", "--yes");
             return !cluster.get(1, "/v1/status").body().contains("cannot take");
         });
 
@@ -143,5 +148,19 @@ class MembershipTest {
                 .isNotZero();
         assertThat(TestCluster.json(cluster.get(0, "/v1/nodes")).findValuesAsString("state"))
                 .containsExactly("active", "active", "resting");
+    }
+
+    private String vouch(String... words) {
+        var out = new StringWriter();
+        var writer = new PrintWriter(out, true);
+        new CommandLine(new VouchCommand())
+                .setOut(writer)
+                .setErr(writer)
+                .execute(Stream.concat(
+                                Stream.of(words),
+                                Stream.of(
+                                        "--node=127.0.0.1:" + cluster.address(1).getPort()))
+                        .toArray(String[]::new));
+        return out.toString();
     }
 }
