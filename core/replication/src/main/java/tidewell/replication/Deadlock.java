@@ -53,7 +53,7 @@ final class Deadlock {
         lineage.branch(Stream.concat(Stream.of(self), others()).toList(), lost, engine.logEnd());
         // The lost voters may have led any of those terms, and left entries of it with the others.
         engine.skipToTerm(
-                others().mapToInt(node -> standings.get(node).getTerm()).max().orElseThrow());
+                others().mapToInt(node -> standing(node).getTerm()).max().orElseThrow());
         standIn = Optional.of(new StandIn(
                 lost.getFirst(),
                 back(engine, wanted).orElseThrow(),
@@ -79,7 +79,7 @@ final class Deadlock {
 
     /** What a learner alone holds was never committed, unless it knows of a promotion that this replica missed. */
     private boolean outranks(int node, Engine engine) {
-        Standing theirs = standings.get(node);
+        Standing theirs = standing(node);
         List<Integer> voters = engine.roster().getVotersList();
         return !engine.last().reaches(new Position(theirs.getLastTerm(), theirs.getLastIndex()))
                 && (voters.contains(node) || !theirs.getLatest().getVotersList().equals(voters));
@@ -90,7 +90,10 @@ final class Deadlock {
     }
 
     private boolean able(int node) {
-        Standing theirs = standings.get(node);
-        return presence.alive(node) && (theirs == null || !theirs.getCannotWrite());
+        return presence.alive(node) && !standing(node).getCannotWrite();
+    }
+
+    private Standing standing(int node) {
+        return standings.getOrDefault(node, Standing.getDefaultInstance());
     }
 }
