@@ -87,7 +87,7 @@ class Tally:
 
     def __init__(self) -> None:
         self.setpoint_w = self.steered_span_w = self.rated_span_w = self.watts = 0
-        self.summed_ms = self.moved_ms = self.counted_ms = 0
+        self.summed_ms = self.moved_ms = self.counted_ms = self.suspect_until_ms = 0
         self.count, self.joules = math.nan, 0.0  # the counter as it last moved, and the total at that time
         self.read_j, self.bridging = 0.0, False  # what the readings have shown since, and whether that counts
 
@@ -108,7 +108,8 @@ class Tally:
             self.joules += count - self.count if self.credible(count - self.count, now_ms) else self.read_j
             self.count, self.moved_ms, self.read_j, self.bridging = count, now_ms, 0.0, False
         elif abs(self.read_j) > self.STEP_J:
-            self.bridging = True
+            # It may only be coarse, and its next step is then no more to be believed.
+            self.bridging, self.suspect_until_ms = True, now_ms + 600_000
             warn("the energy counter stands still, so the power readings are used")
         self.counted_ms = now_ms
 
@@ -117,7 +118,7 @@ class Tally:
         if abs(moved_j) > most_j + self.STEP_J:
             warn("the energy counter jumped, so the power readings are used")
             return False
-        if self.bridging and self.read_j:
+        if now_ms < self.suspect_until_ms or (self.bridging and self.read_j):
             return abs(moved_j - self.read_j) <= self.STEP_J + 0.1 * abs(self.read_j)
         return not math.isnan(moved_j)
 
@@ -127,7 +128,7 @@ class Tally:
         self.setpoint_w, self.steered_span_w = setpoint_w, max(self.steered_span_w, 2 * abs(setpoint_w))
         if now_ms - self.counted_ms > 1_000:  # an older count would move energy from one record to the next
             self.count = math.nan
-        return self.joules + (self.read_j if self.bridging else 0)
+        return self.joules + (self.read_j if self.bridging or now_ms < self.suspect_until_ms else 0)
 
 
 class Journal:

@@ -14,6 +14,9 @@ final class EnergyTally {
     /** An older count would move more than a moment's energy from one record to the next. */
     private static final int USABLE_COUNT_MILLIS = 1_000;
 
+    /** A counter that stood still may only be coarse, and its next step is then no more to be believed. */
+    private static final int SUSPECT_MILLIS = 600_000;
+
     private final Warnings warnings = new Warnings();
     private int setpointWatts;
     private double steeredSpanWatts;
@@ -28,6 +31,7 @@ final class EnergyTally {
     private double joules;
     private long movedMillis;
     private long countedMillis;
+    private long suspectUntilMillis = Long.MIN_VALUE;
 
     /** What the readings have shown since then, and whether that is part of the total. */
     private double readJoules;
@@ -67,6 +71,7 @@ final class EnergyTally {
             bridging = false;
         } else if (Math.abs(readJoules) > STEP_JOULES) {
             bridging = true;
+            suspectUntilMillis = nowMillis + SUSPECT_MILLIS;
             warnings.failed("follow the energy counter", "it stands still, so the power readings are used");
         }
         countedMillis = nowMillis;
@@ -77,7 +82,7 @@ final class EnergyTally {
         if (nowMillis - countedMillis > USABLE_COUNT_MILLIS) {
             count = Double.NaN;
         }
-        return bridging ? joules + readJoules : joules;
+        return bridging || nowMillis < suspectUntilMillis ? joules + readJoules : joules;
     }
 
     private boolean isCredible(double movedJoules, long nowMillis) {
@@ -89,9 +94,8 @@ final class EnergyTally {
             warnings.failed("follow the energy counter", "it jumped, so the power readings are used");
             return false;
         }
-        return !bridging
-                || readJoules == 0
-                || Math.abs(movedJoules - readJoules) <= STEP_JOULES + AGREEMENT * Math.abs(readJoules);
+        boolean suspect = nowMillis < suspectUntilMillis || (bridging && readJoules != 0);
+        return !suspect || Math.abs(movedJoules - readJoules) <= STEP_JOULES + AGREEMENT * Math.abs(readJoules);
     }
 
     private void sum(long nowMillis) {

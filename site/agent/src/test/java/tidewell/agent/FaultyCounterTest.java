@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,11 +18,13 @@ class FaultyCounterTest implements Inverter {
 
     private final MemoryJournal journal = new MemoryJournal(100);
     private DoubleUnaryOperator counter = joules -> joules;
+    private LongToIntFunction setpointAt = _ -> 2_000;
     private int falseWatts;
     private int watts;
     private double joules;
 
     private void assertRecordsAreTrue() {
+        int lowestWatts = Math.min(0, setpointAt.applyAsInt(Long.MAX_VALUE));
         var agent = new Agent(1, this, journal);
         for (long nowMillis = 0; nowMillis <= 32_000; nowMillis += 100) {
             agent.expire(nowMillis);
@@ -29,7 +32,7 @@ class FaultyCounterTest implements Inverter {
                 var command = Command.newBuilder()
                         .setBootId(1)
                         .setApplyByMs(60_000)
-                        .setSetpointW(2_000)
+                        .setSetpointW(setpointAt.applyAsInt(nowMillis))
                         .setHoldMs(4_000);
                 agent.handle(1, Stamp.of(nowMillis + 1, 0), command.build(), nowMillis);
             }
@@ -39,11 +42,11 @@ class FaultyCounterTest implements Inverter {
             joules += watts / 10.0;
         }
         assertThat(journal.records())
-                .allMatch(record -> record.getDeliveredW() >= 0 && record.getDeliveredW() <= 4_000);
+                .allMatch(record -> record.getDeliveredW() >= lowestWatts && record.getDeliveredW() <= 4_000);
         assertThat(journal.records().stream()
                         .mapToDouble(record -> record.getDeliveredW() * (record.getInForceMs() / 1_000.0))
                         .sum())
-                .isCloseTo(60_000, within(3_600.0));
+                .isCloseTo(joules, within(3_600.0));
     }
 
     @ParameterizedTest
@@ -70,6 +73,13 @@ class FaultyCounterTest implements Inverter {
     @Test
     void aCounterInTensOfWattHours() {
         counter = total -> Math.floor(total / 36_000 + 0.7) * 36_000;
+        assertRecordsAreTrue();
+    }
+
+    @Test
+    void aCoarseCounterThatStepsBackSoonAfterItsStep() {
+        counter = total -> Math.floor(total / 36_000 + 0.4) * 36_000;
+        setpointAt = millis -> millis < 12_000 ? 2_000 : millis < 16_000 ? 0 : -2_000;
         assertRecordsAreTrue();
     }
 
