@@ -8,6 +8,8 @@
 
 **Test.** `RecordsOfAnEarlierSlotTest`, `RecordsOfAFormerSlotTest` with shards, and `MembershipTest.aUnitThatComesBack*`.
 
-**Left.** Records are only listed as unmatched, and not paid, if they were stored before this release, or if both a restore and a new slot lie between command and record. Two shards number one epoch's revisions apart. If a target stands from before the retirement until after the return, the leader tells the slots apart by what the unit showed before its first command, and a change of leader in that second can misfile them.
+**Left.** Records are only listed as unmatched, and not paid, if they were stored before this release, or if both a restore and a new slot lie between command and record.
 
-**Cost.** `unmatched.csv` reads the blocks of its period. A snapshot has about 20 bytes for each such slot, in a field that 0.4.0 ignores.
+**Tried.** Steering the new slot at once. Two shards number one epoch's revisions apart, so under a standing target its first command could have a lower stamp than the old records, and after a reboot its records were receipted unstored. The unit is now first steered when it has handed in everything, and the log's stamps have passed those.
+
+**Cost.** A returning unit is steered a second or two later, and in another shard perhaps only from the next epoch. `unmatched.csv` reads the blocks of its period. A snapshot has about 20 bytes for each such slot, in a field that 0.4.0 ignores.

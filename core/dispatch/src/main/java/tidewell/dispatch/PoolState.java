@@ -21,6 +21,7 @@ import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
 
 /** What all replicas of a pool agree on. Only committed entries and snapshots change it. */
 final class PoolState {
@@ -141,6 +142,15 @@ final class PoolState {
 
     Reenrolments reenrolments() {
         return reenrolments;
+    }
+
+    /**
+     * Shards count an epoch's revisions apart. So a new slot is first steered when its unit has handed in all records,
+     * and this log's stamps have passed them: its first command then parts the two slots' records.
+     */
+    boolean isLeavingFormerSlot(Report report) {
+        return reenrolments.isUncommanded(report.getSlot())
+                && (report.getRecordsCount() > 0 || storedThrough(report.getSlot()) > lastStamp());
     }
 
     Heirs heirs() {

@@ -77,26 +77,14 @@ final class RecordRouter {
         queue.take(report, Math.min(lastEpoch, restoredEpoch));
         List<DeliveryRecord> former = report.getRecordsList().stream()
                 .filter(record -> stampOf(record) > queue.mark(slot))
-                .takeWhile(record -> isOfFormerSlot(record, reenrolment))
+                .takeWhile(record ->
+                        reenrolment.getFirstStamp() == Stamp.NONE || stampOf(record) < reenrolment.getFirstStamp())
                 .toList();
         if (former.isEmpty()) {
             queue.take(report, lastEpoch);
         } else if (former.getFirst().getEpoch() > restoredEpoch) {
             passBack(slot, reenrolment.getFormerPoolSlot(), former);
         }
-    }
-
-    /**
-     * Shards count an epoch's revisions apart, so within one epoch the first command here may have the lower stamp. The
-     * unit has shown its old records before it got that command.
-     */
-    private boolean isOfFormerSlot(DeliveryRecord record, Reenrolment reenrolment) {
-        Debt debt = debtByFormerSlot.get(reenrolment.getFormerPoolSlot());
-        return reenrolment.getFirstStamp() == Stamp.NONE
-                || stampOf(record) < reenrolment.getFirstStamp()
-                || (debt != null
-                        && stampOf(record) <= debt.throughStamp()
-                        && record.getEpoch() == Stamp.epoch(reenrolment.getFirstStamp()));
     }
 
     private void passBack(int slot, int formerPoolSlot, List<DeliveryRecord> records) {

@@ -49,6 +49,10 @@ final class Reenrolments {
         return bySlot.isEmpty() ? Optional.empty() : Optional.ofNullable(bySlot.get(slot));
     }
 
+    boolean isUncommanded(int slot) {
+        return uncommanded.get(slot);
+    }
+
     Collection<Reenrolment> all() {
         return bySlot.values();
     }

@@ -48,11 +48,12 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     private final VirtualTime time = new VirtualTime(0);
     private final Map<Integer, PoolReplica> replicas = new TreeMap<>();
     private final List<Unit> units = new ArrayList<>();
-    private final Agent agent = new Agent(1, this, new MemoryJournal(1_000));
+    private final MemoryJournal journal = new MemoryJournal(1_000);
+    private Agent agent = new Agent(1, this, journal);
     private final List<Delivery> applied = new ArrayList<>();
     private final List<Delivery> stored = new ArrayList<>();
     private final ShardTree empty = new ShardTree(PoolRow.newBuilder()
-                    .setSettings(Pools.defaults("p01", 5_000).toBuilder().setKeepTargetMs(120_000))
+                    .setSettings(Pools.defaults("p01", 5_000).toBuilder().setKeepTargetMs(150_000))
                     .build())
             .split(2);
     private long version;
@@ -85,7 +86,11 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         pass(2_000, !targetStands);
         slot = newSlot;
         speaks = true;
-        pass(10_000, !targetStands);
+        pass(3_000, !targetStands);
+        // A reboot forgets the last stamp. Within one epoch, the new shard's may still be lower.
+        agent.stop(time.nowMillis());
+        agent = new Agent(2, this, journal);
+        pass(50_000, !targetStands);
         pass(10_000, true);
         pass(200_000, false);
 
