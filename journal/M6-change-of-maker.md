@@ -5,7 +5,7 @@
 **Cause.** A link was closed for one slot that it did not speak for, and nothing told the cloud to give that slot up.
 
 **Fix.** A maker's link is never closed for an enrolled slot. That report is dropped, and the rest of the batch is taken. A unit's own link is still closed for another's slot.
-At a change, the pool's state notes the former maker and the newest stamp (`FormerMakers`). That maker can hand in the records up to that stamp, and no later ones.
+At a change, the pool's state notes the former maker and the newest stamp (`FormerMakers`). That maker is still told the slot, and can hand in the records up to that stamp, and no later ones.
 They have a mark of their own: under the unit's one mark, the new maker's first record would have passed for a receipt of them.
 
 Giving the unit a new slot instead would need no second mark, but takes it out for 15 s, and for good where the same client goes on serving it.

@@ -7,6 +7,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Admission;
+import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 
@@ -58,6 +60,17 @@ class ChangeOfMakerTest {
         bench.run(1_000);
         assertThat(storedEpochs()).containsExactly(1L, 2L);
         assertThat(former.rejections).isEmpty();
+    }
+
+    @Test
+    void itIsToldTheSlotAgainAfterARestart() {
+        bench.node(1)
+                .replica
+                .hello(former, Hello.newBuilder().addUnits("u0").addUnits("u1").build());
+
+        assertThat(former.sent.getLast().getWelcome().getUnitsList())
+                .extracting(Admission::hasSlot)
+                .containsExactly(true, false);
     }
 
     @Test
