@@ -11,8 +11,6 @@ enum Contender {
     PROPORTIONAL,
     /** The product's planner, taking every silence for a trip. */
     AT_ONCE,
-    /** The product's planner, taking every silence for a failed link. */
-    AT_HOLD_END,
     /** The product's planner, moving no load to free a reserve. */
     NO_RESERVE,
     /** The product's planner. */
@@ -23,7 +21,6 @@ enum Contender {
             case FIRST -> new PlainPlanner(false);
             case PROPORTIONAL -> new PlainPlanner(true);
             case AT_ONCE -> Planner.create(Substitution.AT_ONCE);
-            case AT_HOLD_END -> Planner.create(Substitution.AT_HOLD_END);
             case NO_RESERVE -> Planner.createWithoutReserve();
             case TIDEWELL -> Planner.create();
         };

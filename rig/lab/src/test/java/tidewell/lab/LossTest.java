@@ -3,6 +3,7 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tidewell.checker.PoolScore;
 import tidewell.scenario.Recipe;
 
 /** The reserve, repeated trips, and plans that outlive their coordinator. */
@@ -23,12 +24,15 @@ class LossTest {
     }
 
     @Test
-    void aQuickMakerThatTripsIsMadeUpWithinAPeriod() {
+    void aQuickMakerThatTripsIsMadeUpAsItsHoldsEnd() {
         Recipe tight = Run.recipe("{at_s: 30.1, do: trip, units: {maker: m2}}")
                 .with("nameplate_ratio", 1.5)
                 .with("quick_makers", 2);
 
-        assertThat(Run.of(tight, Contender.TIDEWELL).score().outsideSeconds()).isLessThan(1.9);
+        PoolScore score = Run.of(tight, Contender.TIDEWELL).score();
+
+        assertThat(score.outsideSeconds()).isLessThan(3.75);
+        assertThat(score.overshoot()).isLessThan(0.03);
     }
 
     @Test
@@ -45,8 +49,11 @@ class LossTest {
     }
 
     @Test
-    void aPoolThatKeepsTrippingIsCoveredWithoutWaitingForTheHolds() {
-        assertThat(family("loss-trips").score().outsideSeconds()).isLessThan(2.3);
+    void aPoolThatKeepsTrippingIsCoveredAsItsShorterHoldsEnd() {
+        PoolScore score = family("loss-trips").score();
+
+        assertThat(score.outsideSeconds()).isLessThan(3.2);
+        assertThat(score.overshoot()).isLessThan(0.03);
     }
 
     @Test

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.checker.PoolScore;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.SimUnit;
 
@@ -78,10 +79,11 @@ class SubstitutionTest {
     }
 
     @Test
-    void evidenceOfATripCoversItSoonerThanWaitingForTheHolds() {
-        assertThat(Run.of(TRIP).score().outsideSeconds()).isLessThan(2);
-        assertThat(Run.of(Run.recipe(TRIP), Contender.AT_HOLD_END).score().outsideSeconds())
-                .isBetween(2.5, 4.5);
+    void aTripIsCoveredAsTheHoldsEndWithNoOvershoot() {
+        PoolScore score = Run.of(TRIP).score();
+
+        assertThat(score.outsideSeconds()).isBetween(2.5, 4.5);
+        assertThat(score.overshoot()).isLessThan(0.03);
     }
 
     @Test

@@ -5,16 +5,6 @@ package tidewell.planner.control;
  * a unit that tripped comes back with a new boot id.
  */
 public final class TripRecord {
-    /** What is made of units that fall silent while their clouds stay up. */
-    enum Trips {
-        /** They are taken to deliver until their holds end. */
-        UNLIKELY,
-        /** The last such incident was a trip. Holds are short, and steering leans as far as the band allows. */
-        POSSIBLE,
-        /** So was the one before it. They are replaced at once, which overshoots if only their links have failed. */
-        LIKELY
-    }
-
     /** An incident is so many units, and this share of the pool, that come back within a short time. */
     private static final int FEWEST_UNITS = 4;
 
@@ -27,7 +17,6 @@ public final class TripRecord {
     private double countedFromSeconds = Double.NEGATIVE_INFINITY;
     private int rebooted;
     private int reconnected;
-    private Trips trips = Trips.UNLIKELY;
     private double trippedSeconds = Double.NEGATIVE_INFINITY;
 
     /** A unit of a pool of this size is heard again after a silence. */
@@ -38,16 +27,14 @@ public final class TripRecord {
         }
         double incidentUnits = Math.max(FEWEST_UNITS, LEAST_SHARE * units);
         if (newBoot && ++rebooted >= incidentUnits) {
-            if (nowSeconds > trippedSeconds + INCIDENT_SECONDS) {
-                trips = trips(nowSeconds) == Trips.UNLIKELY ? Trips.POSSIBLE : Trips.LIKELY;
-            }
             trippedSeconds = nowSeconds;
         } else if (!newBoot && ++reconnected >= incidentUnits) {
-            trips = Trips.UNLIKELY;
+            trippedSeconds = Double.NEGATIVE_INFINITY;
         }
     }
 
-    Trips trips(double nowSeconds) {
-        return nowSeconds < trippedSeconds + RECALLED_SECONDS ? trips : Trips.UNLIKELY;
+    /** The last incident was a trip. The next may still be a failed link, so this shortens holds and ends none early. */
+    boolean isRecent(double nowSeconds) {
+        return nowSeconds < trippedSeconds + RECALLED_SECONDS;
     }
 }

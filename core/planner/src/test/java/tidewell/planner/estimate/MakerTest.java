@@ -31,8 +31,8 @@ class MakerTest {
         }
     }
 
-    /** Whether a trip is seen within this time of the last report, if the cloud's empty messages span these times. */
-    private boolean seesTrip(int withinMillis, int firstBeatMillis, int lastBeatMillis) {
+    /** Whether the maker is seen to be quiet within this time of the last report, if the cloud's empty messages span these times. */
+    private boolean seesQuiet(int withinMillis, int firstBeatMillis, int lastBeatMillis) {
         boolean seen = false;
         for (int millis = 0; millis <= withinMillis; millis += 10) {
             double nowSeconds = (LAST_REPORT_MILLIS + millis) / 1e3;
@@ -42,25 +42,26 @@ class MakerTest {
                 maker.cloudHeard(nowSeconds);
             }
             maker.judge(nowSeconds);
-            seen |= maker.hasLostItsUnits();
+            seen |= maker.isQuiet();
         }
         return seen;
     }
 
     @ParameterizedTest
     @CsvSource({"20, 150", "150, 50", "2000, 100"})
-    void anEmptyMessageJustBeforeAnOutageDoesNotMakeItATrip(int units, int beatMillis) {
+    void anEmptyMessageJustBeforeAnOutageDoesNotHideIt(int units, int beatMillis) {
         reportSteadily(units);
 
-        assertThat(seesTrip(3_000, beatMillis, beatMillis)).isFalse();
+        assertThat(seesQuiet(3_000, beatMillis, beatMillis)).isTrue();
         assertThat(maker.isCloudDown()).isTrue();
     }
 
     @ParameterizedTest
     @CsvSource({"20, 600", "150, 400", "2000, 400"})
-    void aCloudThatGoesOnSpeakingWithoutItsUnitsShowsATrip(int units, int withinMillis) {
+    void aCloudThatGoesOnSpeakingWithoutItsUnitsIsQuietAndNotDown(int units, int withinMillis) {
         reportSteadily(units);
 
-        assertThat(seesTrip(withinMillis, BEAT_MILLIS, Integer.MAX_VALUE)).isTrue();
+        assertThat(seesQuiet(withinMillis, BEAT_MILLIS, Integer.MAX_VALUE)).isTrue();
+        assertThat(maker.isCloudDown()).isFalse();
     }
 }
