@@ -102,7 +102,7 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public Aggregate aggregate(long nowMillis) {
-        var none = new Aggregate.Side(0, 0, 0);
+        var none = Aggregate.Side.NONE;
         return new Aggregate(none, none, 0, List.of(), 0);
     }
 

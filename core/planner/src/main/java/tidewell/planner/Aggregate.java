@@ -19,6 +19,9 @@ public record Aggregate(Side up, Side down, long heldWatts, List<Long> forecastW
      * @param lastingWatts the part of that which their energy makes it fair to use. Shares in proportion to it run
      *     empty together
      * @param availableWatts usable power, and what the others deliver while their holds last
+     * @param absentWatts what the others could deliver, if they were within reach
      */
-    public record Side(long usableWatts, long lastingWatts, long availableWatts) {}
+    public record Side(long usableWatts, long lastingWatts, long availableWatts, long absentWatts) {
+        public static final Side NONE = new Side(0, 0, 0, 0);
+    }
 }

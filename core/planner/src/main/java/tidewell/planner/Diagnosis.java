@@ -48,7 +48,7 @@ final class Diagnosis {
         if (unit.meter.health() != Meter.Health.SOUND) {
             return unit.meter.health() == Meter.Health.STUCK ? Trouble.METER_STUCK : Trouble.METER_WRONG;
         }
-        if (unit.meter.hasCeiling() || unit.isUnanswered()) {
+        if (unit.isFailing()) {
             return Trouble.NOT_FOLLOWING;
         }
         if (unit.link.isDeaf()) {

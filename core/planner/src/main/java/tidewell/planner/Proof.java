@@ -38,7 +38,8 @@ public final class Proof {
      *
      * @param noise the part of the variance that is drawn anew with each reading, and so averages out
      * @param variance the rest
-     * @param unmeteredWatts the load of the units whose readings are still to come, or to be borne out
+     * @param unmeteredWatts how much further either bound may be, for the units whose readings are still to come or to be
+     *     borne out
      */
     public Proof(
             long startMillis,
@@ -97,7 +98,7 @@ public final class Proof {
     }
 
     /** What is left if no response may stand in for a reading that is still to come. */
-    Proof byMetersAlone() {
+    public Proof byMetersAlone() {
         double[] least = new double[ticks()];
         double[] most = new double[ticks()];
         Arrays.setAll(least, tick -> leastWatts[tick] - unmeteredWatts[tick]);

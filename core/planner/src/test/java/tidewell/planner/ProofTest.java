@@ -21,6 +21,7 @@ class ProofTest {
     private final Planner planner = Planner.create();
     private long nowMillis;
     private int revision;
+    private boolean recording;
 
     ProofTest() {
         planner.enrol(
@@ -108,6 +109,19 @@ class ProofTest {
 
     @Test
     void anExactMeterThatRepeatsItsSetpointIsProofThoughItsUnitHasACeiling() {
+        assertThat(repeatExactly(true)).isInstanceOf(Outlook.Met.class);
+    }
+
+    @Test
+    void butNotUntilItsRecordsBearItOut() {
+        assertThat(repeatExactly(false))
+                .isInstanceOfSatisfying(
+                        Outlook.Unconfirmed.class,
+                        doubt -> assertThat(doubt.awaitingMeters()).isTrue());
+    }
+
+    private Outlook repeatExactly(boolean withRecords) {
+        recording = withRecords;
         for (int i = 0; i < 18; i++) {
             stepExactly(9_000, 9_000);
         }
@@ -119,13 +133,21 @@ class ProofTest {
             stepExactly(TARGET_WATTS, TARGET_WATTS);
         }
 
-        assertThat(planner.outlook(2, nowMillis + 150, true)).isInstanceOf(Outlook.Met.class);
+        return planner.outlook(2, nowMillis + 150, true);
     }
 
     private void stepExactly(int setpointWatts, int deliveredWatts) {
         commit(Setpoints.newBuilder().addSlots(0).addWatts(setpointWatts).addHoldMs(HOLD_MILLIS));
         nowMillis += PERIOD_MILLIS;
-        planner.heard(report(0, setpointWatts).setDeliveredW(deliveredWatts).build(), nowMillis);
+        Report.Builder report = report(0, setpointWatts).setDeliveredW(deliveredWatts);
+        if (recording) {
+            report.addRecordsBuilder()
+                    .setEpoch(1)
+                    .setRevision(revision - 1)
+                    .setDeliveredW(deliveredWatts)
+                    .setInForceMs(PERIOD_MILLIS);
+        }
+        planner.heard(report.build(), nowMillis);
         planner.heard(report(1, 0).build(), nowMillis);
     }
 

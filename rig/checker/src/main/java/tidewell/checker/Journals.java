@@ -38,7 +38,7 @@ record Journals(
         }
     }
 
-    record Notice(String pool, long epoch, String kind, double receivedMicros) {}
+    record Notice(String pool, long epoch, String kind, double receivedMicros, boolean awaitingMeters) {}
 
     record Fault(String action, long node, double startMicros, double endMicros) {}
 
@@ -74,7 +74,8 @@ record Journals(
                                 row.text("pool", ""),
                                 wholeOrNone(row, "epoch"),
                                 row.text("kind", ""),
-                                real(row, "received_us"))),
+                                real(row, "received_us"),
+                                row.text("awaiting_meters", "").equals("1"))),
                 folder.rows(
                         "events",
                         "do node start_us end_us",

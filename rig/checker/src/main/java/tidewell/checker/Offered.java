@@ -35,6 +35,11 @@ record Offered(
         return notices.stream().anyMatch(notice -> notice.kind().equals(kind) && notice.receivedMicros() <= deadline);
     }
 
+    /** It got a notice that does more than await meters. */
+    boolean alarmed() {
+        return notices.stream().anyMatch(notice -> !notice.awaitingMeters());
+    }
+
     static String name(Target target) {
         return target.pool() + " target at " + Numbers.plain(target.atSeconds()) + " s";
     }

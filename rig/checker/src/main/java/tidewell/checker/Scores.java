@@ -57,7 +57,7 @@ final class Scores {
                 count(Outcome::silentMiss),
                 count(target -> target.offered().notices().stream()
                         .anyMatch(notice -> notice.kind().equals("short"))),
-                share(Outcome::delivered, target -> !target.offered().notices().isEmpty() && !target.noticeOwed()),
+                share(Outcome::delivered, target -> target.offered().alarmed() && !target.noticeOwed()),
                 share(Outcome::delivered, target -> !target.offered().notices().isEmpty()),
                 ratio(
                         drill.units.size() * drill.targetsSeconds(),

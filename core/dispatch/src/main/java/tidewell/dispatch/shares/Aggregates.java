@@ -8,8 +8,7 @@ import tidewell.planner.Proof;
 
 /** A planner's sums on their way to the pool, and back. */
 public final class Aggregates {
-    static final Aggregate NOTHING =
-            new Aggregate(new Aggregate.Side(0, 0, 0), new Aggregate.Side(0, 0, 0), 0, List.of(0L), 0);
+    static final Aggregate NOTHING = new Aggregate(Aggregate.Side.NONE, Aggregate.Side.NONE, 0, List.of(0L), 0);
 
     private Aggregates() {}
 
@@ -31,7 +30,8 @@ public final class Aggregates {
         return Sums.Side.newBuilder()
                 .setUsableW(side.usableWatts())
                 .setLastingW(side.lastingWatts())
-                .setAvailableW(side.availableWatts());
+                .setAvailableW(side.availableWatts())
+                .setAbsentW(side.absentWatts());
     }
 
     /** The forecast begins so much later than it did when it was made. */
@@ -47,7 +47,7 @@ public final class Aggregates {
     }
 
     private static Aggregate.Side read(Sums.Side side) {
-        return new Aggregate.Side(side.getUsableW(), side.getLastingW(), side.getAvailableW());
+        return new Aggregate.Side(side.getUsableW(), side.getLastingW(), side.getAvailableW(), side.getAbsentW());
     }
 
     /** On the shard's clock. */
@@ -75,7 +75,8 @@ public final class Aggregates {
         return new Aggregate.Side(
                 one.usableWatts() + other.usableWatts(),
                 one.lastingWatts() + other.lastingWatts(),
-                one.availableWatts() + other.availableWatts());
+                one.availableWatts() + other.availableWatts(),
+                one.absentWatts() + other.absentWatts());
     }
 
     private static long at(List<Long> forecast, int step) {

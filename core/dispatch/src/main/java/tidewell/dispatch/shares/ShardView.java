@@ -191,6 +191,10 @@ final class ShardView {
         return Aggregates.read(sums, nowMillis - summedMillis);
     }
 
+    private long utmostWatts(int sign) {
+        return side(sign).getAvailableW() + side(sign).getAbsentW();
+    }
+
     /** What is left of a shard that is lost. */
     Aggregate runningDown(long nowMillis) {
         long heldWatts = runDownWatts(nowMillis);
@@ -198,8 +202,8 @@ final class ShardView {
                 .mapToObj(step -> runDownWatts(nowMillis + step * Aggregate.FORECAST_STEP_MILLIS))
                 .toList();
         return new Aggregate(
-                new Aggregate.Side(0, 0, Math.max(0, heldWatts)),
-                new Aggregate.Side(0, 0, Math.max(0, -heldWatts)),
+                new Aggregate.Side(0, 0, Math.max(0, heldWatts), utmostWatts(1)),
+                new Aggregate.Side(0, 0, Math.max(0, -heldWatts), utmostWatts(-1)),
                 heldWatts,
                 forecast,
                 0);

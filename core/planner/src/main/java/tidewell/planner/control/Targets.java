@@ -19,7 +19,7 @@ public final class Targets {
         public final double dueSeconds;
         public final double deadlineSeconds;
 
-        // The pool's power since this was due, by the best guess. Steering goes by these, and notices do not.
+        // The pool's power since this was due, by the best guess. It steers and sizes, but proves nothing.
         private double highWatts = Double.NEGATIVE_INFINITY;
         private double lowWatts = Double.POSITIVE_INFINITY;
 
@@ -29,6 +29,11 @@ public final class Targets {
             this.bandWatts = bandWatts;
             this.dueSeconds = dueSeconds;
             this.deadlineSeconds = deadlineSeconds;
+        }
+
+        /** How far power has stayed from it, if it has to go in the direction of the sign. It is 0 if none was seen. */
+        public double nearestWatts(int sign) {
+            return highWatts < lowWatts ? 0 : sign > 0 ? watts - highWatts : lowWatts - watts;
         }
 
         /** 1 if power must still rise to come this near, -1 if it must fall, and 0 if it has been there. */

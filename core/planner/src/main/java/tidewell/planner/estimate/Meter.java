@@ -37,6 +37,8 @@ public final class Meter {
     private final Kind kind;
 
     private Health health = Health.SOUND;
+    private double plainSinceSeconds = Double.POSITIVE_INFINITY;
+    private boolean beyondAnyStall;
     private int wildInARow;
     private double wrongUntilSeconds = Double.NEGATIVE_INFINITY;
     private float upCeilingWatts = NO_CEILING;
@@ -109,6 +111,8 @@ public final class Meter {
             kind.retestPassed();
         }
         setCeiling(sign, NO_CEILING);
+        plainSinceSeconds = Double.POSITIVE_INFINITY;
+        beyondAnyStall = false;
         return true;
     }
 
@@ -121,6 +125,16 @@ public final class Meter {
     /** A battery that has stopped reads noise around zero, and only by chance a thousandth of what was expected. */
     static boolean mayCountKilowatts(int watts, double expectedWatts) {
         return watts != 0 && Math.abs(watts - expectedWatts / 1e3) < 1;
+    }
+
+    /**
+     * A ceiling is put on the first sign, which a sound unit can give too. This one is evidence.
+     *
+     * @param atZero it stood at zero, as in a stall
+     */
+    void failedPlainly(boolean atZero, double atSeconds) {
+        plainSinceSeconds = Math.min(plainSinceSeconds, atSeconds);
+        beyondAnyStall |= !atZero || atSeconds > plainSinceSeconds + Stalls.LONGEST_PAUSE_SECONDS;
     }
 
     void fellShort(int sign, int watts, double atSeconds) {
@@ -159,6 +173,10 @@ public final class Meter {
 
     public boolean hasCeiling() {
         return upCeilingWatts < NO_CEILING || downCeilingWatts < NO_CEILING;
+    }
+
+    boolean isFailing(boolean mayStall) {
+        return mayStall ? beyondAnyStall : plainSinceSeconds < Double.POSITIVE_INFINITY;
     }
 
     /** Unless it is sound the meter says nothing true, so the unit cannot be given load. */

@@ -336,6 +336,10 @@ final class Stalls {
         return stalled || pause == Pause.WAKING || known;
     }
 
+    boolean mayStall() {
+        return minWatts > 0 || restSeconds > 0 || wakeSeconds > 0;
+    }
+
     double minWatts() {
         return minWatts;
     }

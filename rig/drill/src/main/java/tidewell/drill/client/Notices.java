@@ -25,7 +25,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Listens to every node's notices, since any node may be lost, and keeps the first copy of each. */
 final class Notices implements AutoCloseable {
-    private static final List<String> COLUMNS = List.of("pool", "epoch", "kind", "kw", "received_us", "node", "cause");
+    private static final List<String> COLUMNS =
+            List.of("pool", "epoch", "kind", "kw", "received_us", "node", "cause", "awaiting_meters");
     private static final Set<String> KINDS_ABOUT_TARGETS = Set.of("short", "unconfirmed");
     private static final Duration RECONNECT_GAP = Duration.ofMillis(100);
     /** Nodes send a heartbeat. A stream without one may lead to a machine that has lost its power. */
@@ -38,7 +39,8 @@ final class Notices implements AutoCloseable {
     /** A shortfall that lasts, or comes back, is told again with a higher {@code repeat}. */
     private record Subject(String pool, long epoch, String kind, long repeat) {}
 
-    private record Notice(Subject subject, double kw, long receivedMicros, int node, String cause) {}
+    private record Notice(
+            Subject subject, double kw, long receivedMicros, int node, String cause, boolean awaitingMeters) {}
 
     private final Map<Subject, Notice> heard = new ConcurrentHashMap<>();
     private final AtomicLongArray heardMicros;
@@ -54,7 +56,8 @@ final class Notices implements AutoCloseable {
     /** The operator's own word on a target that no node can speak of. Each {@code round} makes one notice at most. */
     void doubt(String pool, long epoch, long round) {
         var subject = new Subject(pool, epoch, "unconfirmed", -round);
-        heard.putIfAbsent(subject, new Notice(subject, Double.NaN, WallClock.nowMicros(), OPERATOR, "no_replica"));
+        heard.putIfAbsent(
+                subject, new Notice(subject, Double.NaN, WallClock.nowMicros(), OPERATOR, "no_replica", false));
     }
 
     /** Its stream has missed a heartbeat. */
@@ -73,6 +76,7 @@ final class Notices implements AutoCloseable {
                             .whole(notice.receivedMicros)
                             .whole(notice.node)
                             .text(notice.cause)
+                            .whole(notice.awaitingMeters ? 1 : 0)
                             .endRow());
         }
     }
@@ -143,7 +147,8 @@ final class Notices implements AutoCloseable {
                         json.path("repeat").asLong(0));
                 double kw = json.path("kw").asDouble(Double.NaN);
                 String cause = json.path("cause").asString("");
-                heard.putIfAbsent(subject, new Notice(subject, kw, WallClock.nowMicros(), node, cause));
+                boolean awaiting = json.path("awaiting_meters").asBoolean(false);
+                heard.putIfAbsent(subject, new Notice(subject, kw, WallClock.nowMicros(), node, cause, awaiting));
             }
         }
     }

@@ -1,0 +1,13 @@
+# N10: The planner said `short` without proof
+
+This is the planner's part. Which replica may say it is the dispatcher's.
+
+**Showed.** Reports that stalled for 2 s while the units delivered, and a coordinator just out of a pause, gave `short` notices of up to the whole target.
+
+**Cause.** Units out of reach counted only for what they held. A pool within 0.3 bands of its limit was short at the last call even if it had reached the target. A lapse was short as soon as the forecast left the corridor.
+
+**Fix.** `Verdicts` says `short` only if the target is beyond all units, the absent ones in full, or if the bounds rule the band or the corridor out. Shards pass on what their absent units could give (`absent_w`).
+
+**Test.** `FalseShortTest`, 5 of 5 failed.
+
+**Cost.** A target that is lost because units have tripped or gone silent is `unconfirmed`, just as early. They may hear, so nothing rules it out. A shard of 0.4.0 sends no `absent_w`, so its silent units count as before until it is upgraded.
