@@ -33,6 +33,7 @@ final class Requests {
                                         pool, request.getListUnits().getFromSlot())
                                 .limit(MAX_UNITS_LISTED))
                         .forEach(outcome::addUnits);
+            case RESTORE -> new FleetRestorer(draft, tally, defaultReplicas, census).apply(request.getRestore());
             case ENLIST -> Refounding.enlist(draft, census, tally);
             case SURVEY -> outcome.addAllNodes(census.survey(contents.directory()));
             case KIND_NOT_SET ->

@@ -1,7 +1,15 @@
 package tidewell.settlement;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import tidewell.input.InputException;
+import tidewell.protocol.Stamp;
+import tidewell.settlement.query.Times;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.wire.Revision;
 
 /**
  * Units remember tokens and epochs from after a backup, and refuse lower ones. After a restore both therefore leap
@@ -10,18 +18,45 @@ import java.time.Instant;
 public final class Leap {
     /** No pool takes a target, or elects a coordinator, more often than this. */
     private static final Duration FASTEST_STEP = Duration.ofMillis(10);
+
     /** How far the clocks of the old cluster and the new one may disagree. */
     private static final Duration CLOCK_DOUBT = Duration.ofDays(1);
+
+    /** A token or an epoch, and a time by which it had been reached. */
+    public record Reached(long count, Instant at) {
+        /** The last of a chain. */
+        public static Reached in(Chain chain) throws IOException {
+            long lastToken = 0;
+            for (long number = chain.head().number(); number > 0 && lastToken == 0; number--) {
+                SegmentFile file = chain.open(number);
+                List<Revision> revisions =
+                        file.isStub() ? List.of() : file.revisions().all();
+                lastToken = revisions.isEmpty() ? 0 : revisions.getLast().getToken();
+            }
+            return new Reached(
+                    Math.max(lastToken, Stamp.epoch(chain.head().throughStamp())),
+                    Times.instant(chain.head().lastMicros()));
+        }
+    }
 
     private Leap() {}
 
     /** For a pool of which nothing is known. */
     public static long until(Instant now) {
-        return between(Instant.EPOCH, now);
+        return Duration.between(Instant.EPOCH, now).plus(CLOCK_DOUBT).dividedBy(FASTEST_STEP);
     }
 
-    public static long between(Instant lastKnown, Instant now) {
-        Duration since = Duration.between(lastKnown, now);
-        return (since.isNegative() ? Duration.ZERO : since).plus(CLOCK_DOUBT).dividedBy(FASTEST_STEP);
+    /**
+     * The doubt is not added to what was reached, which may hold it already. So a leap goes by the time alone, and a
+     * later restore leaps further than an earlier one, whichever backup each is from.
+     */
+    public static long after(Reached reached, Instant now) {
+        if (now.isBefore(reached.at())) {
+            throw new InputException("this cluster's clock says " + now + ", and the backup goes on until "
+                    + reached.at() + ": set the nodes' clocks, or wait until then");
+        }
+        return Math.max(
+                until(now),
+                reached.count() + 1 + Duration.between(reached.at(), now).dividedBy(FASTEST_STEP));
     }
 }

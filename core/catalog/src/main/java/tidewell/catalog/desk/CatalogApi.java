@@ -90,6 +90,7 @@ public final class CatalogApi {
                         "/v1/nodes/rebalance",
                         Access.ADMINISTER,
                         request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
+        new FleetRoutes(catalog, clock, request -> api.ask(request, "")).mount(router);
         new TreeMap<>(ACTIONS)
                 .forEach((action, state) -> router.post(
                         "/v1/nodes/{node}/" + action,
@@ -135,10 +136,14 @@ public final class CatalogApi {
     private Response editPools(Request request) throws InterruptedException {
         var sheet = Sheets.pools(source(request), text(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
+        checkLeap(leap);
+        return change(request, question().setPools(sheet.edits().setLeap(leap)), sheet.unread());
+    }
+
+    static void checkLeap(long leap) {
         if (leap < 0 || leap > MAX_LEAP) {
             throw new InputException("leap must be a whole number from 0 to " + MAX_LEAP + ".");
         }
-        return change(request, question().setPools(sheet.edits().setLeap(leap)), sheet.unread());
     }
 
     private Response listSchedule(Request request) throws InterruptedException {

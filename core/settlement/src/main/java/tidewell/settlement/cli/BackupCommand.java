@@ -1,40 +1,50 @@
 package tidewell.settlement.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tidewell.input.Durable;
 import tidewell.input.FolderLock;
 import tidewell.input.InputException;
-import tidewell.input.TableWriter;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.saved.SavedFleet;
+import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.Question;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.Checkpoint;
-import tidewell.settlement.proof.PoolAudit;
+import tidewell.settlement.proof.Extent;
 import tidewell.settlement.query.Parallel;
-import tidewell.settlement.segment.DamageException;
-import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.wire.ShardHead;
 import tidewell.web.NodeClient;
 import tools.jackson.databind.JsonNode;
 
-/** {@code tidewell backup}. */
+/** {@code tidewell backup}. The fleet is read after the seals, so that it has every slot that the segments have. */
 @Command(
         name = "backup",
         description =
                 "Copy every pool's record, settings and units to a folder, or bring an earlier backup up to date.")
 public final class BackupCommand extends ClusterCommand {
-    /** What the list of pools says of a pool besides its settings. */
-    private static final Set<String> NOT_SETTINGS = Set.of("nodes", "units", "direct_units", "moving_units", "shards");
+    private static final String WITHOUT_CATALOG =
+            "it was saved without the catalog, from its own log: recent changes of its settings, schedule and units may be lacking";
 
     @Parameters(paramLabel = "DIR", description = "The backup's folder.")
     private Path folder;
+
+    private final Attempts attempts = new Attempts();
+    private final Set<String> createdMeanwhile = new HashSet<>();
 
     @Override
     void run(NodeClient client) throws IOException {
@@ -42,45 +52,81 @@ public final class BackupCommand extends ClusterCommand {
         if (pools.isEmpty()) {
             throw new InputException("the cluster has no pools, so there is nothing to back up");
         }
-        try (var _ = FolderLock.take(Durable.createFolder(folder))
-                .orElseThrow(
-                        () -> new InputException("another backup is writing to " + folder + ": wait for it to end"))) {
-            // A seal is mostly waiting.
-            List<Checkpoint> checkpoints = Parallel.map(
-                    pools, pool -> new RemotePool(client, pool.path("pool").asString()).seal());
-            for (int i = 0; i < pools.size(); i++) {
-                backUp(new RemotePool(client, pools.get(i).path("pool").asString()), pools.get(i), checkpoints.get(i));
+        try (var _ = lock(Durable.createFolder(folder.resolve(".lock")))) {
+            // Earlier releases held a file that has the name of a possible pool.
+            if (Files.isRegularFile(folder.resolve("lock"))) {
+                try (var _ = lock(folder)) {
+                    Files.delete(folder.resolve("lock"));
+                }
             }
-        } catch (DamageException | AuditFailure problem) {
-            throw new InputException(
-                    problem.getMessage() + ": this backup is of another cluster or is damaged, so name a new folder",
-                    problem);
+            update(client, pools, BackupFolder.open(folder));
+        } catch (AuditFailure problem) {
+            throw new InputException(folder + ": " + problem.getMessage() + ", so name a new folder", problem);
         }
+        attempts.problems().forEach((pool, problem) -> fail("pool " + pool + ": " + problem));
     }
 
-    private void backUp(RemotePool pool, JsonNode settings, Checkpoint checkpoint) throws IOException {
-        var segments = new SegmentFolder(Durable.createFolder(folder.resolve(pool.name())));
-        long held = RemotePool.held(segments);
-        if (checkpoint.segments() < held) {
-            throw new AuditFailure(
-                    segments.path() + " has " + held + " segments, and the pool only " + checkpoint.segments());
-        }
-        // An update that is cut short must not leave segments with slots that its table of units lacks: a restore
-        // would give those to other units. A first backup writes the table last, as the sign that it is whole.
-        boolean update = Files.exists(segments.path().resolve(Backup.UNITS));
-        if (update) {
-            if (held > 0) {
-                PoolAudit.checkHead(segments, pool.checkpoint(Question.EVERYTHING.with("as_of", held)));
+    private FolderLock lock(Path place) throws IOException {
+        return FolderLock.take(place)
+                .orElseThrow(
+                        () -> new InputException("another backup is writing to " + folder + ": wait for it to end"));
+    }
+
+    private void update(NodeClient client, List<JsonNode> pools, BackupFolder backup) throws IOException {
+        // A seal is mostly waiting.
+        List<Optional<Checkpoint>> checkpoints =
+                Parallel.map(pools, pool -> attempts.of(name(pool), () -> new RemotePool(client, name(pool)).seal()));
+        var catalog = new Attempts();
+        Optional<SavedFleet> first = catalog.of("", () -> fleet(client));
+        var uncopied = new HashSet<String>();
+        for (int i = 0; i < pools.size(); i++) {
+            JsonNode listed = pools.get(i);
+            var remote = new RemotePool(client, name(listed));
+            Optional<Checkpoint> checkpoint = checkpoints.get(i);
+            if (checkpoint.isPresent()
+                    && attempts.of(remote.name(), () -> copy(remote, checkpoint.get(), first, listed, backup))
+                            .isEmpty()) {
+                uncopied.add(remote.name());
             }
-            writeTables(pool, settings, segments.path());
         }
-        if (checkpoint.segments() > 0) {
-            pool.backUp(checkpoint, segments, progress("pool " + pool.name()));
+        if (first.isEmpty()) {
+            fail("the catalog did not give the fleet (" + catalog.problems().get("")
+                    + "). Each pool's own roster is saved instead, which may lack recent changes");
+        } else {
+            // Copying may have taken hours.
+            saveFleet(catalog.of("", () -> fleet(client)).orElse(first.get()), pools, uncopied, backup);
         }
-        if (!update) {
-            writeTables(pool, settings, segments.path());
+        for (String pool : backup.pools()) {
+            if (pools.stream().noneMatch(listed -> name(listed).equals(pool)) && !createdMeanwhile.contains(pool)) {
+                attempts.fail(pool, "the cluster does not have it, and the backup keeps it as it was");
+            }
         }
-        say("pool " + pool.name() + ": " + checkpoint.segments() + " segments, " + (checkpoint.segments() - held)
+        attempts.problems().forEach(backup::noteFailure);
+        backup.commit(attempts);
+    }
+
+    private Checkpoint copy(
+            RemotePool remote, Checkpoint checkpoint, Optional<SavedFleet> fleet, JsonNode listed, BackupFolder backup)
+            throws IOException {
+        Backup before = backup.pool(remote.name());
+        long held = before.entry().extent(remote.name()).segments();
+        SavedPool pool = fleet.isPresent()
+                ? poolIn(fleet.get(), remote.name())
+                        .orElseThrow(() -> new InputException("the catalog does not have it"))
+                : roster(remote, listed, Pools.defaults(remote.name(), 0));
+        backup.checkFollows(pool);
+        SortedMap<String, Extent> logs = backup.copy(remote, checkpoint, pool, progress("pool " + remote.name()));
+        if (fleet.isPresent()) {
+            backup.putFleet(pool, fleet.get().getSavedUs(), null);
+        } else {
+            Optional<SavedPool> saved = backup.savedFleet(remote.name()).filter(_ -> checkpoint.segments() == held);
+            PoolSettings logged = saved.isPresent()
+                    ? saved.get().getSettings()
+                    : FleetTables.logged(before.folder(), checkpoint.segments());
+            backup.putFleet(roster(remote, listed, logged), before.entry().savedUs(), WITHOUT_CATALOG);
+        }
+        backup.noteRecord(remote.name(), logs);
+        say("pool " + remote.name() + ": " + checkpoint.segments() + " segments, " + (checkpoint.segments() - held)
                 + " new"
                 + (checkpoint.shards().isEmpty()
                         ? ""
@@ -89,19 +135,36 @@ public final class BackupCommand extends ClusterCommand {
                                         .mapToLong(ShardHead::getSegments)
                                         .sum() + " of its "
                                 + checkpoint.shards().size() + " shards"));
+        return checkpoint;
     }
 
-    private static void writeTables(RemotePool pool, JsonNode settings, Path folder) throws IOException {
-        Outputs.file(folder.resolve(Backup.SETTINGS), out -> write(settings, out));
-        Outputs.file(folder.resolve(Backup.UNITS), out -> pool.copy("roster.csv", Question.EVERYTHING, out));
+    private void saveFleet(SavedFleet fleet, List<JsonNode> pools, Set<String> uncopied, BackupFolder backup) {
+        for (SavedPool pool : fleet.getPoolsList()) {
+            String name = pool.getSettings().getName();
+            boolean isNew = !backup.pools().contains(name);
+            if (isNew || !uncopied.contains(name)) {
+                attempts.of(name, () -> {
+                    backup.checkFollows(pool);
+                    backup.putFleet(pool, fleet.getSavedUs(), null);
+                    return pool;
+                });
+            }
+            if (pools.stream().noneMatch(listed -> name(listed).equals(name))) {
+                createdMeanwhile.add(name);
+                if (isNew && backup.pools().contains(name)) {
+                    backup.noteRecord(name, new TreeMap<>());
+                }
+            }
+        }
     }
 
-    private static void write(JsonNode settings, OutputStream out) {
-        List<String> columns = new ArrayList<>(settings.propertyNames());
-        columns.removeAll(NOT_SETTINGS);
-        var table = TableWriter.to(out, String.join(",", columns));
-        columns.forEach(column -> table.text(settings.path(column).asString()));
-        table.endRow();
-        table.flush();
+    private static SavedPool roster(RemotePool remote, JsonNode listed, PoolSettings logged) throws IOException {
+        var roster = new ByteArrayOutputStream();
+        remote.copy("roster.csv", Question.EVERYTHING, roster);
+        return FleetTables.read(listed, new StringReader(roster.toString(UTF_8)), logged);
+    }
+
+    private static String name(JsonNode pool) {
+        return pool.path("pool").asString();
     }
 }

@@ -2,6 +2,7 @@ package tidewell.settlement.cli;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ record Manifest(int format, Map<String, String> question, List<Document> documen
     }
 
     static Manifest read(Path export) throws AuditFailure {
+        if (!Files.exists(export.resolve(FILE))) {
+            throw new AuditFailure(FILE + " is missing, so the tables cannot be checked");
+        }
         try {
             Manifest manifest = Json.MAPPER.readValue(export.resolve(FILE), Manifest.class);
             if (manifest.format >= 1

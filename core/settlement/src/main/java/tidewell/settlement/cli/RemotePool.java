@@ -15,9 +15,10 @@ import tidewell.input.Names;
 import tidewell.protocol.Shards;
 import tidewell.settlement.Question;
 import tidewell.settlement.export.SegmentBundle;
-import tidewell.settlement.proof.AuditFailure;
+import tidewell.settlement.http.LogState;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.PoolAudit;
+import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.wire.ShardHead;
 import tidewell.web.NodeClient;
@@ -50,6 +51,20 @@ record RemotePool(NodeClient client, String name) {
     Checkpoint checkpoint(Question question) throws IOException {
         try (InputStream in = open(Checkpoint.FILE, question)) {
             return Checkpoint.parse("the node's answer", new String(in.readAllBytes(), US_ASCII));
+        }
+    }
+
+    LogState state() {
+        return client.get(path("restoration"), LogState.class);
+    }
+
+    /** Of this pool's own log or of a shard's. Retention leaves every link. */
+    Link link(String log, long number) throws IOException {
+        Question question = Question.EVERYTHING
+                .with("after", number - 1)
+                .with("shard", Shards.isShard(log) ? Shards.numberOf(log) : null);
+        try (InputStream in = open("segments.zip", question)) {
+            return SegmentBundle.firstLink(in, number);
         }
     }
 
@@ -101,18 +116,10 @@ record RemotePool(NodeClient client, String name) {
             Checkpoint checkpoint, SegmentFolder folder, LongFunction<Question> asking, LongConsumer received)
             throws IOException {
         Durable.createFolder(folder.path());
-        long held = held(folder);
+        long held = folder.highest();
         try (InputStream in = open("segments.zip", asking.apply(held).with("as_of", checkpoint.segments()))) {
             SegmentBundle.read(in, folder, received);
         }
-    }
-
-    static long held(SegmentFolder folder) throws IOException {
-        var numbers = folder.numbers();
-        if (numbers.getCount() < numbers.getMax()) {
-            throw new AuditFailure(folder.path() + " has lost some of its " + numbers.getMax() + " segments");
-        }
-        return numbers.getCount();
     }
 
     private InputStream open(String below, Question question) {

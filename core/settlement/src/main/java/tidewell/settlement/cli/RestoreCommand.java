@@ -1,15 +1,14 @@
 package tidewell.settlement.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,18 +16,20 @@ import picocli.CommandLine.Parameters;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
 import tidewell.input.TextFiles;
-import tidewell.protocol.Shards;
-import tidewell.protocol.log.Shard;
-import tidewell.settlement.Leap;
-import tidewell.settlement.Question;
+import tidewell.protocol.saved.SavedFleet;
+import tidewell.protocol.saved.SavedPool;
+import tidewell.settlement.proof.AuditFailure;
+import tidewell.settlement.query.Parallel;
+import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.settlement.wire.ShardHead;
 import tidewell.web.NodeClient;
 import tidewell.web.Response;
 import tools.jackson.databind.JsonNode;
 
-/** {@code tidewell restore}. Units are enrolled last, so that none is commanded before its pool has its record. */
-@Command(name = "restore", description = "Load a backup into a new, running cluster. After a failure, run it again.")
+/** {@code tidewell restore}. The fleet goes in first, in one step, and each pool then refuses targets until it has its record. */
+@Command(
+        name = "restore",
+        description = "Load a backup's pools that a running cluster lacks or has lost. After a failure, run it again.")
 public final class RestoreCommand extends ClusterCommand {
     /** A unit that the backup lacks must have reported, and lost its old slot, before that goes to another. */
     private static final Duration SLOT_RECALL = Duration.ofSeconds(3);
@@ -40,8 +41,8 @@ public final class RestoreCommand extends ClusterCommand {
         }
     }
 
-    @Parameters(paramLabel = "DIR", description = "The backup's folder.")
-    private Path folder;
+    @Parameters(paramLabel = "DIR", arity = "0..1", description = "The backup's folder.")
+    private @Nullable Path folder;
 
     @Option(names = "--pools", paramLabel = "FILE", description = "Today's pools, if any changed since the backup.")
     private @Nullable Path poolsNow;
@@ -49,20 +50,126 @@ public final class RestoreCommand extends ClusterCommand {
     @Option(names = "--units", paramLabel = "FILE", description = "Today's units, if any changed since the backup.")
     private @Nullable Path unitsNow;
 
+    @Option(
+            names = "--give-up",
+            paramLabel = "POOL",
+            description = "In place of DIR: let a pool whose record is lost, and has no backup, go on without it.")
+    private @Nullable String givenUp;
+
+    private final Attempts attempts = new Attempts();
+
     @Override
     void run(NodeClient client) throws IOException, InterruptedException {
-        List<Backup> backups = Backup.readAll(folder);
+        if (folder != null && givenUp == null) {
+            restore(client, folder);
+        } else if (folder == null && givenUp != null && poolsNow == null && unitsNow == null) {
+            giveUp(new RemotePool(client, RemotePool.checked(givenUp)));
+        } else {
+            throw new InputException("give either a backup's folder, or --give-up alone");
+        }
+        attempts.problems().forEach((pool, problem) -> fail("pool " + pool + ": " + problem));
+    }
+
+    private void restore(NodeClient client, Path root) throws IOException, InterruptedException {
         Optional<Upload> pools = upload("/v1/pools?", poolsNow);
         Optional<Upload> units = upload("/v1/units?move=true&", unitsNow);
-        refound(client);
-        refuseOtherRecords(client, backups);
+        List<Backup> backups = read(root);
+        var restores = new ArrayList<PoolRestore>();
         for (Backup backup : backups) {
-            restore(new RemotePool(client, backup.pool()), backup);
+            Optional<PoolRestore> restore = attempts.of(
+                    backup.pool(),
+                    () -> new PoolRestore(new RemotePool(client, backup.pool()), backup, backup.fleet()));
+            restore.ifPresent(restores::add);
+            restore.ifPresent(each -> attempts.of(backup.pool(), each::checkRecord));
+        }
+        refound(client);
+        load(client, restores);
+        for (Backup backup : backups) {
+            if (!attempts.problems().containsKey(backup.pool())) {
+                warnOfLacks(backup);
+            }
+        }
+        if (!attempts.problems().isEmpty()) {
+            if (pools.isPresent() || units.isPresent()) {
+                fail(
+                        "today's tables were not applied, since not every pool was restored: use `tidewell pools apply` and `tidewell units apply --move`");
+            }
+            return;
         }
         pools.ifPresent(table -> table.send(client));
         Thread.sleep(SLOT_RECALL);
         units.ifPresent(table -> table.send(client));
         say("Restored. The operator may send targets. Keep the backup until every node is ready.");
+    }
+
+    private static List<Backup> read(Path root) throws IOException {
+        try {
+            List<Backup> backups = Backup.isIn(root) ? Backup.allIn(root) : List.of();
+            if (backups.isEmpty()) {
+                throw new InputException(root + " is not a backup: name a folder that `tidewell backup` finished");
+            }
+            return backups;
+        } catch (AuditFailure failure) {
+            throw new InputException(
+                    root + ": " + failure.getMessage() + ". Nothing was restored: use another copy of that file",
+                    failure);
+        }
+    }
+
+    private void load(NodeClient client, List<PoolRestore> restores) throws IOException {
+        SavedFleet running = fleet(client);
+        Instant now = Times.instant(running.getSavedUs());
+        var wanted = SavedFleet.newBuilder();
+        Parallel.map(restores, restore -> {
+                    Optional<SavedPool> present = poolIn(running, restore.pool());
+                    // A damaged pool is made, so that it is known to be lost. One that is there is not touched.
+                    return present.isPresent() && attempts.problems().containsKey(restore.pool())
+                            ? Optional.<SavedPool>empty()
+                            : attempts.of(restore.pool(), () -> restore.prepare(present, now));
+                })
+                .forEach(pool -> pool.ifPresent(wanted::addPools));
+        JsonNode outcome = client.call(
+                "POST", "/v1/fleet", "application/octet-stream", wanted.build().toByteArray(), JsonNode.class);
+        outcome.path("warnings").forEach(warning -> say("warning: " + warning.asString()));
+        outcome.path("refused").forEachEntry((pool, why) -> attempts.fail(pool, why.asString()));
+        for (PoolRestore restore : restores) {
+            if (!attempts.problems().containsKey(restore.pool())) {
+                attempts.of(restore.pool(), () -> restore.upload(this::progress))
+                        .ifPresent(this::say);
+            }
+        }
+    }
+
+    private void warnOfLacks(Backup backup) {
+        if (backup.entry().caveat() != null) {
+            say("warning: pool " + backup.pool() + ": " + backup.entry().caveat());
+        }
+        long stubs = backup.entry().logs().values().stream()
+                .flatMap(log -> log.stubs().stream())
+                .mapToLong(run -> run.last() - run.first() + 1)
+                .sum();
+        if (stubs > 0) {
+            say("warning: pool " + backup.pool() + ": the backup has only the links of " + stubs
+                    + " segments, and not their rows");
+        }
+    }
+
+    /** It is restored from a backup that has nothing. */
+    private void giveUp(RemotePool pool) throws IOException {
+        SavedFleet running = fleet(pool.client());
+        SavedPool present = poolIn(running, pool.name())
+                .orElseThrow(
+                        () -> new InputException("there is no pool " + pool.name() + ": see `tidewell pools list`"));
+        var nothing =
+                new Backup(new SegmentFolder(Path.of(pool.name())), BackupList.Entry.NEW.withRecord(new TreeMap<>()));
+        var restore = new PoolRestore(pool, nothing, present);
+        if (!restore.isLost(present)) {
+            throw new InputException("pool " + pool.name() + " has lost no record, so there is nothing to give up");
+        }
+        load(pool.client(), List.of(restore));
+        if (attempts.problems().isEmpty()) {
+            say("Pool " + pool.name() + " goes on without the record that it lost. The operator may send targets.");
+        }
     }
 
     /** The nodes' configs may name founders that were replaced long ago. */
@@ -77,78 +184,5 @@ public final class RestoreCommand extends ClusterCommand {
                 .map(file -> new Upload(
                         route + "file=" + NodeClient.encode(file.toString()),
                         TextFiles.readAll(file, FleetRow.MAX_UPLOAD_BYTES)));
-    }
-
-    /** An old backup must not undo the settings and the fleet of a cluster that has moved on. */
-    private static void refuseOtherRecords(NodeClient client, List<Backup> backups) throws IOException {
-        List<String> running =
-                pools(client).stream().map(pool -> pool.path("pool").asString()).toList();
-        for (Backup backup : backups) {
-            if (running.contains(backup.pool()) && !backup.accountsFor(new RemotePool(client, backup.pool()).seal())) {
-                throw new InputException(
-                        "pool " + backup.pool()
-                                + " has a record of its own on this cluster, so nothing was restored: restore into a new cluster");
-            }
-        }
-    }
-
-    private void restore(RemotePool pool, Backup backup) throws IOException {
-        NodeClient client = pool.client();
-        long segments = backup.head().number();
-        new Upload("/v1/pools?leap=" + Leap.until(Instant.now()), backup.table(Backup.SETTINGS)).send(client);
-        long units = backup.units();
-        if (segments == 0
-                || pool.checkpoint(Question.EVERYTHING).segments() < segments
-                || (units > 0 && hasNoUnits(pool))) {
-            // Layouts count from a log's own leap, and units keep the highest. So all its logs, later ones too, must
-            // leap alike.
-            long leap = Math.max(restoreShards(pool, backup), upload(pool, backup.folder(), segments));
-            new Upload("/v1/pools?leap=" + leap, backup.table(Backup.SETTINGS)).send(client);
-        }
-        if (units > 0) {
-            new Upload("/v1/units?move=true", backup.table(Backup.UNITS)).send(client);
-        }
-        say("pool " + pool.name() + ": " + segments + " segments, " + units + " units");
-    }
-
-    private static boolean hasNoUnits(RemotePool pool) {
-        return pools(pool.client()).stream()
-                .anyMatch(row -> row.path("pool").asString().equals(pool.name())
-                        && row.path("units").asLong(1) == 0);
-    }
-
-    /** A pool without units is split at once, and splitting it in the same steps gives its shards the same numbers. */
-    private long restoreShards(RemotePool pool, Backup backup) throws IOException {
-        int count = 1;
-        long leap = 0;
-        for (Shard shard : backup.shards()) {
-            if (shard.getModulus() > count) {
-                count = shard.getModulus();
-                new Upload("/v1/pools", ("pool,shards\n" + pool.name() + "," + count + "\n").getBytes(UTF_8))
-                        .send(pool.client());
-            }
-            String name = Shards.group(pool.name(), shard.getNumber());
-            long segments = backup.shardHeads().stream()
-                    .filter(head -> head.getName().equals(name))
-                    .mapToLong(ShardHead::getSegments)
-                    .sum();
-            leap = Math.max(
-                    leap,
-                    upload(new RemotePool(pool.client(), name), backup.folder().ofShard(name), segments));
-        }
-        return leap;
-    }
-
-    /** Returns how far the log's tokens or epochs leap. */
-    private long upload(RemotePool log, SegmentFolder folder, long segments) throws IOException {
-        Progress progress = progress(log.name());
-        for (long number = 1; number <= segments; number++) {
-            byte[] file = Files.readAllBytes(folder.file(number));
-            log.client().call("PUT", log.path("segments/" + number), "application/octet-stream", file, JsonNode.class);
-            progress.accept((double) number / segments);
-        }
-        JsonNode bases = log.client().post(log.path("segments/" + segments + "/restore"), Map.of(), JsonNode.class);
-        return Math.max(
-                bases.path("token_base").asLong(), bases.path("epoch_base").asLong());
     }
 }

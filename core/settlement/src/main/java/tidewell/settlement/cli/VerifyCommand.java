@@ -6,8 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -22,9 +27,9 @@ import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.FileAudit;
 import tidewell.settlement.proof.PoolAudit;
-import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.segment.StoredSegments;
 
 /** {@code tidewell verify}. */
 @Command(
@@ -41,6 +46,11 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
+    /** A shard is checked with its pool, whose folder comes first. */
+    private final Set<String> checked = new HashSet<>();
+
+    private final List<String> notes = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         PrintWriter out = spec.commandLine().getOut();
@@ -48,34 +58,91 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
         for (Path file : kept) {
             trusted.add(Checkpoint.read(file));
         }
-        boolean export = Files.exists(folder.resolve(Manifest.FILE));
-        // A shard is checked with its pool, whose folder comes first.
-        var checked = new HashSet<String>();
         var unused = new ArrayList<>(trusted);
-        for (SegmentFolder pool : export ? List.of(Manifest.evidence(folder)) : pools(folder)) {
-            try {
-                if (checked.contains(pool.path().getFileName().toString())) {
-                    continue;
-                }
-                List<ChainAudit.Result> results = PoolAudit.check(pool, trusted, export);
-                ChainAudit.Result result = results.getFirst();
-                if (export) {
-                    checkTables(out);
-                }
-                for (ChainAudit.Result each : results) {
-                    report(each, out);
-                    checked.add(each.head().pool());
-                }
-                reportVouching(result.head(), trusted, out);
-                unused.removeIf(
-                        checkpoint -> checkpoint.pool().equals(result.head().pool()));
-            } catch (AuditFailure | DamageException | InputException failure) {
-                out.println("FAILED " + (export ? folder : pool.path()) + ": " + failure.getMessage());
-                return 1;
+        var attempts = new Attempts();
+        attempts.of(folder.toString(), () -> audits(trusted, out))
+                .orElse(Map.of())
+                .forEach((place, audit) -> {
+                    if (!checked.contains(place.getFileName().toString())) {
+                        attempts.of(place.toString(), audit)
+                                .filter(results -> !results.isEmpty())
+                                .ifPresent(results -> {
+                                    Link head = results.getFirst().head();
+                                    results.forEach(each -> report(each, out));
+                                    results.forEach(
+                                            each -> checked.add(each.head().pool()));
+                                    reportVouching(head, trusted, out);
+                                    unused.removeIf(
+                                            checkpoint -> checkpoint.pool().equals(head.pool()));
+                                });
+                    }
+                });
+        if (attempts.problems().isEmpty()) {
+            unused.forEach(checkpoint -> attempts.fail(folder.toString(), "pool " + checkpoint.pool() + " is missing"));
+        }
+        notes.forEach(out::println);
+        attempts.problems().forEach((place, problem) -> out.println("FAILED " + place + ": " + problem));
+        return attempts.problems().isEmpty() ? 0 : 1;
+    }
+
+    /** By folder. */
+    private Map<Path, Attempts.Work<List<ChainAudit.Result>>> audits(List<Checkpoint> trusted, PrintWriter out)
+            throws IOException {
+        var audits = new LinkedHashMap<Path, Attempts.Work<List<ChainAudit.Result>>>();
+        if (isExport()) {
+            audits.put(folder, () -> {
+                Manifest manifest = Manifest.read(folder);
+                var results = PoolAudit.check(Manifest.evidence(folder), trusted, new ChainAudit.Scope.Excerpt());
+                checkTables(manifest, out);
+                return results;
+            });
+        } else if (Backup.isIn(folder)) {
+            Backup.allIn(folder).forEach(pool -> audits.put(pool.folder().path(), () -> check(pool, trusted, out)));
+            if (audits.isEmpty()) {
+                throw new AuditFailure("the first backup into this folder has not ended: run it again");
+            }
+        } else {
+            Optional<Backup> part = partOfBackup();
+            if (part.isPresent()) {
+                return Map.of(folder, () -> check(part.get(), trusted, out));
+            }
+            for (SegmentFolder pool : pools(folder)) {
+                audits.put(pool.path(), () -> PoolAudit.check(pool, trusted, new ChainAudit.Scope.Archive()));
             }
         }
-        unused.forEach(checkpoint -> out.println("FAILED " + folder + ": pool " + checkpoint.pool() + " is missing"));
-        return unused.isEmpty() ? 0 : 1;
+        return audits;
+    }
+
+    /** It must not pass for anything else because its manifest is gone. */
+    private boolean isExport() {
+        SegmentFolder evidence = Manifest.evidence(folder);
+        return Files.exists(folder.resolve(Manifest.FILE))
+                || Stream.of(Document.values())
+                        .anyMatch(table ->
+                                Files.isRegularFile(folder.resolve(table.path())) && Files.isDirectory(evidence.path()))
+                || Files.exists(evidence.path().resolve(StoredSegments.LINKS));
+    }
+
+    private Optional<Backup> partOfBackup() throws IOException {
+        Path whole = folder.toAbsolutePath().normalize();
+        Path root = whole.getParent();
+        return root == null || !Files.exists(root.resolve(BackupList.FILE))
+                ? Optional.empty()
+                : Backup.allIn(root).stream()
+                        .filter(pool -> pool.folder().path().equals(whole))
+                        .findAny();
+    }
+
+    private List<ChainAudit.Result> check(Backup pool, List<Checkpoint> trusted, PrintWriter out) throws IOException {
+        List<ChainAudit.Result> results = pool.checkRecord(trusted);
+        pool.fleet();
+        pool.checkCopies();
+        if (results.isEmpty()) {
+            out.println("ok pool " + pool.pool() + ": no segments");
+        }
+        Optional.ofNullable(pool.entry().caveat())
+                .ifPresent(caveat -> notes.add("note on pool " + pool.pool() + ": " + caveat));
+        return results;
     }
 
     /** The folder itself, or those in it, if they hold segments or a checkpoint of some. */
@@ -98,8 +165,7 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
         return pools;
     }
 
-    private void checkTables(PrintWriter out) throws IOException {
-        Manifest manifest = Manifest.read(folder);
+    private void checkTables(Manifest manifest, PrintWriter out) throws IOException {
         for (Document document : Document.values()) {
             Path file = folder.resolve(document.path());
             // A table that the manifest leaves out must not pass for a checked one.

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import tidewell.input.TableWriter;
 import tidewell.input.Words;
 import tidewell.protocol.Shards;
@@ -140,6 +141,11 @@ public final class CsvExport {
 
     /** The fleet as a table that enrols each unit in the slot that it has now. */
     public static void units(String pool, List<Unit> bySlot, OutputStream out) {
+        // A log cannot tell whether the name of a retired slot is in service in another.
+        units(pool, bySlot, unit -> unit.getStanding() == Unit.Standing.RETIRED, out);
+    }
+
+    public static void units(String pool, List<Unit> bySlot, Predicate<Unit> superseded, OutputStream out) {
         var table = TableWriter.to(
                 out,
                 "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms,former_owner,owner_from");
@@ -150,8 +156,7 @@ public final class CsvExport {
                     .number(kilo(unit.getChargeW()))
                     .number(kilo(unit.getCapacityWh()));
             table.text(unit.getOwner()).text(Words.of(unit.getStanding()));
-            // The name of a retired slot may be in service in another.
-            table.text(Boolean.toString(unit.getStanding() == Unit.Standing.RETIRED));
+            table.text(Boolean.toString(superseded.test(unit)));
             table.whole(unit.getMeterLagMs()).whole(unit.getCommandGapMs());
             Optional<FormerOwner> former =
                     unit.getFormerOwnersList().reversed().stream().findFirst();

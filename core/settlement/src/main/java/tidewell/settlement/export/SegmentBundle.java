@@ -86,6 +86,13 @@ public final class SegmentBundle {
         checked.finish();
     }
 
+    /** Reads no further than the first segment, which has this number. */
+    public static Link firstLink(InputStream in, long number) throws IOException {
+        var zip = new ZipInputStream(in);
+        zip.getNextEntry();
+        return new SegmentFile(ByteString.readFrom(zip), number).link();
+    }
+
     private static SegmentFile sound(SegmentFile file) throws IOException {
         file.checkHashes();
         return file;

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import tidewell.settlement.ledger.LedgerView;
+import tidewell.settlement.ledger.LostRecord;
 import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.wire.ShardHead;
@@ -20,7 +21,25 @@ final class LedgerCalls {
 
     private LedgerCalls() {}
 
+    /** For reading the record. A blank log that has lost one must not pass for a pool that has done nothing. */
     static LedgerView view(PoolLedger ledger) throws InterruptedException {
+        LedgerView view = defined(ledger);
+        if (view.isLost()) {
+            throw HttpException.unavailable(LostRecord.refusal(view.head().pool()));
+        }
+        return view;
+    }
+
+    /** Until a blank log has the catalog's settings, it cannot tell whether it is new or lost. */
+    static LedgerView defined(PoolLedger ledger) throws InterruptedException {
+        LedgerView view = anyView(ledger);
+        if (view.isBlank() && view.tail().settings().getName().isEmpty()) {
+            throw HttpException.unavailable("the log of " + view.head().pool() + " is starting: try again");
+        }
+        return view;
+    }
+
+    private static LedgerView anyView(PoolLedger ledger) throws InterruptedException {
         var unsure = HttpException.unavailable(
                 "this node cannot tell whether its record is complete: try again, or ask another node");
         try {
@@ -51,7 +70,7 @@ final class LedgerCalls {
 
     /** Repeats a request to the coordinator until the log shows its effect. */
     static void insist(PoolLedger ledger, Runnable request, Predicate<LedgerView> done) throws InterruptedException {
-        for (long polls = LOG_WAIT.dividedBy(LOG_POLL); !done.test(view(ledger)); polls--) {
+        for (long polls = LOG_WAIT.dividedBy(LOG_POLL); !done.test(anyView(ledger)); polls--) {
             if (polls == 0) {
                 throw HttpException.unavailable(
                         "a majority of the pool's replicas has not stored this yet: see their warnings");

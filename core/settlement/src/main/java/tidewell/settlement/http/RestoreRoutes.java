@@ -2,7 +2,6 @@ package tidewell.settlement.http;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import tidewell.input.DraftFile;
 import tidewell.input.InputException;
@@ -12,14 +11,12 @@ import tidewell.settlement.Leap;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.query.PoolRecord;
-import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.wire.Restoration;
-import tidewell.settlement.wire.Revision;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Request;
@@ -52,13 +49,23 @@ final class RestoreRoutes {
     }
 
     void mount(Router router) {
+        router.get(SettlementRoutes.POOL + "restoration", Access.ADMINISTER, this::state);
         router.add("PUT", SettlementRoutes.POOL + "segments/{number}", Access.ADMINISTER, this::upload);
         router.post(SettlementRoutes.POOL + "segments/{number}/restore", Access.ADMINISTER, this::restore);
     }
 
+    private Response state(Request request) throws InterruptedException {
+        LedgerView view = LedgerCalls.defined(ledger(request));
+        String link = view.restoration().getLink();
+        return Response.json(new LogState(
+                view.isBlank(),
+                view.isLost(),
+                link.isEmpty() ? "" : Link.parse(link).hash().toString()));
+    }
+
     private Response upload(Request request) throws IOException, InterruptedException {
         long number = request.pathLong("number");
-        LedgerView view = LedgerCalls.view(ledger(request));
+        LedgerView view = LedgerCalls.defined(ledger(request));
         byte[] bytes = request.body("application/octet-stream", MAX_SEGMENT_BYTES);
         if (view.isBlank()) {
             store(view.folder(), request.path("pool"), number, bytes);
@@ -90,17 +97,18 @@ final class RestoreRoutes {
     private Response restore(Request request) throws IOException, InterruptedException {
         PoolLedger ledger = ledger(request);
         long number = request.pathLong("number");
-        LedgerView before = LedgerCalls.view(ledger);
+        LedgerView before = LedgerCalls.defined(ledger);
         if (before.isBlank()) {
             Restoration wanted;
             try {
-                wanted = restoration(number == 0 ? before : Chain.in(before.folder()), number, Instant.now());
+                wanted = restoration(
+                        (number == 0 ? before : Chain.in(before.folder())).asOf(number), request.queryLong("leap", 0));
             } catch (DamageException damage) {
                 throw new InputException(damage.getMessage() + " on this node: upload the segments first", damage);
             }
             LedgerCalls.insist(ledger, () -> ledger.carryOn(wanted), view -> !view.isBlank());
         }
-        LedgerView view = LedgerCalls.view(ledger);
+        LedgerView view = LedgerCalls.defined(ledger);
         Restoration logged = view.restoration();
         if (logged.getLink().isEmpty() || Link.parse(logged.getLink()).number() != number) {
             throw hasRecord(view);
@@ -108,22 +116,18 @@ final class RestoreRoutes {
         return Response.json(Map.of("token_base", view.tokenBase(), "epoch_base", view.epochBase()));
     }
 
-    /** A second restore from the same backup leaps over the first in the same way. */
-    static Restoration restoration(Chain chain, long number, Instant now) throws IOException {
-        Link head = chain.asOf(number).head();
-        long lastToken = 0;
-        for (long earlier = number; earlier > 0 && lastToken == 0; earlier--) {
-            SegmentFile file = chain.open(earlier);
-            List<Revision> revisions =
-                    file.isStub() ? List.of() : file.revisions().all();
-            lastToken = revisions.isEmpty() ? 0 : revisions.getLast().getToken();
+    /** {@code asked} is the leap of all the pool's logs, or 0 to have one worked out for this log alone. */
+    private static Restoration restoration(Chain chain, long asked) throws IOException {
+        var reached = Leap.Reached.in(chain);
+        long leap = asked == 0 ? Leap.after(reached, Instant.now()) : asked;
+        if (leap <= reached.count() || leap > Stamp.epoch(Long.MAX_VALUE) / 2) {
+            throw new InputException("leap is out of range: leave it out");
         }
-        long leap = Leap.between(Times.instant(head.lastMicros()), now);
         return Restoration.newBuilder()
-                .setLink(head.text())
-                .addAllShards(PoolRecord.shardHeads(chain.asOf(number)))
-                .setTokenBase(lastToken + leap)
-                .setEpochBase(Stamp.epoch(head.throughStamp()) + leap)
+                .setLink(chain.head().text())
+                .addAllShards(PoolRecord.shardHeads(chain))
+                .setTokenBase(leap)
+                .setEpochBase(leap)
                 .build();
     }
 

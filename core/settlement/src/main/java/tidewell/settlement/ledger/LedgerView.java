@@ -23,6 +23,7 @@ public final class LedgerView implements Chain {
     private final Tail tail;
     private final Optional<SigningKey> key;
     private final boolean blank;
+    private final boolean lost;
     private final Restoration restoration;
     private final long epochBase;
     private final long position;
@@ -35,6 +36,7 @@ public final class LedgerView implements Chain {
         this.tail = book.tail();
         this.key = book.key();
         this.blank = book.isBlank();
+        this.lost = LostRecord.isOf(book);
         this.restoration = book.restoration();
         this.epochBase = book.epochBase();
         this.position = book.position();
@@ -68,6 +70,11 @@ public final class LedgerView implements Chain {
     /** The pool has no record yet, and was not restored. */
     public boolean isBlank() {
         return blank;
+    }
+
+    /** See {@link LostRecord}. */
+    public boolean isLost() {
+        return lost;
     }
 
     /** All that the earlier view holds is sealed in this one. */

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
@@ -27,21 +28,44 @@ public final class ChainAudit {
         }
     }
 
+    /** What a folder must hold. */
+    public sealed interface Scope {
+        /** A node's: all from the first, and retention only ever takes the oldest rows. */
+        record Archive() implements Scope {}
+
+        /** An export's, which may start anywhere and have stubs anywhere. */
+        record Excerpt() implements Scope {}
+
+        /** A backup's: what its list says of each log. */
+        record Listed(Function<String, Extent> extents) implements Scope {}
+    }
+
+    private interface StubRule {
+        boolean test(long number) throws IOException;
+    }
+
     private ChainAudit() {}
 
-    /**
-     * @param excerpt the folder is an export's, and so may start anywhere and have stubs anywhere
-     * @throws AuditFailure for the lowest segment that is wrong
-     */
-    static Result check(SegmentFolder folder, boolean excerpt) throws IOException {
+    /** @throws AuditFailure for the lowest segment that is wrong */
+    static Result check(SegmentFolder folder, Scope scope) throws IOException {
         if (!Files.isDirectory(folder.path())) {
             throw new AuditFailure(folder.path() + " is missing");
         }
         var stored = new StoredSegments(folder);
-        long first = excerpt ? stored.first() : 1;
-        Optional<String> finding = LongStream.rangeClosed(first, stored.last())
+        long first = scope instanceof Scope.Excerpt ? stored.first() : 1;
+        Optional<Extent> listed = scope instanceof Scope.Listed(var extents)
+                ? Optional.of(extents.apply(
+                        folder.path().toAbsolutePath().normalize().getFileName().toString()))
+                : Optional.empty();
+        long last = Math.max(1, listed.map(Extent::segments).orElse(stored.last()));
+        StubRule mayBeStub = number -> listed.isPresent()
+                ? listed.get().cameAsStub(number)
+                : scope instanceof Scope.Excerpt
+                        || number == first
+                        || withRows(stored, number - 1).isEmpty();
+        Optional<String> finding = LongStream.rangeClosed(first, last)
                 .parallel()
-                .mapToObj(number -> fault(stored, number, first, excerpt))
+                .mapToObj(number -> fault(stored, number, first, mayBeStub))
                 .flatMap(Optional::stream)
                 .findFirst();
         if (finding.isPresent()) {
@@ -51,7 +75,7 @@ public final class ChainAudit {
         long rows = 0;
         long withheld = 0;
         var guarantors = new ArrayList<String>();
-        for (long number = first; number <= stored.last(); number++) {
+        for (long number = first; number <= last; number++) {
             Optional<SegmentFile> file = withRows(stored, number);
             if (file.isEmpty()) {
                 stubs++;
@@ -61,14 +85,19 @@ public final class ChainAudit {
             withheld += file.get().withholdsOwners() ? 1 : 0;
             WithoutOwners.guarantor(file.get()).ifPresent(guarantors::add);
         }
-        return new Result(stored.chain(), first, stubs, rows, withheld, guarantors);
+        Chain chain = stored.chain().asOf(last);
+        if (listed.isPresent()
+                && !chain.head().hash().toString().equals(listed.get().head())) {
+            throw altered(last, "the backup's list");
+        }
+        return new Result(chain, first, stubs, rows, withheld, guarantors);
     }
 
     private static Optional<SegmentFile> withRows(StoredSegments stored, long number) throws IOException {
         return stored.fileOf(number).filter(file -> !file.isStub());
     }
 
-    private static Optional<String> fault(StoredSegments stored, long number, long first, boolean excerpt) {
+    private static Optional<String> fault(StoredSegments stored, long number, long first, StubRule mayBeStub) {
         try {
             Link link = stored.link(number);
             Optional<SegmentFile> file = withRows(stored, number);
@@ -81,10 +110,7 @@ public final class ChainAudit {
             }
             if (file.isPresent()) {
                 file.get().checkHashes();
-            } else if (!excerpt
-                    && number > first
-                    && withRows(stored, number - 1).isPresent()) {
-                // Retention only ever takes the oldest rows.
+            } else if (!mayBeStub.test(number)) {
                 throw new DamageException(number, "is missing its rows");
             }
             return Optional.empty();

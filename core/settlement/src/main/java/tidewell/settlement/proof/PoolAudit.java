@@ -18,19 +18,22 @@ public final class PoolAudit {
 
     /**
      * @param kept checked beside the folder's own. Those of other pools are passed over
-     * @param excerpt the folder is an export's
      * @return a result for the pool's own chain, and then one for each shard that has segments
      */
-    public static List<ChainAudit.Result> check(SegmentFolder folder, List<Checkpoint> kept, boolean excerpt)
+    public static List<ChainAudit.Result> check(SegmentFolder folder, List<Checkpoint> kept, ChainAudit.Scope scope)
             throws IOException {
-        ChainAudit.Result own = ChainAudit.check(folder, excerpt);
+        ChainAudit.Result own = ChainAudit.check(folder, scope);
         List<Checkpoint> trusted = kept.stream()
                 .filter(checkpoint -> checkpoint.pool().equals(own.head().pool()) || !checkpoint.isSignedByItsKey())
                 .toList();
         var checkpoints = new ArrayList<>(trusted);
         Path beside = folder.path().resolve(Checkpoint.FILE);
-        if (excerpt || Files.exists(beside)) {
-            checkpoints.add(Checkpoint.read(beside));
+        if (scope instanceof ChainAudit.Scope.Excerpt || Files.exists(beside)) {
+            Checkpoint stored = Checkpoint.read(beside);
+            // A backup's may be of an update that fetched its segments, and was cut short before it listed them.
+            if (stored.segments() <= own.head().number() || stored.segments() > folder.highest()) {
+                checkpoints.add(stored);
+            }
         }
         for (Checkpoint checkpoint : checkpoints) {
             compare(own.chain(), own.first(), checkpoint);
@@ -38,8 +41,8 @@ public final class PoolAudit {
         checkGuarantors(own, trusted.isEmpty() ? checkpoints : trusted);
         var results = new ArrayList<>(List.of(own));
         // A node holds only some of a pool's shards, and has no checkpoint in its folder.
-        if (!checkpoints.isEmpty()) {
-            results.addAll(checkShards(folder, own.chain(), checkpoints, excerpt));
+        if (!checkpoints.isEmpty() || scope instanceof ChainAudit.Scope.Listed) {
+            results.addAll(checkShards(folder, own.chain(), checkpoints, scope));
         }
         return results;
     }
@@ -80,7 +83,7 @@ public final class PoolAudit {
     }
 
     private static List<ChainAudit.Result> checkShards(
-            SegmentFolder folder, Chain own, List<Checkpoint> checkpoints, boolean excerpt) throws IOException {
+            SegmentFolder folder, Chain own, List<Checkpoint> checkpoints, ChainAudit.Scope scope) throws IOException {
         List<ShardHead> noted = own.open(own.head().number()).isStub() ? List.of() : PoolRecord.shardHeads(own);
         for (Checkpoint checkpoint : checkpoints) {
             if (!ShardNotes.cover(noted, checkpoint.shards())) {
@@ -92,7 +95,7 @@ public final class PoolAudit {
         for (ShardHead head : noted) {
             if (head.getSegments() > 0) {
                 try {
-                    results.add(checkShard(folder.ofShard(head.getName()), head, checkpoints, excerpt));
+                    results.add(checkShard(folder.ofShard(head.getName()), head, checkpoints, scope));
                 } catch (AuditFailure failure) {
                     throw new AuditFailure("in " + head.getName() + ", " + failure.getMessage());
                 }
@@ -102,8 +105,9 @@ public final class PoolAudit {
     }
 
     private static ChainAudit.Result checkShard(
-            SegmentFolder folder, ShardHead noted, List<Checkpoint> checkpoints, boolean excerpt) throws IOException {
-        ChainAudit.Result result = ChainAudit.check(folder, excerpt);
+            SegmentFolder folder, ShardHead noted, List<Checkpoint> checkpoints, ChainAudit.Scope scope)
+            throws IOException {
+        ChainAudit.Result result = ChainAudit.check(folder, scope);
         ChainAudit.compare(
                 result.chain(), result.first(), noted.getSegments(), Hash.from(noted.getHead()), "its pool's chain");
         checkGuarantors(result, List.of());

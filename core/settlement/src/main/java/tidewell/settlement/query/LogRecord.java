@@ -2,6 +2,7 @@ package tidewell.settlement.query;
 
 import java.io.IOException;
 import java.util.Optional;
+import tidewell.protocol.Shards;
 import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFile;
@@ -19,13 +20,17 @@ public record LogRecord(Chain chain, Optional<Tail> tail) {
     /** A slot keeps its name for good, so the newest list of units says. False only if the log never had the unit. */
     public boolean mayHave(String unit) throws IOException {
         if (tail.isPresent()) {
-            return tail.get().units().stream()
-                    .anyMatch(enrolled -> enrolled.getName().equals(unit));
+            // A restore by 0.4.0 left the parents of shards without their units.
+            return !Shards.heirsOf(tail.get().settings()).isEmpty()
+                    || tail.get().units().stream()
+                            .anyMatch(enrolled -> enrolled.getName().equals(unit));
         }
         if (chain.head().number() == 0) {
             return false;
         }
         SegmentFile newest = chain.open(chain.head().number());
-        return newest.isStub() || !new UnitFinder(unit).slotsIn(newest).isEmpty();
+        return newest.isStub()
+                || !Shards.heirsOf(newest.contents().getSettings()).isEmpty()
+                || !new UnitFinder(unit).slotsIn(newest).isEmpty();
     }
 }

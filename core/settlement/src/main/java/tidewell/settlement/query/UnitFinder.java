@@ -29,6 +29,8 @@ public final class UnitFinder {
             }
             settledBlocks = names.size() == Block.MAX_UNITS ? block + 1 : block;
         }
-        return List.copyOf(slots);
+        // A restore by 0.4.0 left the parents of shards without their units.
+        int known = segment.units();
+        return slots.stream().filter(slot -> slot < known).toList();
     }
 }

@@ -1,0 +1,242 @@
+package tidewell.catalog;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidewell.catalog.wire.FoundUnit;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.PoolEdits;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.UnitRow;
+import tidewell.input.Names;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.saved.SavedFleet;
+import tidewell.protocol.saved.SavedPool;
+
+/**
+ * Loads a backup's pools and units, as they were and by no rule of today's. A pool that has units keeps all that the
+ * catalog has of it, which is no older than the backup. Each log with a record is marked, and so takes no target until
+ * its segments are back.
+ */
+final class FleetRestorer {
+    private record Slot(String pool, int number, boolean serves) {}
+
+    private final Draft draft;
+    private final Tally tally;
+    private final Census census;
+    private final int defaultReplicas;
+    private final Directory before;
+    private final Set<Integer> homes;
+
+    FleetRestorer(Draft draft, Tally tally, int defaultReplicas, Census census) {
+        this.draft = draft;
+        this.tally = tally;
+        this.census = census;
+        this.defaultReplicas = defaultReplicas;
+        before = draft.base().directory();
+        homes = before.nodeRows().stream()
+                .filter(Directory::stays)
+                .map(NodeRow::getId)
+                .collect(Collectors.toSet());
+    }
+
+    void apply(SavedFleet fleet) {
+        var taken = new ArrayList<SavedPool>();
+        for (SavedPool pool : fleet.getPoolsList()) {
+            conflict(pool)
+                    .ifPresentOrElse(
+                            conflict -> tally.outcome().putRefusedPools(name(pool), conflict), () -> taken.add(pool));
+        }
+        List<SavedPool> filled = taken.stream().filter(this::isToBeFilled).toList();
+        create(filled.stream()
+                .filter(pool -> before.poolRow(name(pool)).isEmpty())
+                .toList());
+        filled.forEach(this::define);
+        placeShards();
+        enrol(filled);
+        for (SavedPool pool : taken) {
+            PoolSettings saved = pool.getSettings();
+            saved.getRecordedLogsList().forEach(log -> LogMarks.mark(draft, name(pool), log));
+            if (saved.getRecordedLogsCount() > 0 || filled.contains(pool)) {
+                leapTo(name(pool), saved.getLeap());
+            }
+        }
+    }
+
+    /** The record names units and shards by number, so the pool must have given out none in another way. */
+    private Optional<String> conflict(SavedPool saved) {
+        Optional<PoolRow> found = before.poolRow(name(saved));
+        if (found.isEmpty()) {
+            return Names.poolProblem(name(saved));
+        }
+        PoolRow pool = found.get();
+        boolean empty = pool.getSlots() == 0;
+        List<String> shards = shape(pool.getSettings());
+        List<String> savedShards = shape(saved.getSettings());
+        if (!startsWith(shards, savedShards) && !(empty && startsWith(savedShards, shards))) {
+            return Optional.of("it has other shards on this cluster than in the backup: restore into a new cluster");
+        }
+        List<String> names = draft.base()
+                .units(pool, 0)
+                .map(unit -> unit.getRow().getUnit().getName())
+                .toList();
+        if (!empty
+                && !startsWith(
+                        names, rows(saved).map(row -> row.getUnit().getName()).toList())) {
+            return Optional.of("it has other units on this cluster than in the backup: restore into a new cluster");
+        }
+        return Optional.empty();
+    }
+
+    private static List<String> shape(PoolSettings settings) {
+        return settings.getShardsList().stream()
+                .map(shard -> shard.getResidue() + "/" + shard.getModulus())
+                .toList();
+    }
+
+    private static boolean startsWith(List<String> list, List<String> start) {
+        return list.size() >= start.size() && list.subList(0, start.size()).equals(start);
+    }
+
+    private boolean isToBeFilled(SavedPool saved) {
+        return before.poolRow(name(saved))
+                .map(pool -> pool.getSlots() == 0 && saved.getSlotsCount() > 0)
+                .orElse(true);
+    }
+
+    private void create(List<SavedPool> pools) {
+        var addresses = before.poolRows().stream()
+                .map(PoolRow::getCommonAddress)
+                .collect(Collectors.toCollection(HashSet::new));
+        var edits = PoolEdits.newBuilder();
+        for (SavedPool pool : pools) {
+            var edit = edits.addEditsBuilder().addGiven(PoolSettings.SOLD_W_FIELD_NUMBER);
+            edit.getSettingsBuilder()
+                    .setName(name(pool))
+                    .setSoldW(pool.getSettings().getSoldW());
+            if (pool.getReplicas() > homes.size()) {
+                tally.warn("pool %s had %d replicas, and there are only %d nodes"
+                        .formatted(name(pool), pool.getReplicas(), homes.size()));
+                edit.setReplicas(Directory.largestOddUpTo(homes.size()));
+            } else if (pool.getReplicas() > 0) {
+                edit.setReplicas(pool.getReplicas());
+            }
+            if (pool.getCommonAddress() > 0 && addresses.add(pool.getCommonAddress())) {
+                edit.setCommonAddress(pool.getCommonAddress());
+            } else if (pool.getCommonAddress() > 0) {
+                tally.warn("pool %s gets a new common_address, since another pool has %d"
+                        .formatted(name(pool), pool.getCommonAddress()));
+            }
+        }
+        new PoolEditor(draft, tally, defaultReplicas, census).apply(edits.build());
+    }
+
+    private void define(SavedPool saved) {
+        PoolRow.Builder pool = draft.pool(name(saved));
+        PoolSettings present = pool.getSettings();
+        long leap = Math.max(present.getLeap(), saved.getSettings().getLeap());
+        var settings = saved.getSettings().toBuilder()
+                .setLeap(leap)
+                .clearRecordedLogs()
+                .addAllRecordedLogs(present.getRecordedLogsList());
+        // No command of the old logs is in force, so a split ends here. All their epochs lie below the leap.
+        settings.getShardsBuilderList().stream()
+                .filter(shard -> shard.getStage() != Shard.Stage.OWNING)
+                .forEach(shard -> shard.setStage(Shard.Stage.OWNING)
+                        .setAfterEpoch(shard.getAfterEpoch() > 0 ? shard.getAfterEpoch() : leap));
+        present.getShardsList().stream().skip(settings.getShardsCount()).forEach(settings::addShards);
+        pool.setSettings(settings)
+                .setWantedShards(Math.max(pool.getWantedShards(), saved.getWantedShards()))
+                .setDefinitionVersion(draft.version())
+                .setSplitVersion(draft.version());
+    }
+
+    private void placeShards() {
+        Directory defined = draft.directory();
+        var loads = new Loads(defined);
+        for (PoolRow log : defined.poolRows()) {
+            if (log.getFoundersCount() == 0) {
+                List<Integer> nodes = loads.place(log, homes);
+                draft.pool(log.getSettings().getName())
+                        .setLayoutVersion(draft.version())
+                        .addAllFounders(nodes)
+                        .addAllReplicas(nodes);
+            }
+        }
+    }
+
+    private void enrol(List<SavedPool> pools) {
+        Map<String, Slot> holders = holders(pools);
+        Directory defined = draft.directory();
+        for (SavedPool pool : pools) {
+            rows(pool).forEach(saved -> {
+                int number = draft.pool(name(pool)).getSlots();
+                Unit unit = saved.getUnit();
+                Slot holder = holders.get(unit.getName());
+                var row = saved.toBuilder();
+                row.getUnitBuilder().setSlot(number);
+                if (holder == null || !holder.pool().equals(name(pool)) || holder.number() != number) {
+                    row.clearTransfer().setSuperseded(true).getUnitBuilder().setStanding(Unit.Standing.RETIRED);
+                } else if (row.hasTransfer()
+                        && defined.poolRow(row.getTransfer().getPool()).isEmpty()) {
+                    tally.warn("unit %s stays retired: it was moving to pool %s, which is not restored"
+                            .formatted(unit.getName(), row.getTransfer().getPool()));
+                    row.clearTransfer();
+                } else if (row.hasTransfer()) {
+                    row.getTransferBuilder().setVersion(draft.version());
+                }
+                draft.enrol(name(pool), unit);
+                draft.rewrite(name(pool), row.build());
+            });
+        }
+    }
+
+    /**
+     * The one slot that each name has. Pools that were saved at different times may each claim it, and the tables of
+     * earlier releases do not tell a unit that was retired from one that moved on.
+     */
+    private Map<String, Slot> holders(List<SavedPool> pools) {
+        var holders = new HashMap<String, Slot>();
+        for (SavedPool pool : pools) {
+            for (int number = 0; number < pool.getSlotsCount(); number++) {
+                UnitRow row = Codec.decode(UnitRow.parser(), pool.getSlots(number));
+                if (!row.getSuperseded()) {
+                    holders.merge(
+                            row.getUnit().getName(),
+                            new Slot(name(pool), number, row.hasTransfer() || !Draft.retired(row)),
+                            (first, later) -> first.serves() && !later.serves() ? first : later);
+                }
+            }
+        }
+        draft.base()
+                .units()
+                .map(FoundUnit::getRow)
+                .filter(row -> !row.getSuperseded())
+                .forEach(row -> holders.remove(row.getUnit().getName()));
+        return holders;
+    }
+
+    /** Layouts count from a log's leap, and units keep the highest. So all of a pool's logs leap alike. */
+    private void leapTo(String name, long leap) {
+        PoolRow.Builder pool = draft.pool(name);
+        if (pool.getSettings().getLeap() < leap) {
+            pool.setDefinitionVersion(draft.version()).getSettingsBuilder().setLeap(leap);
+        }
+    }
+
+    private static Stream<UnitRow> rows(SavedPool pool) {
+        return pool.getSlotsList().stream().map(bytes -> Codec.decode(UnitRow.parser(), bytes));
+    }
+
+    private static String name(SavedPool pool) {
+        return pool.getSettings().getName();
+    }
+}

@@ -1,0 +1,144 @@
+package tidewell.settlement.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.DoubleConsumer;
+import java.util.function.Function;
+import tidewell.input.InputException;
+import tidewell.protocol.Shards;
+import tidewell.protocol.saved.SavedPool;
+import tidewell.settlement.Leap;
+import tidewell.settlement.http.LogState;
+import tidewell.settlement.proof.ChainAudit;
+import tidewell.settlement.proof.Extent;
+import tidewell.settlement.query.Times;
+import tools.jackson.databind.JsonNode;
+
+/** What a restore does for one pool. Only a log that is blank is written to. */
+final class PoolRestore {
+    private final RemotePool remote;
+    private final Backup backup;
+    private final SavedPool fleet;
+    private final List<Leap.Reached> reached = new ArrayList<>();
+
+    /** The logs that must take no target before they have their records. */
+    private final Set<Integer> waiting = new TreeSet<>();
+
+    private long leap;
+
+    PoolRestore(RemotePool remote, Backup backup, SavedPool fleet) {
+        this.remote = remote;
+        this.backup = backup;
+        this.fleet = fleet;
+        if (backup.entry().savedUs() > 0) {
+            reached.add(new Leap.Reached(
+                    fleet.getSettings().getLeap(), Times.instant(backup.entry().savedUs())));
+        }
+        backup.entry().logs().keySet().forEach(log -> waiting.add(Shards.numberOf(log)));
+        if (backup.entry().uncopied() != null) {
+            waiting.add(Shards.NONE);
+            waiting.addAll(fleet.getSettings().getRecordedLogsList());
+        }
+    }
+
+    String pool() {
+        return remote.name();
+    }
+
+    /** Without this, the pool is made and stays lost. */
+    PoolRestore checkRecord() throws IOException {
+        for (ChainAudit.Result log : backup.checkRecord(List.of())) {
+            reached.add(Leap.Reached.in(log.chain()));
+        }
+        return this;
+    }
+
+    /**
+     * What the catalog is to be given.
+     *
+     * @param running the cluster's own pool of this name, if it has one
+     */
+    SavedPool prepare(Optional<SavedPool> running, Instant now) throws IOException {
+        if (running.isPresent()) {
+            survey(running.get());
+        }
+        leap = Math.max(Leap.until(now), fleet.getSettings().getLeap());
+        for (Leap.Reached each : reached) {
+            leap = Math.max(leap, Leap.after(each, now));
+        }
+        return fleet.toBuilder()
+                .setSettings(fleet.getSettings().toBuilder()
+                        .setLeap(leap)
+                        .clearRecordedLogs()
+                        .addAllRecordedLogs(waiting))
+                .build();
+    }
+
+    private void survey(SavedPool running) throws IOException {
+        SortedMap<Integer, LogState> states = states(running);
+        states.forEach((number, state) -> {
+            if (state.lost()) {
+                waiting.add(number);
+            } else if (!state.blank()) {
+                waiting.remove(number);
+            }
+        });
+        LogState own = states.firstEntry().getValue();
+        Extent saved = backup.entry().extent(pool());
+        if (own.blank() || own.restoredFrom().equals(saved.head())) {
+            return;
+        }
+        if (states.values().stream().noneMatch(LogState::lost)) {
+            throw new InputException("it has a record of its own on this cluster, and is left as it is");
+        }
+        if (saved.segments() > 0
+                && !remote.link(pool(), saved.segments()).hash().toString().equals(saved.head())) {
+            throw new InputException("this backup is of another cluster");
+        }
+    }
+
+    /** The pool's own log comes last, since it takes targets from then on. Returns what to tell the user. */
+    String upload(Function<String, DoubleConsumer> progress) throws IOException {
+        for (int number : waiting.stream().sorted(Comparator.reverseOrder()).toList()) {
+            RemotePool log = log(number);
+            long segments = backup.entry().extent(log.name()).segments();
+            DoubleConsumer told = progress.apply(log.name());
+            for (long segment = 1; segment <= segments; segment++) {
+                byte[] file = Files.readAllBytes(backup.folderOf(log.name()).file(segment));
+                log.client()
+                        .call("PUT", log.path("segments/" + segment), "application/octet-stream", file, JsonNode.class);
+                told.accept((double) segment / segments);
+            }
+            log.client().post(log.path("segments/" + segments + "/restore?leap=" + leap), Map.of(), JsonNode.class);
+        }
+        return "pool " + pool() + ": " + backup.entry().extent(pool()).segments() + " segments, "
+                + fleet.getSlotsCount() + " units";
+    }
+
+    boolean isLost(SavedPool running) throws IOException {
+        return states(running).values().stream().anyMatch(LogState::lost);
+    }
+
+    /** By the logs' numbers, and so with the pool's own first. */
+    private SortedMap<Integer, LogState> states(SavedPool running) throws IOException {
+        var states = new TreeMap<Integer, LogState>();
+        for (int number = Shards.NONE; number < running.getSettings().getShardsCount(); number++) {
+            states.put(number, log(number).state());
+        }
+        return states;
+    }
+
+    private RemotePool log(int number) {
+        return new RemotePool(remote.client(), Shards.group(pool(), number));
+    }
+}

@@ -1,0 +1,9 @@
+package tidewell.settlement.http;
+
+/**
+ * What a restore must know of a log before it writes to it.
+ *
+ * @param lost it is blank, and should not be
+ * @param restoredFrom the hash of the segment that it carried on from, or empty
+ */
+public record LogState(boolean blank, boolean lost, String restoredFrom) {}
