@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import tidewell.input.Subcommand;
+import tidewell.protocol.saved.SavedFleet;
+import tidewell.protocol.saved.SavedPool;
+import tidewell.protocol.saved.SavedSlot;
 import tidewell.settlement.http.Logs;
 import tidewell.settlement.http.SettlementRoutes;
 import tidewell.settlement.ledger.PoolLedger;
@@ -42,6 +45,7 @@ final class Desk implements Logs, AutoCloseable {
     private final List<Desk> otherNodes;
     private final HttpClient client = NodeClient.httpClient(null);
     private final WebServer server;
+    volatile boolean catalogIsUp = true;
 
     Desk(Replicas replicas) throws IOException {
         this(replicas, null);
@@ -59,6 +63,7 @@ final class Desk implements Logs, AutoCloseable {
         SettlementRoutes.mount(router, this);
         router.get(
                 "/v1/pools", Access.READ, _ -> Response.json(Map.of("pools", List.of(Map.of("pool", Replicas.POOL)))));
+        router.get("/v1/fleet", Access.READ, _ -> Response.bytes("application/octet-stream", fleet().toByteArray()));
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), node)
                 .serve(router);
     }
@@ -86,6 +91,22 @@ final class Desk implements Logs, AutoCloseable {
     @Override
     public HttpClient client() {
         return client;
+    }
+
+    /** Stands in for the catalog, with what the logs have. */
+    private SavedFleet fleet() {
+        if (!catalogIsUp) {
+            throw HttpException.notFound("the catalog has no leader");
+        }
+        var tail = here(Replicas.POOL).orElseThrow().view().join().orElseThrow().tail();
+        var pool = SavedPool.newBuilder().setSettings(tail.settings());
+        tail.units()
+                .forEach(unit -> pool.addSlots(
+                        SavedSlot.newBuilder().setUnit(unit).build().toByteString()));
+        return SavedFleet.newBuilder()
+                .setSavedUs(Replicas.START_MICROS)
+                .addPools(pool)
+                .build();
     }
 
     URI address() {

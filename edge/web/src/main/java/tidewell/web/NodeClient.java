@@ -2,17 +2,19 @@ package tidewell.web;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
 import tidewell.web.identity.Credentials;
@@ -29,21 +31,33 @@ public final class NodeClient implements AutoCloseable {
     private static final Duration RETRY_GAP = Duration.ofMillis(250);
     private static final int MAX_ERROR_BYTES = 1 << 20;
 
+    private static final Duration CHECK_GAP = Duration.ofSeconds(5);
+    private static final int MAX_REDIRECTS = 4;
+
     private final URI address;
     private final HttpClient http;
+    private final Silence silence;
 
     public NodeClient(URI address, @Nullable Credentials credentials) {
+        this(address, credentials, CHECK_GAP);
+    }
+
+    NodeClient(URI address, @Nullable Credentials credentials, Duration checkGap) {
         this.address = address;
-        this.http = httpClient(credentials);
+        // Redirects are followed here, so that a failure can name the node that it was with.
+        this.http = builder(credentials).build();
+        this.silence = new Silence(http, checkGap);
     }
 
     /** The JDK's client, set up for nodes. */
     public static HttpClient httpClient(@Nullable Credentials credentials) {
-        var builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .followRedirects(HttpClient.Redirect.NORMAL)
-                .connectTimeout(CONNECT_TIMEOUT);
-        return (credentials == null ? builder : builder.sslContext(credentials.sslContext())).build();
+        return builder(credentials).followRedirects(HttpClient.Redirect.NORMAL).build();
+    }
+
+    private static HttpClient.Builder builder(@Nullable Credentials credentials) {
+        var builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        return credentials == null ? builder : builder.sslContext(credentials.sslContext());
     }
 
     /** Makes a name safe as one segment of a path, or as a value in a query. */
@@ -56,7 +70,7 @@ public final class NodeClient implements AutoCloseable {
     }
 
     public <T> T get(String path, Class<T> type) {
-        return Json.MAPPER.readValue(open(path), type);
+        return json(open(path), type);
     }
 
     /** A streamed body, which the caller closes. Reading it fails if the node could not finish it. */
@@ -71,7 +85,15 @@ public final class NodeClient implements AutoCloseable {
     public <T> T call(String method, String path, String contentType, byte[] body, Class<T> type) {
         var request =
                 request(path).header("Content-Type", contentType).method(method, BodyPublishers.ofByteArray(body));
-        return Json.MAPPER.readValue(succeed(request.build()), type);
+        return json(succeed(request.build()), type);
+    }
+
+    private static <T> T json(InputStream body, Class<T> type) {
+        try (body) {
+            return Json.MAPPER.readValue(body.readAllBytes(), type);
+        } catch (IOException broken) {
+            throw new InputException(String.valueOf(broken.getMessage()), broken);
+        }
     }
 
     public HttpRequest.Builder request(String path) {
@@ -80,11 +102,46 @@ public final class NodeClient implements AutoCloseable {
 
     /** One attempt, whatever its status. */
     public HttpResponse<InputStream> send(HttpRequest request) throws IOException {
-        try {
-            return http.send(request, BodyHandlers.ofInputStream());
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted");
+        HttpResponse<InputStream> response = sendOnce(request);
+        for (int redirects = 0; redirects < MAX_REDIRECTS; redirects++) {
+            Optional<URI> next = redirect(response);
+            if (next.isEmpty()) {
+                break;
+            }
+            response.body().close();
+            try {
+                response = sendOnce(HttpRequest.newBuilder(request, (_, _) -> true)
+                        .uri(next.get())
+                        .build());
+            } catch (ConnectException | HttpConnectTimeoutException down) {
+                throw new ReplicaDown(next.get(), down);
+            }
+        }
+        return response;
+    }
+
+    /** Never from TLS to plain text. */
+    private Optional<URI> redirect(HttpResponse<InputStream> response) {
+        return response.headers()
+                .firstValue("Location")
+                .filter(_ -> response.statusCode() == 307)
+                .map(response.uri()::resolve)
+                .filter(next -> address.getScheme().equals(next.getScheme()));
+    }
+
+    private HttpResponse<InputStream> sendOnce(HttpRequest request) throws IOException {
+        return silence.await(http.sendAsync(request, BodyHandlers.ofInputStream()), request.uri());
+    }
+
+    /** The node that was asked is up, and the one that it sent the request on to is not. */
+    private static final class ReplicaDown extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ReplicaDown(URI replica, IOException cause) {
+            super(
+                    "the replica at " + replica.getAuthority()
+                            + " does not answer: start the nodes that have this pool",
+                    cause);
         }
     }
 
@@ -92,19 +149,33 @@ public final class NodeClient implements AutoCloseable {
         long giveUpNanos = System.nanoTime() + RETRY_FOR.toNanos();
         try {
             while (true) {
-                HttpResponse<InputStream> response = send(request);
-                if (response.statusCode() / 100 == 2) {
-                    return response.body();
-                }
-                String error = errorOf(response);
-                if (response.statusCode() != 503 || System.nanoTime() - giveUpNanos > 0) {
-                    throw new InputException(error);
+                try {
+                    HttpResponse<InputStream> response = send(request);
+                    InputStream body = silence.watched(response.body(), response.uri());
+                    if (response.statusCode() / 100 == 2) {
+                        return body;
+                    }
+                    String error = errorOf(response, body);
+                    if (response.statusCode() != 503 || System.nanoTime() - giveUpNanos > 0) {
+                        throw new InputException(error);
+                    }
+                } catch (ReplicaDown down) {
+                    if (System.nanoTime() - giveUpNanos > 0) {
+                        throw new InputException(String.valueOf(down.getMessage()), down);
+                    }
                 }
                 Thread.sleep(RETRY_GAP);
             }
-        } catch (ConnectException refused) {
+        } catch (Silence.Broken broken) {
+            throw new InputException(String.valueOf(broken.getMessage()), broken);
+        } catch (ConnectException | HttpConnectTimeoutException refused) {
             throw new InputException(
                     "no node answers at " + address + ": start it, or name another with --node", refused);
+        } catch (HttpTimeoutException late) {
+            throw new InputException(
+                    "the node at " + address.getAuthority() + " gave no answer in " + ANSWER_TIMEOUT.toMinutes()
+                            + " minutes: try again, or name another with --node",
+                    late);
         } catch (IOException problem) {
             // It may quote what the other end sent, such as the bytes of a TLS alert.
             String cause = String.valueOf(problem.getMessage()).replaceAll("\\p{Cntrl}", "?");
@@ -118,9 +189,9 @@ public final class NodeClient implements AutoCloseable {
         }
     }
 
-    private static String errorOf(HttpResponse<InputStream> response) throws IOException {
+    private static String errorOf(HttpResponse<InputStream> response, InputStream body) throws IOException {
         String otherwise = response.uri() + " answered with status " + response.statusCode();
-        try (InputStream body = response.body()) {
+        try (body) {
             var json = Json.MAPPER.readTree(body.readNBytes(MAX_ERROR_BYTES));
             return json.path("error").asString(json.path("reason").asString(otherwise));
         } catch (JacksonException notJson) {

@@ -839,6 +839,44 @@ paths:
           content: {application/json: {schema: {type: object, properties: {stored: {type: integer}}}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/fleet:
+    get:
+      operationId: saveFleet
+      tags: [record]
+      x-access: read
+      summary: Every pool and unit at one version of the catalog, for `tidewell backup`
+      responses:
+        "200":
+          description: A SavedFleet of saved.proto.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: restoreFleet
+      tags: [record]
+      x-access: administer
+      summary: Loads the pools and units of a backup, for `tidewell restore`
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The pools that were left as they are, each with the reason.
+          content: {application/json: {schema: {type: object, properties: {refused: {type: object}, warnings: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/restoration:
+    get:
+      operationId: restoration
+      tags: [record]
+      x-access: administer
+      summary: Whether the log of a pool or shard is blank, lost or restored
+      parameters:
+        - $ref: "#/components/parameters/pool"
+      responses:
+        "200":
+          description: For `tidewell restore`.
+          content: {application/json: {schema: {type: object, properties: {blank: {type: boolean}, lost: {type: boolean}, restored_from: {type: string}}}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/segments/{number}/restore:
     post:
       operationId: restore
@@ -848,6 +886,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pool"
         - $ref: "#/components/parameters/number"
+        - {name: leap, in: query, description: "Where tokens and epochs go on from. By default it is worked out for this log.", schema: {type: integer}}
       responses:
         "200":
           description: Where tokens and epochs go on from.

@@ -35,6 +35,10 @@ final class BackupFolder {
         for (Backup pool : Backup.allIn(root)) {
             // An earlier release wrote the tables last, as the sign that a first backup was whole.
             if (listed || FleetTables.areIn(pool.folder().path())) {
+                if (!listed && pool.entry().uncopied() != null) {
+                    throw new AuditFailure(
+                            "in " + pool.pool() + ", " + pool.entry().uncopied());
+                }
                 folder.entries.put(pool.pool(), pool.entry());
             }
         }

@@ -60,23 +60,25 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
         }
         var unused = new ArrayList<>(trusted);
         var attempts = new Attempts();
-        attempts.of(folder.toString(), () -> audits(trusted, out))
-                .orElse(Map.of())
-                .forEach((place, audit) -> {
-                    if (!checked.contains(place.getFileName().toString())) {
-                        attempts.of(place.toString(), audit)
-                                .filter(results -> !results.isEmpty())
-                                .ifPresent(results -> {
-                                    Link head = results.getFirst().head();
-                                    results.forEach(each -> report(each, out));
-                                    results.forEach(
-                                            each -> checked.add(each.head().pool()));
-                                    reportVouching(head, trusted, out);
-                                    unused.removeIf(
-                                            checkpoint -> checkpoint.pool().equals(head.pool()));
-                                });
-                    }
-                });
+        Map<Path, Attempts.Work<List<ChainAudit.Result>>> audits = Map.of();
+        try {
+            audits = audits(trusted, out);
+        } catch (AuditFailure failure) {
+            attempts.fail(folder.toString(), String.valueOf(failure.getMessage()));
+        }
+        audits.forEach((place, audit) -> {
+            if (!checked.contains(place.getFileName().toString())) {
+                attempts.of(place.toString(), audit)
+                        .filter(results -> !results.isEmpty())
+                        .ifPresent(results -> {
+                            Link head = results.getFirst().head();
+                            results.forEach(each -> report(each, out));
+                            results.forEach(each -> checked.add(each.head().pool()));
+                            reportVouching(head, trusted, out);
+                            unused.removeIf(checkpoint -> checkpoint.pool().equals(head.pool()));
+                        });
+            }
+        });
         if (attempts.problems().isEmpty()) {
             unused.forEach(checkpoint -> attempts.fail(folder.toString(), "pool " + checkpoint.pool() + " is missing"));
         }

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.log.Entry;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.export.Edition;
+import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.PoolAudit;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Selection;
@@ -40,7 +41,9 @@ class GoldenTest {
         "0.3.0, 38ad0b4e9b6ddf2d16a4bec7c3043f690251af83121130ad0b7d395397f04b2b"
     })
     void aReleasesSegmentGivesTheRowsThatItGave(String release, String digest) throws IOException {
-        assertThat(PoolAudit.check(folder(release), List.of(), false).getFirst().rows())
+        assertThat(PoolAudit.check(folder(release), List.of(), new ChainAudit.Scope.Archive())
+                        .getFirst()
+                        .rows())
                 .isGreaterThan(4_000);
         assertThat(Hash.of(commands(release))).hasToString(digest);
     }
@@ -48,7 +51,8 @@ class GoldenTest {
     @Test
     void rowsFromBeforeTheFirstReleaseAreRefusedAndNotCalledAltered() {
         for (ThrowingCallable reading : List.<ThrowingCallable>of(
-                () -> commands("unreleased"), () -> PoolAudit.check(folder("unreleased"), List.of(), false))) {
+                () -> commands("unreleased"),
+                () -> PoolAudit.check(folder("unreleased"), List.of(), new ChainAudit.Scope.Archive()))) {
             assertThatThrownBy(reading)
                     .hasMessageContaining("from before release 0.1.0")
                     .hasMessageNotContaining("altered");

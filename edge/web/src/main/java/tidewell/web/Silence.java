@@ -1,0 +1,105 @@
+package tidewell.web;
+
+import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends the wait for a node that has fallen silent. A long scan may send nothing for minutes, so the node is asked on a
+ * second connection whether it is still there.
+ */
+final class Silence {
+    private static final int MISSES = 2;
+
+    /** In checks: a node that answers them, and nothing else, is behind a link that has lost this one connection. */
+    private static final int LONGEST_SILENCE = 48;
+
+    private final HttpClient http;
+    private final Duration checkGap;
+
+    Silence(HttpClient http, Duration checkGap) {
+        this.http = http;
+        this.checkGap = checkGap;
+    }
+
+    /** What it says is complete, and names the node. */
+    static final class Broken extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Broken(URI node, String how, @Nullable Throwable cause) {
+            super("the node at " + node.getAuthority() + " " + how + ": try again, or name another with --node", cause);
+        }
+
+        @Override
+        public String toString() {
+            return String.valueOf(getMessage());
+        }
+    }
+
+    <T> T await(Future<T> answer, URI node) throws IOException {
+        try {
+            int misses = 0;
+            for (int checks = 0; misses < MISSES && checks < LONGEST_SILENCE; checks++) {
+                try {
+                    return answer.get(checkGap.toNanos(), TimeUnit.NANOSECONDS);
+                } catch (TimeoutException notYet) {
+                    misses = isThere(node) || answer.isDone() ? 0 : misses + 1;
+                }
+            }
+            throw new Broken(node, "fell silent", null);
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure.getCause());
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted");
+        } finally {
+            answer.cancel(true);
+        }
+    }
+
+    private boolean isThere(URI node) throws InterruptedException {
+        var check = http.sendAsync(
+                HttpRequest.newBuilder(node.resolve("/v1/health")).build(), BodyHandlers.discarding());
+        try {
+            check.get(checkGap.toNanos(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (ExecutionException | TimeoutException gone) {
+            return false;
+        } finally {
+            check.cancel(true);
+        }
+    }
+
+    InputStream watched(InputStream body, URI node) {
+        return new BufferedInputStream(new FilterInputStream(body) {
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+                try {
+                    if (body.available() > 0) {
+                        return body.read(bytes, offset, length);
+                    }
+                    var read = new FutureTask<>(() -> body.read(bytes, offset, length));
+                    Thread.startVirtualThread(read);
+                    return await(read, node);
+                } catch (Broken | InterruptedIOException known) {
+                    throw known;
+                } catch (IOException cut) {
+                    throw new Broken(node, "broke off its answer, and its log may say why", cut);
+                }
+            }
+        });
+    }
+}
