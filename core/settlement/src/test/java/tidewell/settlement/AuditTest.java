@@ -75,7 +75,7 @@ class AuditTest {
         pool.run(5);
         Files.createSymbolicLink(backup.path().resolve("writing.part"), Path.of("/dev/full"));
 
-        assertThat(desk.run("backup", root.resolve("backup")).status()).isEqualTo(2);
+        assertThat(desk.run("backup", root.resolve("backup")).status()).isEqualTo(1);
 
         assertThat(backup.open(backup.highest()).units()).isEqualTo(slots + 1);
         assertThat(Files.readAllLines(backup.path().resolve("units.csv")).getLast())
@@ -162,6 +162,7 @@ class AuditTest {
     void aForgerIsCaughtHoweverManyHashesAreMadeAnew() throws IOException {
         SegmentFolder backup = backUp();
         Files.delete(backup.path().resolve("checkpoint.txt"));
+        Files.delete(root.resolve("backup/_backup.json"));
         SegmentFile file = backup.open(2);
         Block block = file.block(0);
         block.setpointWatts()[5]++;

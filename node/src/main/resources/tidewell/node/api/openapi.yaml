@@ -1265,6 +1265,8 @@ components:
         superseded: {type: boolean, description: "It has since been enrolled in another slot."}
         meter_lag_ms: {type: integer}
         command_gap_ms: {type: integer}
+        former_owner: {type: string, description: "Who is paid until owner_from."}
+        owner_from: {type: string, description: "Only while a change of owner is still to come."}
     Units:
       type: object
       required: [units]

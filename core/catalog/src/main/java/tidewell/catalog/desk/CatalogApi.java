@@ -211,9 +211,9 @@ public final class CatalogApi {
                 null));
     }
 
-    private static List<UnitJson> units(Request request, Outcome outcome) {
+    private List<UnitJson> units(Request request, Outcome outcome) {
         return outcome.getUnitsList().stream()
-                .map(found -> UnitJson.of(found, request.identity().readsAllPools()))
+                .map(found -> UnitJson.of(found, request.identity().readsAllPools(), clock.wallMicros()))
                 .toList();
     }
 

@@ -43,7 +43,7 @@ final class Sheets {
             Stream.concat(POOL_COLUMNS.stream(), Stream.of("expected_units")).toList();
 
     private static final int MAX_COMMON_ADDRESS = 65_534;
-    private static final String NO_OWNER = "(none)";
+    static final String NO_OWNER = "(none)";
 
     /** The standings that a person may write. */
     enum Word {

@@ -1,16 +1,20 @@
 package tidewell.catalog.desk;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.input.FleetRow;
 import tidewell.input.Words;
+import tidewell.protocol.log.FormerOwner;
 
 /**
  * One slot of a pool, over HTTP.
  *
  * @param owner left out for a grid operator, who has no business with it
+ * @param formerOwner who is paid until {@code ownerFrom}. Both are left out unless a change of owner is still to come
  * @param movingTo the pool in which a retired unit is about to be enrolled
  * @param superseded the unit has since been enrolled in another slot
  */
@@ -28,7 +32,9 @@ record UnitJson(
         @Nullable String movingTo,
         boolean superseded,
         int meterLagMs,
-        int commandGapMs) {
+        int commandGapMs,
+        @Nullable String formerOwner,
+        @Nullable String ownerFrom) {
     static final List<String> COLUMNS = List.of(
             "unit",
             "pool",
@@ -43,8 +49,10 @@ record UnitJson(
             "moving_to",
             "superseded",
             "meter_lag_ms",
-            "command_gap_ms");
-    static final List<String> EDITABLE = Stream.concat(COLUMNS.stream(), Stream.of("owner_from", "former_owner"))
+            "command_gap_ms",
+            "former_owner",
+            "owner_from");
+    static final List<String> EDITABLE = COLUMNS.stream()
             .filter(column ->
                     !List.of("unit", "slot", "moving_to", "superseded").contains(column))
             .toList();
@@ -62,20 +70,26 @@ record UnitJson(
                         dischargeKw,
                         chargeKw,
                         capacityKwh,
-                        owner,
+                        // An empty cell would leave the owner as it is.
+                        ownerFrom != null && "".equals(owner) ? Sheets.NO_OWNER : owner,
                         standing,
                         slot,
                         movingTo,
                         superseded,
                         meterLagMs,
-                        commandGapMs)
+                        commandGapMs,
+                        formerOwner,
+                        ownerFrom)
                 .map(Columns::text)
                 .toList();
     }
 
-    static UnitJson of(FoundUnit found, boolean withOwner) {
+    static UnitJson of(FoundUnit found, boolean withOwner, long nowMicros) {
         var row = found.getRow();
         var unit = row.getUnit();
+        Optional<FormerOwner> seller = unit.getFormerOwnersList().stream()
+                .filter(former -> withOwner && former.getUntilUs() > nowMicros)
+                .findFirst();
         return new UnitJson(
                 unit.getName(),
                 found.getPool(),
@@ -90,6 +104,10 @@ record UnitJson(
                 row.hasTransfer() ? row.getTransfer().getPool() : null,
                 row.getSuperseded(),
                 unit.getMeterLagMs(),
-                unit.getCommandGapMs());
+                unit.getCommandGapMs(),
+                seller.map(FormerOwner::getOwner).orElse(null),
+                seller.map(former -> Instant.ofEpochMilli(former.getUntilUs() / 1_000)
+                                .toString())
+                        .orElse(null));
     }
 }

@@ -18,7 +18,6 @@ import picocli.CommandLine.Parameters;
 import tidewell.input.Durable;
 import tidewell.input.FolderLock;
 import tidewell.input.InputException;
-import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
@@ -45,6 +44,9 @@ public final class BackupCommand extends ClusterCommand {
 
     private final Attempts attempts = new Attempts();
     private final Set<String> createdMeanwhile = new HashSet<>();
+
+    /** The pools whose record on the cluster may be another than the backup's. */
+    private final Set<String> unchecked = new HashSet<>();
 
     @Override
     void run(NodeClient client) throws IOException {
@@ -78,23 +80,21 @@ public final class BackupCommand extends ClusterCommand {
                 Parallel.map(pools, pool -> attempts.of(name(pool), () -> new RemotePool(client, name(pool)).seal()));
         var catalog = new Attempts();
         Optional<SavedFleet> first = catalog.of("", () -> fleet(client));
-        var uncopied = new HashSet<String>();
         for (int i = 0; i < pools.size(); i++) {
             JsonNode listed = pools.get(i);
             var remote = new RemotePool(client, name(listed));
-            Optional<Checkpoint> checkpoint = checkpoints.get(i);
-            if (checkpoint.isPresent()
-                    && attempts.of(remote.name(), () -> copy(remote, checkpoint.get(), first, listed, backup))
-                            .isEmpty()) {
-                uncopied.add(remote.name());
-            }
+            checkpoints
+                    .get(i)
+                    .ifPresent(checkpoint -> attempts.of(
+                                    remote.name(), () -> copy(remote, checkpoint, first, listed, backup))
+                            .ifPresent(this::say));
         }
         if (first.isEmpty()) {
             fail("the catalog did not give the fleet (" + catalog.problems().get("")
                     + "). Each pool's own roster is saved instead, which may lack recent changes");
         } else {
             // Copying may have taken hours.
-            saveFleet(catalog.of("", () -> fleet(client)).orElse(first.get()), pools, uncopied, backup);
+            saveFleet(catalog.of("", () -> fleet(client)).orElse(first.get()), pools, backup);
         }
         for (String pool : backup.pools()) {
             if (pools.stream().noneMatch(listed -> name(listed).equals(pool)) && !createdMeanwhile.contains(pool)) {
@@ -105,20 +105,24 @@ public final class BackupCommand extends ClusterCommand {
         backup.commit(attempts);
     }
 
-    private Checkpoint copy(
+    /** Returns what to tell the user. */
+    private String copy(
             RemotePool remote, Checkpoint checkpoint, Optional<SavedFleet> fleet, JsonNode listed, BackupFolder backup)
             throws IOException {
         Backup before = backup.pool(remote.name());
         long held = before.entry().extent(remote.name()).segments();
-        SavedPool pool = fleet.isPresent()
-                ? poolIn(fleet.get(), remote.name())
-                        .orElseThrow(() -> new InputException("the catalog does not have it"))
-                : roster(remote, listed, Pools.defaults(remote.name(), 0));
-        backup.checkFollows(pool);
-        SortedMap<String, Extent> logs = backup.copy(remote, checkpoint, pool, progress("pool " + remote.name()));
+        unchecked.add(remote.name());
+        backup.checkHistory(remote, checkpoint);
+        unchecked.remove(remote.name());
         if (fleet.isPresent()) {
-            backup.putFleet(pool, fleet.get().getSavedUs(), null);
-        } else {
+            backup.putFleet(
+                    poolIn(fleet.get(), remote.name())
+                            .orElseThrow(() -> new InputException("the catalog does not have it")),
+                    fleet.get().getSavedUs(),
+                    null);
+        }
+        SortedMap<String, Extent> logs = backup.copy(remote, checkpoint, progress("pool " + remote.name()));
+        if (fleet.isEmpty()) {
             Optional<SavedPool> saved = backup.savedFleet(remote.name()).filter(_ -> checkpoint.segments() == held);
             PoolSettings logged = saved.isPresent()
                     ? saved.get().getSettings()
@@ -126,7 +130,7 @@ public final class BackupCommand extends ClusterCommand {
             backup.putFleet(roster(remote, listed, logged), before.entry().savedUs(), WITHOUT_CATALOG);
         }
         backup.noteRecord(remote.name(), logs);
-        say("pool " + remote.name() + ": " + checkpoint.segments() + " segments, " + (checkpoint.segments() - held)
+        return "pool " + remote.name() + ": " + checkpoint.segments() + " segments, " + (checkpoint.segments() - held)
                 + " new"
                 + (checkpoint.shards().isEmpty()
                         ? ""
@@ -134,17 +138,15 @@ public final class BackupCommand extends ClusterCommand {
                                 + checkpoint.shards().stream()
                                         .mapToLong(ShardHead::getSegments)
                                         .sum() + " of its "
-                                + checkpoint.shards().size() + " shards"));
-        return checkpoint;
+                                + checkpoint.shards().size() + " shards");
     }
 
-    private void saveFleet(SavedFleet fleet, List<JsonNode> pools, Set<String> uncopied, BackupFolder backup) {
+    private void saveFleet(SavedFleet fleet, List<JsonNode> pools, BackupFolder backup) {
         for (SavedPool pool : fleet.getPoolsList()) {
             String name = pool.getSettings().getName();
             boolean isNew = !backup.pools().contains(name);
-            if (isNew || !uncopied.contains(name)) {
+            if (isNew || !unchecked.contains(name)) {
                 attempts.of(name, () -> {
-                    backup.checkFollows(pool);
                     backup.putFleet(pool, fleet.getSavedUs(), null);
                     return pool;
                 });

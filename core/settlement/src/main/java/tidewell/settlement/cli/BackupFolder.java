@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,9 @@ final class BackupFolder {
     private final Path root;
     private final SortedMap<String, BackupList.Entry> entries = new TreeMap<>();
 
+    /** The pools that an earlier release saved, whose tables a restore needs until the commit. */
+    private final Set<String> restingOnTables = new HashSet<>();
+
     private BackupFolder(Path root) {
         this.root = root;
     }
@@ -40,6 +44,9 @@ final class BackupFolder {
                             "in " + pool.pool() + ", " + pool.entry().uncopied());
                 }
                 folder.entries.put(pool.pool(), pool.entry());
+                if (pool.entry().fleet() == null) {
+                    folder.restingOnTables.add(pool.pool());
+                }
             }
         }
         new BackupList(true, folder.entries).write(root);
@@ -55,11 +62,10 @@ final class BackupFolder {
     }
 
     /** Slots are never taken back, so a fleet that lacks one of the saved is not a later state of it. */
-    void checkFollows(SavedPool fleet) throws IOException {
+    private void checkFollows(SavedPool fleet) throws IOException {
         String name = fleet.getSettings().getName();
-        List<String> saved = savedFleet(name).isEmpty()
-                ? List.of()
-                : FleetTables.names(pool(name).fleet());
+        Optional<SavedPool> earlier = savedFleet(name);
+        List<String> saved = earlier.isEmpty() ? List.of() : FleetTables.names(earlier.get());
         List<String> now = FleetTables.names(fleet);
         if (now.size() < saved.size() || !now.subList(0, saved.size()).equals(saved)) {
             throw new AuditFailure(
@@ -73,27 +79,34 @@ final class BackupFolder {
         return entries.containsKey(name) ? new Attempts().of(name, pool(name)::fleet) : Optional.empty();
     }
 
+    /** @throws AuditFailure unless the cluster's record goes on from the backup's */
+    void checkHistory(RemotePool remote, Checkpoint checkpoint) throws IOException {
+        Backup pool = pool(remote.name());
+        SortedMap<String, Long> sealed = sealed(checkpoint);
+        pool.entry().logs().keySet().forEach(log -> sealed.putIfAbsent(log, 0L));
+        for (var log : sealed.entrySet()) {
+            checkHistory(remote, pool, log.getKey(), pool.entry().extent(log.getKey()), log.getValue());
+        }
+    }
+
     /** Fetches what the folder lacks, and returns how far each log then goes. */
-    SortedMap<String, Extent> copy(RemotePool remote, Checkpoint checkpoint, SavedPool fleet, DoubleConsumer progress)
+    SortedMap<String, Extent> copy(RemotePool remote, Checkpoint checkpoint, DoubleConsumer progress)
             throws IOException {
         Backup pool = pool(remote.name());
-        var wanted = new TreeMap<>(Map.of(remote.name(), checkpoint.segments()));
-        checkpoint.shards().forEach(shard -> wanted.put(shard.getName(), shard.getSegments()));
-        pool.entry().logs().keySet().forEach(log -> wanted.putIfAbsent(log, 0L));
-        for (var log : wanted.entrySet()) {
-            Extent listed = pool.entry().extent(log.getKey());
-            checkHistory(remote, pool, log.getKey(), listed, log.getValue());
-            setAsideStrays(remote, pool.folderOf(log.getKey()), log.getKey(), listed.segments(), log.getValue());
-        }
-        if (pool.entry().fleet() != null || !entries.containsKey(remote.name())) {
-            // So that the tables have a row for every slot of the segments beside them, whenever this ends.
-            writeTables(pool.folder(), fleet);
+        SortedMap<String, Long> sealed = sealed(checkpoint);
+        for (var log : sealed.entrySet()) {
+            setAsideStrays(
+                    remote,
+                    pool.folderOf(log.getKey()),
+                    log.getKey(),
+                    pool.entry().extent(log.getKey()).segments(),
+                    log.getValue());
         }
         if (checkpoint.segments() > 0) {
             remote.backUp(checkpoint, pool.folder(), progress);
         }
         var logs = new TreeMap<String, Extent>();
-        for (var log : wanted.entrySet()) {
+        for (var log : sealed.entrySet()) {
             if (log.getValue() > 0) {
                 logs.put(
                         log.getKey(),
@@ -101,6 +114,13 @@ final class BackupFolder {
             }
         }
         return logs;
+    }
+
+    /** By log. */
+    private static SortedMap<String, Long> sealed(Checkpoint checkpoint) {
+        var sealed = new TreeMap<>(Map.of(checkpoint.pool(), checkpoint.segments()));
+        checkpoint.shards().forEach(shard -> sealed.put(shard.getName(), shard.getSegments()));
+        return sealed;
     }
 
     private static void checkHistory(RemotePool remote, Backup pool, String log, Extent listed, long sealed)
@@ -145,7 +165,7 @@ final class BackupFolder {
     }
 
     void noteRecord(String pool, SortedMap<String, Extent> logs) {
-        entries.put(pool, pool(pool).entry().withRecord(logs));
+        entries.put(pool, pool(pool).entry().withRecord(logs).withCopies(new TreeMap<>()));
     }
 
     void noteFailure(String pool, String problem) {
@@ -154,10 +174,16 @@ final class BackupFolder {
 
     /** It counts from the commit on. */
     void putFleet(SavedPool fleet, long savedMicros, @Nullable String caveat) throws IOException {
+        checkFollows(fleet);
         Backup pool = pool(fleet.getSettings().getName());
         byte[] bytes = fleet.toByteArray();
         String hash = write(pool.folder(), BackupList.fleetFile(Hash.of(bytes).toString()), bytes);
-        entries.put(pool.pool(), pool.entry().withFleet(hash, savedMicros, caveat));
+        entries.put(
+                pool.pool(), pool.entry().withFleet(hash, savedMicros, caveat).withCopies(new TreeMap<>()));
+        if (!restingOnTables.contains(pool.pool())) {
+            // Now, so that the tables have a row for every slot of the segments beside them, whenever this ends.
+            writeTables(pool.folder(), fleet);
+        }
     }
 
     /** Once the list names the new parts, the readable copies follow, and the parts that it names no more are deleted. */
@@ -171,7 +197,7 @@ final class BackupFolder {
 
     private static BackupList.Entry tidy(Backup pool) throws IOException {
         String fleet = pool.entry().fleet();
-        if (fleet == null) {
+        if (fleet == null || !pool.entry().copies().isEmpty()) {
             return pool.entry();
         }
         SortedMap<String, String> copies = writeTables(pool.folder(), pool.fleet());

@@ -11,6 +11,7 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.FormerOwner;
+import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
@@ -101,7 +102,7 @@ public final class CsvExport {
         var table = TableWriter.to(
                 out,
                 "pool,epoch,kind,kw,cause,node,raised_us" + (edition.includes(Edition.THIRD) ? ",seq,repeat" : ""));
-        scan.notices(notice -> {
+        Scan.Visitor<Notice> row = notice -> {
             table.text(scan.pool()).whole(notice.getEpoch()).text(Words.of(notice.getKind()));
             table.number(kilo(notice.getWatts())).text(notice.getCause());
             table.whole(notice.getNode()).whole(notice.getRaisedUs());
@@ -110,7 +111,12 @@ public final class CsvExport {
                 table.whole(notice.getRepeat());
             }
             table.endRow();
-        });
+        };
+        if (edition.includes(Edition.FIFTH)) {
+            scan.notices(row);
+        } else {
+            scan.noticesOfRevisions(row);
+        }
         table.flush();
     }
 

@@ -10,9 +10,11 @@ public enum Edition {
     /** Adds the columns {@code impossible}, {@code shard}, {@code seq} and {@code repeat}. */
     THIRD,
     /** Adds the columns {@code scheduled_kw} and {@code carried_on}. */
-    FOURTH;
+    FOURTH,
+    /** Has every notice that was raised in its period. */
+    FIFTH;
 
-    public static final Edition CURRENT = FOURTH;
+    public static final Edition CURRENT = FIFTH;
 
     /** Whether it has what that one added. */
     boolean includes(Edition other) {

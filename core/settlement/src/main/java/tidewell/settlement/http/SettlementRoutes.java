@@ -23,6 +23,7 @@ import tidewell.settlement.proof.UnitProof;
 import tidewell.settlement.proof.WithoutOwners;
 import tidewell.settlement.query.ChainScan;
 import tidewell.settlement.query.LogRecord;
+import tidewell.settlement.query.NoticeScan;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
@@ -215,6 +216,12 @@ public final class SettlementRoutes {
         }
         var scan = new ChainScan(LogRecord.sealed(chain), question.selection());
         NavigableSet<Long> needed = scan.segments();
+        long first = scan.lowestConsulted();
+        if (name.equals(asked.record().pool())) {
+            var notices = new NoticeScan(LogRecord.sealed(chain), question.selection());
+            needed.addAll(notices.segments());
+            first = Math.min(first, notices.lowestConsulted());
+        }
         if (name.equals(asked.record().pool())
                 && asked.record().hasShardHeads()
                 && chain.head().number() > 0) {
@@ -222,9 +229,9 @@ public final class SettlementRoutes {
             needed.add(chain.head().number());
         }
         if (question.text("links").isPresent()) {
-            SegmentBundle.writePacked(chain, scan.lowestConsulted(), needed, copier, out);
+            SegmentBundle.writePacked(chain, first, needed, copier, out);
         } else {
-            SegmentBundle.write(chain, scan.lowestConsulted(), needed::contains, copier, out);
+            SegmentBundle.write(chain, first, needed::contains, copier, out);
         }
     }
 }

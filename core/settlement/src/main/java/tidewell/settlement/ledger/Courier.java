@@ -133,7 +133,10 @@ final class Courier {
     private void finish(Transfer done, DraftFile draft) throws IOException {
         transfer = null;
         try (draft) {
-            shelf.accept(done.number, draft);
+            if (!shelf.accept(done.number, draft)) {
+                giveUp();
+                return;
+            }
         } catch (DamageException damage) {
             LOG.warn("{}: node {} sent a bad copy: {}", folder.path(), done.peer, damage.getMessage());
             giveUp();

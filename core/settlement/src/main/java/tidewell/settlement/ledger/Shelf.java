@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.input.DraftFile;
+import tidewell.input.Replicas;
 import tidewell.protocol.Clock;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Hash;
@@ -28,6 +29,10 @@ import tidewell.settlement.segment.SegmentFolder;
 final class Shelf {
     private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
     private static final int MAX_LINKS_PER_TRACE = 1_000;
+
+    /** Twice round the most peers that a replica can have. */
+    private static final int MAX_ASKS_FOR_ROWS = 2 * Replicas.MOST;
+
     private static final long SCRUB_GAP_MILLIS = 1_000;
     private static final long SCRUB_REST_MILLIS = 60_000;
     private static final long LONGEST_UNCONFIRMED_GAP_MICROS =
@@ -42,6 +47,15 @@ final class Shelf {
 
     /** What was traced before the last start. It may be of another history, or incomplete. */
     private @Nullable LinkIndex former;
+
+    /** A stub whose rows this node would keep. The peers are asked for them, and the disk is whole without. */
+    private @Nullable Link sought;
+
+    /** How often peers have been asked for rows that they may all have given up. */
+    private int asks;
+
+    /** Up to this segment, stubs are all that the peers were found to have. */
+    private long givenUpThrough;
 
     private Link head;
     private long scrubbed;
@@ -97,6 +111,13 @@ final class Shelf {
         } finally {
             wanted.putAll(lacking);
         }
+        if (sought != null && wanted.isEmpty()) {
+            if (++asks <= MAX_ASKS_FOR_ROWS) {
+                return List.of(sought.number());
+            }
+            sought = null;
+            asks = 0;
+        }
         return List.copyOf(lacking.descendingKeySet());
     }
 
@@ -144,16 +165,27 @@ final class Shelf {
         return folder.path().resolve("links.former");
     }
 
-    /** Takes a file that a peer sent, if it is the segment in every row. */
-    void accept(long number, DraftFile draft) throws IOException {
-        Hash hash = wanted.get(number);
-        if (hash != null) {
-            var file = new SegmentFile(draft.path(), number);
-            check(file, number, hash);
-            file.checkHashes();
-            draft.install(folder.file(number));
-            LOG.debug("pool {}: fetched segment {} from a peer", head.pool(), number);
+    /** Takes a file that a peer sent, if it is the segment in every row. False if another peer may have more of it. */
+    boolean accept(long number, DraftFile draft) throws IOException {
+        boolean seeking = sought != null && sought.number() == number && !wanted.containsKey(number);
+        Hash hash = sought != null && seeking ? sought.hash() : wanted.get(number);
+        if (hash == null) {
+            return true;
         }
+        var file = new SegmentFile(draft.path(), number);
+        check(file, number, hash);
+        file.checkHashes();
+        if (lacksRowsEarly(file)) {
+            if (seeking || (number > givenUpThrough && ++asks <= MAX_ASKS_FOR_ROWS)) {
+                return false;
+            }
+            givenUpThrough = Math.max(givenUpThrough, number);
+        }
+        draft.install(folder.file(number));
+        sought = null;
+        asks = 0;
+        LOG.debug("pool {}: fetched segment {} from a peer", head.pool(), number);
+        return true;
     }
 
     /** From any thread. */
@@ -192,6 +224,8 @@ final class Shelf {
             file.checkSums();
             if (!file.isStub() && expired(link.get()) && outlived(link.get())) {
                 folder.cutToStub(link.get());
+            } else if (lacksRowsEarly(file) && sought == null) {
+                sought = link.get();
             }
         } catch (DamageException damage) {
             if (wanted.put(number, link.get().hash()) == null) {
@@ -207,9 +241,11 @@ final class Shelf {
         if (file.withholdsOwners()) {
             throw new DamageException(number, "lacks its owners");
         }
-        if (file.isStub() && !expired(file.link())) {
-            throw new DamageException(number, "has lost its rows");
-        }
+    }
+
+    /** Retention took its rows under another setting, here or on a peer. So some peer may have them, or none. */
+    private boolean lacksRowsEarly(SegmentFile file) {
+        return file.isStub() && !expired(file.link());
     }
 
     /**

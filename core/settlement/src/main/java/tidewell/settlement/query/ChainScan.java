@@ -229,7 +229,7 @@ public final class ChainScan {
         }
     }
 
-    /** Selected by epoch and by when they were raised. Each node that raised one has its own. */
+    /** As exports before the fifth edition have them: only those that are stored with the selected revisions. */
     void notices(Visitor<Notice> visitor) throws IOException {
         for (long number : segments()) {
             notices(open(number).evidence().getNoticesList(), visitor);
@@ -256,11 +256,15 @@ public final class ChainScan {
         if (opened.size() > MAX_OPEN_SEGMENTS) {
             opened.pollFirstEntry();
         }
+        return withRows(file);
+    }
+
+    static SegmentFile withRows(SegmentFile file) {
         if (file.isStub()) {
-            throw new InputException(
-                    "the rows of segment " + number + " of pool " + chain.head().pool() + ", from before "
-                            + Times.text(file.link().lastMicros())
-                            + ", are past retention or were not exported: ask for a later period, or read a backup");
+            throw new InputException("the rows of segment " + file.link().number() + " of pool "
+                    + file.link().pool() + ", from before "
+                    + Times.text(file.link().lastMicros())
+                    + ", are past retention or were not exported: ask for a later period, or read a backup");
         }
         return file;
     }

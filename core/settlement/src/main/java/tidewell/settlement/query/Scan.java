@@ -97,6 +97,11 @@ public final class Scan {
 
     /** Shards raise none. */
     public void notices(Visitor<Notice> visitor) throws IOException {
+        new NoticeScan(record.own(), selection).visit(visitor);
+    }
+
+    /** Only for verifying older exports. It may lack some of a period's. */
+    public void noticesOfRevisions(Visitor<Notice> visitor) throws IOException {
         scanOf(record.own().name()).notices(visitor);
     }
 
