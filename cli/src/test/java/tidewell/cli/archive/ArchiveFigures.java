@@ -21,6 +21,7 @@ import tidewell.protocol.Stamp;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
+import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.PoolAudit;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Times;
@@ -63,7 +64,9 @@ public final class ArchiveFigures {
                 "verify",
                 chains,
                 chain -> PoolAudit.check(
-                        new SegmentFolder(archive.resolve(chain.head().pool())), List.of(), false));
+                        new SegmentFolder(archive.resolve(chain.head().pool())),
+                        List.of(),
+                        new ChainAudit.Scope.Archive()));
         timeQueries(chains.getFirst());
     }
 

@@ -40,7 +40,7 @@ final class Replicas {
     final String log;
     private final Path root;
     private final CutRule rule;
-    private final Duration retention;
+    Duration retention;
     private int disks;
 
     final VirtualTime time = new VirtualTime(START_MICROS);

@@ -44,6 +44,7 @@ final class Silence {
         }
 
         @Override
+        @SuppressWarnings("OverrideThrowableToString") // A command prints this.
         public String toString() {
             return String.valueOf(getMessage());
         }

@@ -50,7 +50,7 @@ class FleetDeskTest extends DeskFixture {
         String table = HEADER.strip() + ",meter_lag_ms,command_gap_ms\nu1,north,m1,cloud,5,5,10,750,5000\n";
         assertThat(run("units", "apply", file(table))).endsWith("1 enrolled\n");
         assertThat(run("units", "change", "u1", "meter_lag_ms=0")).contains("1 changed");
-        assertThat(run("units", "list", "north")).endsWith(",false,0,5000\n");
+        assertThat(run("units", "list", "north")).endsWith(",false,0,5000,,\n");
         assertThat(run("units", "apply", file(table), "--dry-run")).contains("meter_lag_ms 0 -> 750");
     }
 
@@ -114,7 +114,7 @@ class FleetDeskTest extends DeskFixture {
                 """;
         assertThat(run("units", "apply", file(saved))).endsWith("1 enrolled\n");
         assertThat(run("units", "list", "north"))
-                .endsWith("u2,north,m2,direct,7.5,6,13.5,\"M\u00fcller; S\u00f6hne\",active,0,,false,0,0\n");
+                .endsWith("u2,north,m2,direct,7.5,6,13.5,\"M\u00fcller; S\u00f6hne\",active,0,,false,0,0,,\n");
     }
 
     @ParameterizedTest
@@ -150,8 +150,8 @@ class FleetDeskTest extends DeskFixture {
     @Test
     void anExportThatHoldsTwoSpellingsIsRestoredAndCanBeMended() throws IOException {
         String export = run("units", "list") + """
-                u1,north,Acme,cloud,5,5,10,7,active,0,,false,0,0
-                u2,north,ACME,cloud,5,5,10,,active,1,,false,0,0
+                u1,north,Acme,cloud,5,5,10,7,active,0,,false,0,0,,
+                u2,north,ACME,cloud,5,5,10,,active,1,,false,0,0,,
                 """;
         assertThat(run("units", "apply", file(export))).endsWith("2 enrolled\n");
         assertThat(run("units", "list")).isEqualTo(export);
@@ -231,7 +231,7 @@ class FleetDeskTest extends DeskFixture {
                 .mapToObj(i -> "u" + i + ",north,m1,cloud,5,5,10\n")
                 .collect(Collectors.joining());
         assertThat(run("units", "apply", file(HEADER + rows))).contains("... and 10488 more");
-        assertThat(run("units", "list", "north")).hasLineCount(10_501).endsWith("active,10499,,false,0,0\n");
+        assertThat(run("units", "list", "north")).hasLineCount(10_501).endsWith("active,10499,,false,0,0,,\n");
     }
 
     @Test
@@ -296,5 +296,21 @@ class FleetDeskTest extends DeskFixture {
         assertThat(run("nodes", "list"))
                 .containsPattern("0 +host0:7200 +active .* member")
                 .hasLineCount(5);
+    }
+
+    @Test
+    void aListingKeepsAChangeOfOwnerThatIsStillToCome() throws IOException {
+        run(
+                "units",
+                "apply",
+                file(HEADER.strip() + ",owner\nu1,north,m1,cloud,5,5,10,Seller\nu2,north,m1,cloud,5,5,10,Seller\n"));
+        run("units", "apply", file("unit,owner,owner_from\nu1,Buyer,2027-02-01T00:00Z\nu2,(none),2027-02-01T00:00Z\n"));
+        String listed = run("units", "list", "north");
+
+        assertThat(listed).contains(",Buyer,active,0,,false,0,0,Seller,2027-02-01T00:00:00Z\n");
+        assertThat(run("units", "apply", file(listed))).isEqualTo("2 unchanged\n");
+        String elsewhere = listed.replace("\nu", "\nv").replace("north", "south");
+        run("units", "apply", file(elsewhere));
+        assertThat(run("units", "list", "south")).isEqualTo(elsewhere);
     }
 }

@@ -1,0 +1,145 @@
+package tidewell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.settlement.segment.SegmentFolder;
+
+/** A backup that was restorable stays so, and {@code verify} passes only what is whole. */
+class WholeBackupTest {
+    @TempDir
+    Path root;
+
+    private Replicas replicas;
+    private FlakyPool pool;
+    private Desk desk;
+    private Path backup;
+
+    @BeforeEach
+    void backUpAPool() throws IOException {
+        replicas = new Replicas(root, NothingIsLostTest.SHORT, Duration.ofMinutes(5));
+        pool = new FlakyPool(replicas, 20, 1);
+        pool.run(20);
+        desk = new Desk(replicas);
+        backup = root.resolve("backup");
+        expect(0, desk.run("backup", backup), "pool p01");
+    }
+
+    @AfterEach
+    void closeDesk() {
+        desk.close();
+    }
+
+    @Test
+    void anUpdateAfterRetentionKeepsTheOldRowsAndSaysWhatItLacks() throws IOException {
+        var segments = new SegmentFolder(backup.resolve("p01"));
+        long held = segments.highest();
+        pool.run(300);
+        assertThat(replicas.folder(2).open(held + 1).isStub()).isTrue();
+
+        expect(0, desk.run("backup", backup), "pool p01");
+
+        assertThat(segments.open(held).isStub()).isFalse();
+        expect(0, verify(), "segments are stubs");
+        segments.cutToStub(segments.open(1).link());
+        expect(1, verify(), "segment 1 is missing its rows");
+    }
+
+    @Test
+    void aFolderThatAnEarlierReleaseUpdatedAfterRetentionIsMended() throws IOException {
+        pool.run(300);
+        desk.run("backup", backup);
+        makeItOfAnEarlierRelease();
+        expect(1, verify(), "run `tidewell backup` on this folder once");
+
+        expect(0, desk.run("backup", backup), "pool p01");
+
+        expect(0, verify(), "segments are stubs");
+    }
+
+    @Test
+    void aMissingListPoolOrRowFails() throws IOException {
+        cutTheUnits();
+        expect(1, verify(), "units.csv is altered");
+
+        Files.move(backup.resolve("p01"), root.resolve("away"));
+        expect(1, verify(), "p01 is missing");
+
+        Files.move(root.resolve("away"), backup.resolve("p01"));
+        Files.delete(backup.resolve("_backup.json"));
+        expect(1, verify(), "_backup.json is missing");
+    }
+
+    @Test
+    void anEarlierReleasesTableMustHaveEverySlotOfItsRecord() throws IOException {
+        makeItOfAnEarlierRelease();
+        Files.createDirectory(backup.resolve("lost+found"));
+        expect(0, verify(), "saved by 0.4.0 or earlier");
+
+        cutTheUnits();
+
+        expect(1, verify(), "units.csv lacks unit 'u10'");
+    }
+
+    @Test
+    void aFirstBackupThatFailedDoesNotPass() throws IOException {
+        backup = root.resolve("first");
+        Files.createDirectories(backup.resolve("p01/receiving.part/in the way"));
+
+        expect(1, desk.run("backup", backup), "FAILED pool p01");
+
+        expect(1, verify(), "its record is not all here");
+    }
+
+    @Test
+    void anExportWithoutItsManifestFails() throws IOException {
+        Path export = root.resolve("export");
+        expect(0, desk.run("export", "--pool=p01", "--out", export), "Exported");
+        Files.delete(export.resolve("export.json"));
+
+        expect(1, Desk.offline("verify", export), "export.json is missing");
+    }
+
+    @Test
+    void withoutTheCatalogTheRecordAndTheRosterAreSaved() throws IOException {
+        desk.catalogIsUp = false;
+        pool.enrol(1);
+        pool.run(5);
+
+        expect(1, desk.run("backup", backup), "the catalog did not give the fleet");
+
+        expect(0, verify(), pool.expected().size() + " rows", "saved without the catalog");
+        assertThat(Files.readAllLines(backup.resolve("p01/units.csv")).getLast())
+                .startsWith("u20,");
+    }
+
+    private void cutTheUnits() throws IOException {
+        Path table = backup.resolve("p01/units.csv");
+        Files.write(table, Files.readAllLines(table).subList(0, 11));
+    }
+
+    private void makeItOfAnEarlierRelease() throws IOException {
+        Files.delete(backup.resolve("_backup.json"));
+        try (var files = Files.newDirectoryStream(backup.resolve("p01"), "fleet-*")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private Desk.Run verify() {
+        return Desk.offline("verify", backup);
+    }
+
+    private static void expect(int status, Desk.Run run, String... words) {
+        assertThat(run.text()).contains(words);
+        assertThat(run.status()).as(run.text()).isEqualTo(status);
+    }
+}

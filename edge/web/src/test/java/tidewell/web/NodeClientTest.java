@@ -1,0 +1,93 @@
+package tidewell.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.input.InputException;
+import tools.jackson.databind.JsonNode;
+
+/** Every request ends, and names the true cause. */
+@Timeout(60)
+class NodeClientTest {
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{",
+                "HTTP/1.1 400 No\r\nContent-Length: 9\r\n\r\n{"
+            })
+    void aNodeThatFallsSilentIsNamed(String sent) throws IOException {
+        try (var node = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                var client = client(node.getLocalPort())) {
+            var answer = CompletableFuture.supplyAsync(
+                    () -> client.get("/v1/pools", JsonNode.class), Thread::startVirtualThread);
+            try (Socket link = node.accept()) {
+                link.getOutputStream().write(sent.getBytes(UTF_8));
+
+                assertThatThrownBy(answer::join)
+                        .hasCauseInstanceOf(InputException.class)
+                        .hasMessageContaining(node.getLocalPort() + " fell silent");
+            }
+        }
+    }
+
+    @Test
+    void aSlowAnswerIsAwaitedWhileItsNodeIsThere() throws IOException {
+        var checks = new CountDownLatch(4);
+        var router = new Router()
+                .get("/v1/health", Access.ANYONE, _ -> {
+                    checks.countDown();
+                    return Response.json(Map.of());
+                })
+                .get("/slow", Access.ANYONE, _ -> {
+                    checks.await();
+                    return Response.json(Map.of("rows", 1));
+                });
+        try (var server = WebServer.bind(ANY_PORT, null).serve(router);
+                var client = client(server.port())) {
+            assertThat(client.get("/slow", JsonNode.class).path("rows").asInt()).isOne();
+        }
+    }
+
+    @Test
+    void aReplicaThatIsDownIsNamedAndNotTheNodeThatWasAsked() throws IOException {
+        try (var down = new Socket()) {
+            down.bind(ANY_PORT);
+            var router = new Router()
+                    .get(
+                            "/rows",
+                            Access.ANYONE,
+                            request -> Response.redirect(request.at(address(down.getLocalPort()))));
+            try (var server = WebServer.bind(ANY_PORT, null).serve(router);
+                    var client = client(server.port())) {
+                assertThatThrownBy(() -> client.send(client.request("/rows").build()))
+                        .hasMessageContaining("the replica at 127.0.0.1:" + down.getLocalPort());
+            }
+        }
+    }
+
+    private static NodeClient client(int port) {
+        return new NodeClient(address(port), null, Duration.ofMillis(500));
+    }
+
+    private static URI address(int port) {
+        return URI.create("http://127.0.0.1:" + port);
+    }
+}

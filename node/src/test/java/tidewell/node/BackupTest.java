@@ -1,0 +1,202 @@
+package tidewell.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tidewell.input.Folders;
+import tidewell.protocol.log.Shard;
+import tidewell.protocol.saved.SavedPool;
+import tidewell.settlement.cli.BackupCommand;
+import tidewell.settlement.cli.QueryCommand;
+import tidewell.settlement.cli.RestoreCommand;
+import tidewell.settlement.cli.VerifyCommand;
+
+/** A backup brings back everything, and neither it nor a restore harms what is there. */
+@Timeout(120)
+class BackupTest extends BackupFixture {
+    @BeforeEach
+    void enrol() throws Exception {
+        apply("pools", "pool,sold_kw\na,100\nb,100\n");
+        apply("units", UNITS + units("a", 0, 6) + units("b", 0, 6));
+        target("a");
+        target("b");
+    }
+
+    @Test
+    void allThatTheDeskWasToldComesBack() throws Exception {
+        Instant tomorrow = Instant.now().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.DAYS);
+        String span = tomorrow + "," + tomorrow.plusSeconds(3_600);
+        apply("pools", "pool,sold_kw,shards\nlock,10,3\n");
+        apply("schedule", "pool,from,until,up_kw,down_kw,scheduled_kw\na," + span + ",20,10,\nb," + span + ",,,-30\n");
+        apply("units", "unit,standing\na-1,retired\na-2,suspended\n");
+        apply("units", "unit,owner\nb-1,Seller\nb-2,Seller\n");
+        apply("units", "unit,owner,owner_from\nb-1,Buyer," + tomorrow + "\nb-2,(none)," + tomorrow + "\n");
+        List<String> before = listings();
+
+        backUpLoseEverythingAndRestore();
+        succeed(new RestoreCommand(), backup());
+
+        assertThat(listings()).isEqualTo(before);
+        assertThatThrownBy(() -> apply("units", UNITS + units("a", 1, 2))).hasMessageContaining("is retired");
+    }
+
+    @Test
+    void aMoveAndASplitThatWereUnderWayAreFinished() throws Exception {
+        apply("pools", "pool,shards\nb,2\n");
+        Eventually.holds(
+                "the split has begun", () -> fleet().getPools(1).getSettings().getShardsCount() > 0);
+        apply("units?move=true", "unit,pool\na-3,b\n");
+
+        backUpLoseEverythingAndRestore();
+
+        assertThat(fleet().getPools(1).getSettings().getShardsList())
+                .as("the pool's own log keeps the units that it had, for their rows and late records")
+                .hasSize(2)
+                .allMatch(shard -> shard.getStage() == Shard.Stage.OWNING
+                        && shard.getInheritedSlots() == 6
+                        && shard.getAfterEpoch() > 0);
+        target("b");
+        Eventually.holds(
+                "the unit is in its new pool",
+                () -> cluster.get(0, "/v1/pools/b/roster.csv").body().contains("a-3,b,"));
+    }
+
+    @Test
+    void aRestoreLeavesTheFleetOfAnIdleClusterAlone() throws Exception {
+        apply("pools", "pool,sold_kw\nunused,100\n");
+        apply("units", UNITS + units("unused", 0, 2));
+        succeed(new BackupCommand(), backup());
+        apply("pools", "pool,sold_kw\na,60\nunused,60\n");
+        apply("units", "unit,standing,owner\na-1,suspended,\na-2,retired,\na-3,,Buyer\nunused-1,suspended,\n");
+        List<SavedPool> before = fleet().getPoolsList();
+
+        assertThat(fail(new RestoreCommand(), backup())).contains("pool a: it has a record of its own");
+
+        assertThat(fleet().getPoolsList()).isEqualTo(before);
+    }
+
+    @Test
+    void aBackupOfAClusterThatLacksTheUnitsKeepsThoseThatItHas() throws Exception {
+        apply("pools", "pool,sold_kw\nunused,100\n");
+        apply("units", UNITS + units("unused", 0, 2));
+        List<String> before = listings();
+        succeed(new BackupCommand(), backup());
+        loseEverything();
+        apply("pools", "pool,sold_kw\na,100\nb,100\nunused,100\n");
+
+        assertThat(fail(new BackupCommand(), backup()))
+                .contains("pool a: ", "pool unused: the cluster lacks some of the 2 units");
+
+        succeed(new VerifyCommand(), backup());
+        succeed(new RestoreCommand(), backup());
+        assertThat(listings()).isEqualTo(before);
+    }
+
+    @Test
+    void aPoolThatIsLostSaysSoAndIsRestoredBesideTheOthers() throws Exception {
+        succeed(new BackupCommand(), backup());
+        String saved = read("/v1/pools/a/revisions.csv?epoch=1");
+        long lostEpoch = target("a");
+        long soundEpoch = target("b");
+        lose("a");
+
+        assertThat(cluster.target(0, "a", "{\"seq\": 99, \"target_kw\": 1}").statusCode())
+                .isEqualTo(503);
+        assertThat(cluster.get(0, "/v1/pools/a/settlement.csv").statusCode()).isEqualTo(503);
+        assertThat(fail(new BackupCommand(), backup()))
+                .contains("FAILED pool a: the record of a is on none of its replicas");
+        assertThat(succeed(
+                        new QueryCommand(),
+                        "REVISIONS",
+                        "--pool=b",
+                        "--archive=" + backup(),
+                        "--out=" + folder.resolve("b.csv")))
+                .isEmpty();
+        assertThat(folder.resolve("b.csv")).content().contains("\nb," + soundEpoch + ",0,");
+
+        assertThat(fail(new RestoreCommand(), backup()))
+                .contains("pool a: 1 segments", "FAILED pool b: it has a record");
+
+        assertThat(read("/v1/pools/a/revisions.csv?epoch=1"))
+                .startsWith(saved.lines().findFirst().orElseThrow())
+                .contains("\na,1,0,");
+        assertThat(target("a")).isGreaterThan(lostEpoch);
+        assertThat(target("b")).isLessThan(soundEpoch + 100);
+    }
+
+    @Test
+    void aLostPoolWithoutABackupIsGivenUpByOneCommand() throws Exception {
+        long lostEpoch = target("a");
+        assertThat(run(new RestoreCommand(), "--give-up=a").text()).contains("has lost no record");
+        lose("a");
+
+        succeed(new RestoreCommand(), "--give-up=a");
+
+        assertThat(target("a")).isGreaterThan(lostEpoch);
+    }
+
+    @Test
+    void aDamagedPoolStopsNoOtherAndWaitsForABetterCopy() throws Exception {
+        succeed(new BackupCommand(), backup());
+        Path segment = backup().resolve("a/0000000001.segment");
+        Path kept = Files.move(segment, folder.resolve("kept"));
+        Files.createDirectory(backup().resolve("lost+found"));
+        loseEverything();
+
+        assertThat(fail(new RestoreCommand(), backup()))
+                .contains("FAILED pool a: segment 1 is missing", "pool b: 1 segments");
+        target("b");
+        awaitLost("a");
+
+        Files.move(kept, segment);
+        succeed(new RestoreCommand(), backup());
+        target("a");
+    }
+
+    @Test
+    void aDeadlineThatOnlyAnEarlierReleaseAllowedIsRestored() throws Exception {
+        succeed(new BackupCommand(), backup());
+        Files.delete(backup().resolve("_backup.json"));
+        try (var files = Files.walk(backup())) {
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("fleet-"))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+        Files.writeString(
+                backup().resolve("a/pool.csv"), "pool,sold_kw,deadline_ms,fence_ms,replicas\na,100.0,1500,700,1\n");
+        loseEverything();
+
+        assertThat(succeed(new RestoreCommand(), backup())).contains("saved by 0.4.0 or earlier");
+        backUpLoseEverythingAndRestore();
+
+        assertThat(fleet().getPools(0).getSettings().getDeadlineMs()).isEqualTo(1_500);
+    }
+
+    private void lose(String pool) throws Exception {
+        cluster.stop(0);
+        try (var folders = Files.walk(NodeConfig.read(cluster.config(0)).data(), 2)) {
+            for (Path each : folders.filter(path -> path.endsWith(pool)).toList()) {
+                Folders.delete(each);
+            }
+        }
+        cluster.start(0);
+        awaitLost(pool);
+    }
+
+    private void awaitLost(String pool) throws Exception {
+        Eventually.holds(
+                "the loss is a finding",
+                () -> cluster.get(0, "/v1/status")
+                        .body()
+                        .contains("the record of " + pool + " is on none of its replicas"));
+    }
+}
