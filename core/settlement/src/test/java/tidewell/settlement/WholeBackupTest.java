@@ -85,7 +85,7 @@ class WholeBackupTest {
 
         cutTheUnits();
 
-        expect(1, verify(), "units.csv lacks unit 'u10'");
+        expect(1, verify(), "units.csv lacks unit \"u10\"");
     }
 
     @Test

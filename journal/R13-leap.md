@@ -1,0 +1,11 @@
+# R13: An older backup, restored after two restores, left the pool dead
+
+**How it showed.** Units refused every command for its token.
+
+**Cause.** Each restore added a day of doubt to a count that had one already.
+
+**Fix.** The leap is the greater of the clock's, and the last count plus the time since.
+
+**Test.** `LeapTest`.
+
+**Cost.** A restore is refused while the cluster's clock is behind the backup. After two restores by 0.4.0, a backup from before them still leaps too little for up to a day each.
