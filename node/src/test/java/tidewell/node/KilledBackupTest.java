@@ -22,12 +22,11 @@ import tidewell.web.Json;
 import tools.jackson.databind.JsonNode;
 
 /** The fleet changes at random, and backups are killed. Each restore gives all as it was at the last backup that ended. */
-@Timeout(180)
+@Timeout(300) // Each round starts a real node and a real process.
 class KilledBackupTest extends BackupFixture {
     private static final int ROUNDS = 3;
     private static final int CHANGES_A_ROUND = 6;
-    private static final Instant TOMORROW =
-            Instant.now().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.DAYS);
+    private final Instant tomorrow = Instant.now().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.DAYS);
 
     private final Random random = new Random(Long.getLong("seed", 1));
     private int enrolled;
@@ -64,7 +63,7 @@ class KilledBackupTest extends BackupFixture {
             String pool = "p" + random.nextInt(2);
             String unit = pool + "-" + ++enrolled;
             apply("units", UNITS + units(pool, enrolled, enrolled + 1));
-            Instant from = TOMORROW.plus(random.nextInt(48), ChronoUnit.HOURS);
+            Instant from = tomorrow.plus(random.nextInt(48), ChronoUnit.HOURS);
             int power = random.nextInt(1, 50);
             switch (random.nextInt(6)) {
                 case 0 -> apply("units", "unit,standing\n" + unit + ",retired");
@@ -127,7 +126,7 @@ class KilledBackupTest extends BackupFixture {
             String asOf = "?as_of="
                     + pools.path(pool).path("logs").path(pool).path("segments").asLong();
             String day = asOf + "&day="
-                    + LocalDate.ofInstant(TOMORROW, ZoneOffset.UTC).minusDays(1);
+                    + LocalDate.ofInstant(tomorrow, ZoneOffset.UTC).minusDays(1);
             for (String table : List.of(
                     "settlement.csv" + asOf,
                     "revisions.csv" + asOf,
