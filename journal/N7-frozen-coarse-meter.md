@@ -16,4 +16,7 @@ kept the real fleet unproved for 10 s after a derate.
 
 **Cost.** In the lab, seeds 101 to 105, of the targets that were reached, before and after:
 
-TABLE
+| | targets | unmarked notices | marked | `met` by the deadline | `met` within 8 s of it |
+| --- | --- | --- | --- | --- | --- |
+| ideal, RegD, 1,000 units | 200 | 0, 0 | 0 | 200, 200 | 200, 200 |
+| real, RegD, 3,000 units | 200 | 28, 26 | 152 | 193, 27 | 193, 199 |
