@@ -3,30 +3,38 @@ from bisect import bisect
 from collections import defaultdict
 from itertools import pairwise
 
-from ..history import BLIP_W, History, Sample
-from .cases import Cases, address
+from ..history import BLIP_W, History, Revision, Sample
+from .cases import Cases, address, grouped
 from .schedule import dispatched
 
 QUARTER_S, DAY_S = 900, 86_400
 WATT_MS_IN_KWH = 3.6e9
 # Figures are printed with six decimals.
 ROUNDING = 1e-6
-# Less is paid where a unit that trips loses its open record.
-PAID_SHARES = 0.9, 1.005
+PAID_SHARES = 0.995, 1.005
 POOL_COLUMNS = ["metered_up_kwh", "metered_down_kwh", "commands", "without_record"]
 REQUESTED_COLUMNS = ["requested_up_kwh", "requested_down_kwh"]
 OWNER_COLUMNS = [*POOL_COLUMNS, *REQUESTED_COLUMNS, "requested_s"]
 
 
+def _scheduled_share(revisions: list[Revision], proposed: float) -> float:
+    """By the pool's revisions of one epoch."""
+    each = next((each for each in reversed(revisions) if each.proposed <= proposed), revisions[0])
+    asked_kw = round(each.target_kw + each.scheduled_kw - each.short_kw, 3)
+    return min(1, max(0, each.scheduled_kw / asked_kw)) if asked_kw else 1
+
+
 def own_sums(history: History) -> dict[tuple[str, str, float, str], float]:
     """Only the list of commands and their times come from the cluster, since some commands never arrive."""
-    def add_energy(whose: tuple[str, str, float], kind: str, watt_ms: int) -> None:
+    def add_energy(whose: tuple[str, str, float], kind: str, watt_ms: float) -> None:
         sums[*whose, f"{kind}_{'up' if watt_ms > 0 else 'down'}_kwh"] += abs(watt_ms) / WATT_MS_IN_KWH
 
     sums: dict[tuple[str, str, float, str], float] = defaultdict(float)
     epoch_sums: dict[tuple[str, float, int], int] = defaultdict(int)
     deliveries = {address(each): each for each in history.deliveries}
     setpoints_w = {address(each): each.setpoint_w for each in history.commands}
+    scheduled = grouped((each for each in history.revisions if each.shard == -1 and each.scheduled_kw),
+                        lambda each: (each.pool, each.epoch))
     for row in history.rows:
         quarter, delivery = row.proposed // QUARTER_S * QUARTER_S, deliveries.get(address(row))
         owners = (row.pool, row.owner, quarter)
@@ -35,7 +43,9 @@ def own_sums(history: History) -> dict[tuple[str, str, float, str], float]:
             sums[*whose, "without_record"] += delivery is None
         if delivery and delivery.delivered_w != BLIP_W:
             sums[*owners, "requested_s"] += delivery.in_force_ms / 1000
-            add_energy(owners, "requested", setpoints_w[address(row)] * delivery.in_force_ms)
+            revisions = scheduled.get((row.pool, row.epoch))
+            share = _scheduled_share(revisions, row.proposed) if revisions else 0
+            add_energy(owners, "requested", setpoints_w[address(row)] * delivery.in_force_ms * (1 - share))
             add_energy(owners, "metered", delivery.delivered_w * delivery.in_force_ms)
             epoch_sums[row.pool, quarter, row.epoch] += delivery.delivered_w * delivery.in_force_ms
     for (pool, quarter, _), watt_ms in epoch_sums.items():
@@ -65,8 +75,17 @@ def statements_match(history: History) -> Cases:
     stated = {(each.pool, each.owner, each.quarter, each.column): each.value for each in history.figures
               if each.column in (OWNER_COLUMNS if each.owner else POOL_COLUMNS)}
     days, own = {each.quarter // DAY_S for each in history.figures}, own_sums(history)
-    scheduled = {each.pool for each in history.trades}
     for key in sorted({key for key, value in [*stated.items(), *own.items()] if value}):
-        # The docs do not give an owner's share of a schedule exactly enough to work it out again.
-        if key[2] // DAY_S in days and not (key[0] in scheduled and key[3] in REQUESTED_COLUMNS):
+        if key[2] // DAY_S in days:
             yield abs(stated.get(key, 0) - own[key]) <= ROUNDING, (key, "stated", stated.get(key), "own", own[key])
+
+
+def owners_add_up(history: History) -> Cases:
+    """Up less down, within the share of all the pool's energy that its pay may be off."""
+    signs = {"delivered_up_kwh": 1, "delivered_down_kwh": -1}
+    for pool, figures in grouped((each for each in history.figures if each.column in signs),
+                                 lambda each: each.pool).items():
+        pools_kwh, owners_kwh = (sum(signs[each.column] * each.value for each in figures if bool(each.owner) == owners)
+                                 for owners in (False, True))
+        allowed_kwh = (PAID_SHARES[1] - 1) * sum(each.value for each in figures if not each.owner)
+        yield abs(owners_kwh - pools_kwh) <= allowed_kwh + ROUNDING * len(figures), (pool, owners_kwh, pools_kwh)
