@@ -7,7 +7,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.pool }} refuses targets. Run `tidewell status`, and bring its replicas back."
+          summary: "{{ $labels.pool }} refuses targets, or is a shard with no leader. Run `tidewell status`, and bring its replicas back."
       - alert: PoolFallsShort
         expr: max by (pool) (tidewell_pool_condition{condition="short"}) == 1
         for: 10s

@@ -13,7 +13,9 @@ import tidewell.catalog.Placement;
 import tidewell.dashboard.Dashboard;
 import tidewell.dashboard.NodeView;
 import tidewell.dashboard.Site;
+import tidewell.node.oncall.SelfCheck;
 import tidewell.node.peer.Calls;
+import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.NoticeBoard;
 import tidewell.protocol.Clock;
@@ -47,6 +49,13 @@ record DashboardSite(
     }
 
     @Override
+    public Readiness readiness() {
+        List<HostedPool> all = hosted.all();
+        int behind = (int) all.stream().filter(pool -> !pool.readyAndWhole()).count();
+        return new Readiness(SelfCheck.ready(hosted, catalog), all.size(), behind);
+    }
+
+    @Override
     public Map<Integer, URI> nodes() {
         return catalog.directory().nodes().stream().collect(Collectors.toMap(NodeAddress::id, httpAddress));
     }
@@ -67,8 +76,8 @@ record DashboardSite(
     }
 
     @Override
-    public List<Heard> notices(int most) {
-        return board.newest(most).stream()
+    public List<Heard> notices() {
+        return board.newest(NoticeBoard.KEPT).stream()
                 .map(posted -> new Heard(posted.pool(), posted.notice(), clock.nowMillis() - posted.postedMillis()))
                 .toList();
     }

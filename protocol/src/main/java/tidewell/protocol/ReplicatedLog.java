@@ -19,6 +19,11 @@ public interface ReplicatedLog {
     /** This replica has passed the restart rule, and has applied all that was committed before it started. */
     boolean caughtUp();
 
+    /** Its disk takes writes, what it holds gets committed, and it has applied what its leader had a moment ago. */
+    default boolean keepsUp() {
+        return true;
+    }
+
     /** The nodes that hold a replica, voting or not. */
     List<Integer> members();
 

@@ -12,7 +12,7 @@ import tidewell.protocol.log.PoolSettings;
 /**
  * A pool as one replica sees it.
  *
- * @param ready this replica has caught up, and hears a coordinator
+ * @param ready this replica has caught up and keeps up, and hears a coordinator
  * @param hadTarget an operator has sent one. An energy schedule makes epochs without
  * @param meanTargetWatts over about the last hour, or zero while no target stands
  * @param scheduledWatts of the energy schedule, in force on top of the target
@@ -20,6 +20,7 @@ import tidewell.protocol.log.PoolSettings;
  * @param unstoredUnits units whose newest report holds records that are not yet in the log
  * @param trouble the shortfall or doubt that stands now, or that was told in the last few seconds
  * @param operatorSilent the last target has run out, so the pool is ramping to zero or at rest
+ * @param targetStands the pool is steering to all of it. A restart of all replicas drops it, however young
  * @param wallSeconds when it was taken
  */
 public record PoolStatus(
@@ -41,15 +42,16 @@ public record PoolStatus(
         Figures figures,
         Optional<Notice> trouble,
         boolean operatorSilent,
+        boolean targetStands,
         long wallSeconds) {
 
     public Award award() {
         return Award.at(settings, wallSeconds);
     }
 
-    /** A restart of all replicas drops the target, and only the wall clock then shows how long ago it came. */
-    public boolean targetStands() {
-        return hadTarget && !operatorSilent && targetAgeMillis <= settings.getKeepTargetMs();
+    /** The operator's target, or 0 once it has run out or was dropped. */
+    public long standingWatts() {
+        return targetStands ? targetWatts : 0;
     }
 
     /** What is missing while the pool is short, signed like a target. */

@@ -36,6 +36,7 @@ final class StatusReader {
                 log.leader(),
                 parts.ledger().tokenBase() + log.term(),
                 log.caughtUp()
+                        && log.keepsUp()
                         && parts.peers().inReach(log.leader())
                         && parts.peers().majorityInReach(),
                 last.getEpoch(),
@@ -54,6 +55,7 @@ final class StatusReader {
                         .figures(figures.current(nowMillis)),
                 parts.notices().trouble(),
                 state.hasHadTarget() && target.hasRunOut(nowMillis),
+                state.hasHadTarget() && target.isFollowed(nowMillis),
                 world.clock().wallSeconds()));
     }
 
@@ -63,7 +65,7 @@ final class StatusReader {
                 status.seq() <= PoolState.MAX_SEQ ? status.seq() : 0,
                 status.targetWatts(),
                 status.targetAgeMillis(),
-                status.hadTarget() && parts.target().isFollowed(nowMillis),
+                status.targetStands(),
                 parts.state().last().getSetpointId(),
                 parts.target().loggedForMillis(nowMillis)));
     }

@@ -125,6 +125,7 @@ class ConditionTest {
                 figures,
                 trouble,
                 silent,
+                epoch > 0 && !silent,
                 second);
     }
 }

@@ -57,6 +57,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         public static final Limits USUAL = new Limits(400, 32L << 20);
     }
 
+    /** Beyond a round trip. A replica that lags by more could not answer a target in time. */
+    private static final long MAX_LAG_MILLIS = 2_000;
+
+    private static final long HUNG_DISK_MILLIS = 5_000;
+
     private final Group group;
     private final Disk disk;
     private final Wire wire;
@@ -71,6 +76,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final Reads reads;
     private final Deadlock deadlock;
     private final SettledRoster settled;
+    private final Currency currency = new Currency();
     private final Set<Integer> unreadablePeers = new HashSet<>();
     private Optional<String> damage;
     private List<Integer> wanted = List.of();
@@ -223,15 +229,29 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 phase,
                 waitingFor(),
                 need(),
-                store.problem()
-                        .or(() -> lineage.conflict(node ->
-                                lineup.members().contains(node) || members().contains(node)))
-                        .or(() -> damage),
+                diskProblem(),
                 term(),
                 leader(),
                 settled.voters(roster()),
                 rollCall.logEnd().getIndex(),
                 applier.applied().index());
+    }
+
+    private Optional<String> diskProblem() {
+        return store.problem()
+                .or(() -> lineage.conflict(
+                        node -> lineup.members().contains(node) || members().contains(node)))
+                .or(() -> damage)
+                .or(() -> store.lagMillis() > HUNG_DISK_MILLIS
+                        ? Optional.of("a write has waited for over " + HUNG_DISK_MILLIS / 1_000 + " s")
+                        : Optional.empty());
+    }
+
+    @Override
+    public boolean keepsUp() {
+        return diskProblem().isEmpty()
+                && store.lagMillis() <= MAX_LAG_MILLIS
+                && currency.holdsSince(time.realMillis() - MAX_LAG_MILLIS - roundTrip.millis());
     }
 
     private List<Integer> waitingFor() {
@@ -357,6 +377,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         deadlock.heard(node);
         Engine engine = rollCall.engine();
         Optional<StandIn> restsOnSender = standIn().filter(it -> it.back() == node);
+        if (Envelopes.isRequest(envelope) && envelope.getTerm() >= term()) {
+            currency.leaderHas(
+                    Math.max(envelope.getLeaderAppliedIndex(), Envelopes.commitIndexTold(envelope)), time.realMillis());
+        }
         switch (envelope.getKindCase()) {
             case ASK_WITH_NONCE -> {
                 if (restsOnSender.isPresent()) {
@@ -418,6 +442,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
         applier.drain();
         reads.answer(applier.applied().index());
+        if (engine != null) {
+            if (engine.leads()) {
+                currency.leaderHas(applier.applied().index(), time.realMillis());
+            }
+            currency.moved(engine.last().index(), applier.applied().index(), time.realMillis());
+        }
         if (!appliedFloor
                 && engine != null
                 && applier.applied().reaches(engine.elections().floor())) {
@@ -455,6 +485,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             lineage.stamp(head, rollCall.logEnd());
             head.setLineupVersion(newestLineup);
             roundTrip.stamp(node, head);
+            if (Envelopes.isRequest(envelope) && applier.applied().index() > Envelopes.commitIndexTold(envelope)) {
+                head.setLeaderAppliedIndex(applier.applied().index());
+            }
         }));
     }
 }

@@ -67,7 +67,8 @@ public final class Dashboard implements AutoCloseable {
                                 seen,
                                 recorder.last(seen.status().settings().getName(), historySeconds, nowMillis)))
                         .toList(),
-                site.notices(MAX_NOTICES_SENT).stream().map(NoticeView::of).toList());
+                NoticeView.newest(site.notices().stream().map(NoticeView::of), MAX_NOTICES_SENT),
+                site.readiness());
     }
 
     private Response overview(Request request) {

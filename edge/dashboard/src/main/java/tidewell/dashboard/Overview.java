@@ -4,12 +4,10 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.net.URI;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +25,23 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
                     (PoolView view) -> view.ageMs() <= STALE_MILLIS)
             .thenComparing(PoolView::ready)
             .thenComparingLong(PoolView::token)
-            .thenComparing(view -> view.coordinator() == view.node());
+            .thenComparing(view -> view.coordinator() == view.node())
+            .thenComparingLong(PoolView::epoch);
 
     /** The view is missing if no replica answered. */
     record Pool(String name, String condition, @Nullable PoolView view) {}
 
-    record Node(int id, URI address, boolean answering, int replicas, int replicasBehind, List<String> coordinates) {}
+    record Node(
+            int id,
+            URI address,
+            boolean answering,
+            boolean ready,
+            int replicas,
+            int replicasBehind,
+            List<String> coordinates) {}
 
     static Overview of(Site site, List<NodeView> answers, Predicate<String> mayRead) {
-        List<NoticeView> notices = distinctNotices(answers, mayRead);
+        List<NoticeView> notices = newestNotices(answers, mayRead);
         Map<String, List<PoolView>> views = answers.stream()
                 .flatMap(answer -> answer.pools().stream())
                 .filter(view -> view.condition() != null)
@@ -56,8 +62,7 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
                 .entrySet().stream()
                         .map(node -> node(node.getKey(), node.getValue(), answers, pools))
                         .toList();
-        return new Overview(
-                site.self(), pools, nodes, notices.stream().limit(MAX_NOTICES).toList());
+        return new Overview(site.self(), pools, nodes, notices);
     }
 
     /** The replica that is best now may have been cut off a minute ago, so the fullest history is taken apart. */
@@ -72,29 +77,34 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
                 .orElse(null);
     }
 
-    /** Newest first. Every replica tells of the same notice. */
-    private static List<NoticeView> distinctNotices(List<NodeView> answers, Predicate<String> mayRead) {
-        Set<List<Object>> seen = new HashSet<>();
-        return answers.stream()
-                .flatMap(answer -> answer.notices().stream())
-                .sorted(Comparator.comparingLong(NoticeView::ageMs))
-                .filter(notice ->
-                        mayRead.test(notice.pool()) && seen.add(List.of(notice.pool(), notice.epoch(), notice.kind())))
-                .toList();
+    private static List<NoticeView> newestNotices(List<NodeView> answers, Predicate<String> mayRead) {
+        return NoticeView.newest(
+                answers.stream()
+                        .flatMap(answer -> answer.notices().stream())
+                        .filter(notice -> mayRead.test(notice.pool()))
+                        .sorted(Comparator.comparingLong(NoticeView::ageMs)),
+                MAX_NOTICES);
+    }
+
+    private static Site.Readiness readiness(List<PoolView> replicas) {
+        int behind = (int) replicas.stream()
+                .filter(view -> !view.ready() || view.ageMs() > STALE_MILLIS)
+                .count();
+        return new Site.Readiness(behind == 0, replicas.size(), behind);
     }
 
     private static Node node(int id, URI address, List<NodeView> answers, List<Pool> pools) {
         Optional<NodeView> answer =
                 answers.stream().filter(view -> view.node() == id).findAny();
-        List<PoolView> replicas = answer.map(NodeView::pools).orElse(List.of());
+        Site.Readiness readiness = answer.map(NodeView::readiness)
+                .orElseGet(() -> readiness(answer.map(NodeView::pools).orElse(List.of())));
         return new Node(
                 id,
                 address,
                 answer.isPresent(),
-                replicas.size(),
-                (int) replicas.stream()
-                        .filter(view -> !view.ready() || view.ageMs() > STALE_MILLIS)
-                        .count(),
+                readiness.ready(),
+                readiness.replicas(),
+                readiness.replicasBehind(),
                 pools.stream()
                         .filter(pool -> pool.view != null && pool.view.ready() && pool.view.coordinator() == id)
                         .map(Pool::name)

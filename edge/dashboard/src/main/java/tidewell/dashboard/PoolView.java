@@ -11,6 +11,8 @@ import tidewell.planner.Figures;
  * @param node the replica that saw it
  * @param coordinator negative if there is none
  * @param condition the worst that holds. A peer of 0.3.0 gives none, and its view is not used
+ * @param targetWatts 0 once it has run out
+ * @param trouble the shortfall or doubt that stands
  */
 public record PoolView(
         String pool,
@@ -28,6 +30,7 @@ public record PoolView(
         long targetWatts,
         long scheduledWatts,
         Figures figures,
+        @Nullable NoticeView trouble,
         List<Sample> history) {
 
     /** What is sold one way now, and whether the pool covers it. */
@@ -51,9 +54,13 @@ public record PoolView(
                 new Cover(status.award().upWatts(), status.covered(1)),
                 new Cover(status.award().downWatts(), status.covered(-1)),
                 status.settings().getSoldW(),
-                status.targetWatts(),
+                status.standingWatts(),
                 status.scheduledWatts(),
                 status.figures(),
+                status.trouble()
+                        .map(notice ->
+                                NoticeView.of(new Site.Heard(status.settings().getName(), notice, 0)))
+                        .orElse(null),
                 history);
     }
 
@@ -74,6 +81,7 @@ public record PoolView(
                 targetWatts,
                 scheduledWatts,
                 figures,
+                trouble,
                 other);
     }
 }

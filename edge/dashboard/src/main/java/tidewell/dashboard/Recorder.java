@@ -28,8 +28,8 @@ final class Recorder {
             if (status.ready() && (kept.isEmpty() || takenMillis - kept.getLast().takenMillis >= MIN_STEP_MILLIS)) {
                 kept.addLast(new Point(
                         takenMillis,
-                        status.targetWatts(),
-                        Math.round(Pools.bandWatts(status.settings(), status.targetWatts())),
+                        status.standingWatts(),
+                        Math.round(Pools.bandWatts(status.settings(), status.standingWatts())),
                         status.figures().deliveredWatts(),
                         status.figures().heldWatts()));
             }

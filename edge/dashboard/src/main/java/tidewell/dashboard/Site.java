@@ -14,7 +14,12 @@ public interface Site {
 
     record Heard(String pool, Notice notice, long ageMillis) {}
 
+    /** As {@code /v1/ready} judges it. Shards count, and so do replicas that have no status yet. */
+    record Readiness(boolean ready, int replicas, int replicasBehind) {}
+
     int self();
+
+    Readiness readiness();
 
     /** The HTTP address of every node of the cluster, by its id. */
     Map<Integer, URI> nodes();
@@ -25,8 +30,8 @@ public interface Site {
     /** The replicas on this node. */
     List<Seen> replicas();
 
-    /** The newest notices of those replicas, at most this many. */
-    List<Heard> notices(int most);
+    /** The notices of those replicas that are still kept, newest first. */
+    List<Heard> notices();
 
     /** Another node's {@link Dashboard#view}. It must fail within about a second if that node does not answer. */
     CompletableFuture<NodeView> ask(int node, int historySeconds);

@@ -16,6 +16,8 @@ const feed = new Feed();
 const REREAD_MILLIS = 2_000;
 /** A page that is left open on a slow query keeps the node busy for only a small part of the time. */
 const REST_FOR_EACH_READ = 20;
+/** A read is also slow when the node stalls, and the view must then recover soon. */
+const LONGEST_REST_MILLIS = 8_000;
 
 /**
  * The view of the record that is shown or on its way. The overview and a pool's page have none.
@@ -62,7 +64,8 @@ async function showRecord(load) {
   shown.nextAt = Infinity;
   const content = await load().catch((error) => [el("h1", "Nothing to show"), el("p", error.message), link("All pools")]);
   shown.readAt = askedAt;
-  shown.nextAt = askedAt + Math.max(REREAD_MILLIS, REST_FOR_EACH_READ * (performance.now() - askedAt));
+  const restMillis = Math.min(LONGEST_REST_MILLIS, REST_FOR_EACH_READ * (performance.now() - askedAt));
+  shown.nextAt = Math.max(askedAt + REREAD_MILLIS, performance.now() + restMillis);
   if (record === shown) patch(page, content);
 }
 

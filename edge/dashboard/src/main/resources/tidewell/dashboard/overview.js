@@ -3,7 +3,7 @@
 import { powerChart, rangeOf } from "./chart.js";
 import { el, facts, hash, link, panel, table } from "./dom.js";
 import { count, power, sum } from "./format.js";
-import { badge, legend, level, makersPanel, noticesPanel } from "./panels.js";
+import { amountAndCause, badge, legend, level, liveView, makersPanel, noticesPanel } from "./panels.js";
 
 /** @import {Feed} from "./feed.js" */
 /** @import {ClusterNode, Overview, Point, Pool, PoolView} from "./types.js" */
@@ -18,7 +18,7 @@ const MAX_COORDINATED_NAMED = 4;
  * @param {Feed} feed
  */
 export function overviewPage(overview, feed) {
-  const known = overview.pools.flatMap(({ view, condition }) => (view && condition !== "no_data" ? [view] : []));
+  const known = overview.pools.flatMap((pool) => liveView(pool) ?? []);
   const since = performance.now() - SPAN_MILLIS;
   const cards = troubledFirst(overview.pools).map((pool) => card(pool, feed.history(pool.name).filter((point) => point.at >= since)));
   return [
@@ -63,7 +63,7 @@ function totals(views, pools) {
   /** @type {(watts: (view: PoolView) => number) => string} */
   const total = (watts) => (views.length ? power(sum(views, watts), sold) : "–");
   /** @type {(sign: number, watts: (view: PoolView) => number) => string} */
-  const oneWay = (sign, watts) => total((view) => ((view.target_watts < 0 ? -1 : 1) === sign ? sign * watts(view) : 0));
+  const oneWay = (sign, watts) => total((view) => (((view.target_watts || view.figures.delivered_watts) < 0 ? -1 : 1) === sign ? sign * watts(view) : 0));
   const [answering, units] = [sum(views, (view) => view.figures.answering), sum(views, (view) => view.figures.units)];
   return el("div", [
     facts([
@@ -85,9 +85,11 @@ function totals(views, pools) {
  * @param {Pool} pool
  * @param {Point[]} history
  */
-function card({ name, condition, view }, history) {
+function card(pool, history) {
+  const { name, condition, view } = pool;
+  const live = liveView(pool);
   /** @type {(watts: (view: PoolView) => number) => string} */
-  const figure = (watts) => (view && condition !== "no_data" ? power(watts(view), view.sold_watts) : "–");
+  const figure = (watts) => (live ? power(watts(live), live.sold_watts) : "–");
   return el(
     `a.card.${level(condition)}`,
     [
@@ -98,6 +100,7 @@ function card({ name, condition, view }, history) {
         ["Delivery", figure((seen) => seen.figures.delivered_watts)],
         ["Reserve", figure((seen) => (seen.target_watts < 0 ? seen.figures.down : seen.figures.up).reserve_watts)],
       ]),
+      live?.trouble && (condition === "short" || condition === "unconfirmed") ? amountAndCause(live.trouble) : "",
     ],
     { href: hash("pool", name) },
   );
@@ -109,7 +112,7 @@ function card({ name, condition, view }, history) {
  */
 function nodesPanel(nodes) {
   /** @type {(node: ClusterNode) => number} */
-  const trouble = (node) => (node.answering ? Math.sign(node.replicas_behind) : 2);
+  const trouble = (node) => (node.answering ? Number(!node.ready) : 2);
   const rows = nodes.toSorted((one, other) => trouble(other) - trouble(one)).map((node) => [
     el("a", `Node ${node.id}`, { href: node.address }),
     nodeState(node),
@@ -128,5 +131,6 @@ function coordinated(pools) {
 /** @param {ClusterNode} node */
 function nodeState(node) {
   if (!node.answering) return el("span.badge.alarm", "Not answering");
-  return node.replicas_behind ? el("span.badge.warning", `${node.replicas_behind} not ready`) : el("span.badge.calm", "Ready");
+  if (node.ready) return el("span.badge.calm", "Ready");
+  return el("span.badge.warning", node.replicas_behind ? `${node.replicas_behind} not ready` : "Not ready");
 }

@@ -4,7 +4,7 @@ import { shareBar } from "./chart.js";
 import { el, link, panel, table } from "./dom.js";
 import { age, count, power, sum } from "./format.js";
 
-/** @import {Maker, Notice, PoolView} from "./types.js" */
+/** @import {Maker, Notice, Pool, PoolView} from "./types.js" */
 
 /** @type {Record<string, {words: string, level: "alarm" | "warning" | "calm"}>} */
 const CONDITIONS = {
@@ -38,6 +38,19 @@ export function noticeKind(kind) {
   return el("b", CONDITIONS[kind]?.words ?? kind);
 }
 
+/**
+ * A replica that is not ready may be far behind, so its figures say nothing about now.
+ * @param {Pool} pool
+ */
+export function liveView({ view, condition }) {
+  return view?.ready && condition !== "no_data" ? view : undefined;
+}
+
+/** @param {Notice} notice */
+export function amountAndCause(notice) {
+  return el("small", `${power(Math.abs(notice.watts))}: ${notice.cause}`);
+}
+
 export function legend() {
   return el("p.legend", [
     el("span.band", "target and band"),
@@ -56,7 +69,7 @@ export function noticesPanel(notices, most) {
       noticeKind(notice.kind),
       link(`${notice.pool} epoch ${notice.epoch}`, "epoch", notice.pool, notice.epoch),
       el("span.quiet", `${age(notice.age_ms)} ago`),
-      el("small", `${power(Math.abs(notice.watts))}: ${notice.cause}`),
+      amountAndCause(notice),
     ]));
   return panel("Recent notices", lines.length ? el("ul.notices", lines) : el("p.quiet", "None recently."));
 }

@@ -4,7 +4,7 @@ import { powerChart, rangeOf } from "./chart.js";
 import { el, facts, link, panel, table } from "./dom.js";
 import { HISTORY_MILLIS } from "./feed.js";
 import { age, count, power } from "./format.js";
-import { badge, legend, makersPanel, noticesPanel } from "./panels.js";
+import { badge, legend, liveView, makersPanel, noticesPanel } from "./panels.js";
 import { troublesTable } from "./troubles.js";
 
 /** @import {Feed} from "./feed.js" */
@@ -24,10 +24,11 @@ export function poolPage(overview, feed, name) {
   const title = el("div.headline", [el("h1", `Pool ${name}`), el("p", badge(pool.condition))]);
   const view = pool.view;
   if (!view) return [title, el("p", "None of its replicas answers this node. Run: tidewell status")];
-  const outdated = pool.condition === "no_data";
+  const outdated = !liveView(pool);
+  const why = pool.condition === "no_data" ? `These figures are ${age(view.age_ms)} old.` : "No replica is ready, so these figures may be old.";
   const notices = overview.notices.filter((notice) => notice.pool === name);
   return [
-    el("div.summary", [title, outdated ? el("p", `These figures are ${age(view.age_ms)} old.`) : figures(name, view)]),
+    el("div.summary", [title, outdated ? el("p", why) : figures(name, view)]),
     el(`div.columns.${outdated ? "outdated" : ""}`, [
       el("div.stack", [history(feed.history(name), view.sold_watts), reserve(view)]),
       el("aside", [makersPanel([view]), suspects(name, view), replicas(view), noticesPanel(notices, MAX_NOTICES)]),

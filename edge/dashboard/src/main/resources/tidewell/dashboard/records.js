@@ -11,7 +11,7 @@ import { noticeKind } from "./panels.js";
 /** @typedef {{unit: string, revision: number, setpoint_w: number, hold_ms: number, outcome: string, delivered_w?: number, in_force_ms?: number}} Command */
 /** @typedef {{kind: string, kw: number, cause: string, raised: string}} RecordedNotice */
 /** @typedef {{seq: number, target_kw: number, scheduled_kw?: number, due: string, revisions: Revision[], notices: RecordedNotice[], commands: Command[], outcomes: Record<string, number>}} Epoch */
-/** @typedef {{pool: string, maker: string, link: string, discharge_kw: number, charge_kw: number, capacity_kwh: number, owner: string, standing: string, superseded: boolean}} Unit */
+/** @typedef {{pool: string, maker: string, link: string, discharge_kw: number, charge_kw: number, capacity_kwh: number, owner: string, former_owner?: string, owner_from?: string, standing: string, moving_to?: string, superseded: boolean}} Unit */
 
 const MAX_COMMANDS = 100;
 const RECENT_MILLIS = 300_000;
@@ -91,9 +91,9 @@ export async function unitPage(overview, name) {
       ["Pool", link(unit.pool, "pool", unit.pool)],
       ["Earlier in", pools.slice(1).join(", ") || "–"],
       ["Maker", unit.maker],
-      ["Owner", unit.owner || name],
+      ["Owner", unit.owner_from ? `${unit.former_owner || name}, and ${unit.owner || name} from ${utc(unit.owner_from)}` : unit.owner || name],
       ["Link", unit.link],
-      ["Standing", unit.standing],
+      ["Standing", unit.moving_to ? `being moved to ${unit.moving_to}` : unit.standing],
       ["Discharge", power(unit.discharge_kw * 1000)],
       ["Charge", power(unit.charge_kw * 1000)],
       ["Capacity", `${power(unit.capacity_kwh * 1000)}h`],

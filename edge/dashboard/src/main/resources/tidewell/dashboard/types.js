@@ -40,6 +40,7 @@
  * @property {number[]} replicas
  * @property {number} coordinator
  * @property {number} token
+ * @property {boolean} ready
  * @property {number} epoch
  * @property {Cover} up
  * @property {Cover} down
@@ -47,6 +48,7 @@
  * @property {number} target_watts
  * @property {number} [scheduled_watts]
  * @property {Figures} figures
+ * @property {Notice} [trouble]
  * @property {Sample[]} history
  */
 
@@ -55,6 +57,7 @@
  * @property {number} id
  * @property {string} address
  * @property {boolean} answering
+ * @property {boolean} ready
  * @property {number} replicas
  * @property {number} replicas_behind
  * @property {string[]} coordinates

@@ -19,6 +19,8 @@ final class FakeCluster implements Site {
     final List<Seen> replicas = new CopyOnWriteArrayList<>();
     final List<Heard> notices = new CopyOnWriteArrayList<>();
 
+    volatile Readiness readiness = new Readiness(true, 2, 0);
+
     private final Runnable onPoll;
 
     /** The action runs once for each overview. */
@@ -89,6 +91,7 @@ final class FakeCluster implements Site {
                 figures,
                 trouble.map(kind -> notice(pool, kind, 7, 0).notice()),
                 silent,
+                !silent,
                 0);
         return new Seen(status, ageMillis);
     }
@@ -111,6 +114,11 @@ final class FakeCluster implements Site {
     }
 
     @Override
+    public Readiness readiness() {
+        return readiness;
+    }
+
+    @Override
     public Map<Integer, URI> nodes() {
         URI address = URI.create("http://localhost/");
         return Map.of(0, address, 1, address, 2, address);
@@ -128,7 +136,7 @@ final class FakeCluster implements Site {
     }
 
     @Override
-    public List<Heard> notices(int most) {
+    public List<Heard> notices() {
         return notices;
     }
 

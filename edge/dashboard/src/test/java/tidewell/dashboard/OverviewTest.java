@@ -71,7 +71,7 @@ class OverviewTest {
     @Test
     void aCoordinatorThatWasAwayBorrowsAnotherReplicasHistory() {
         var history = List.of(new PoolView.Sample(9_000, 1, 1, 1, 0));
-        var follower = new NodeView(1, List.of(PoolView.of(1, seen("a", 0, 2, true, 0), history)), List.of());
+        var follower = new NodeView(1, List.of(PoolView.of(1, seen("a", 0, 2, true, 0), history)), List.of(), null);
         Overview overview = Overview.of(cluster, List.of(view(0, seen("a", 0, 2, true, 0)), follower), _ -> true);
 
         assertThat(overview.pools().getFirst().view())
@@ -90,6 +90,7 @@ class OverviewTest {
         return new NodeView(
                 node,
                 List.of(PoolView.of(node, pool, List.of())),
-                Stream.of(notices).map(NoticeView::of).toList());
+                Stream.of(notices).map(NoticeView::of).toList(),
+                null);
     }
 }

@@ -1,5 +1,6 @@
 package tidewell.dashboard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -76,12 +77,36 @@ class PageTest {
                         7,0,"u,""1",4321,,,unheard,4000,1800000000000000
                         """))
                 .get("/v1/pools/b/epochs/7", Access.READ, _ -> Response.redirect(URI.create("/elsewhere")));
+        router.get("/stalled", Access.ANYONE, _ -> pageWhoseFirstReadStalls());
         dashboard.start(router);
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .serve(router);
     }
 
+    /** The browser's virtual clock stands still for a slow server, so the stall is in the page. */
+    private static Response pageWhoseFirstReadStalls() throws IOException {
+        String stall = """
+                <script>
+                const real = fetch;
+                let stalled = false;
+                fetch = (path, options) => stalled || !path.includes("troubles") ? real(path, options)
+                    : new Promise((_, fail) => { stalled = true; setTimeout(fail, 8000); });
+                </script>
+                """;
+        try (var page = Dashboard.class.getResourceAsStream("index.html")) {
+            return Response.text(
+                    "text/html", new String(page.readAllBytes(), UTF_8).replaceFirst("<script", stall + "<script"));
+        }
+    }
+
     private static Response slotsOf(String unit) {
+        if (unit.equals("changing")) {
+            return Response.text("application/json", """
+                    {"units": [{"pool": "a", "maker": "m", "link": "cloud", "standing": "retired", "moving_to": "b",
+                     "owner": "Future", "former_owner": "Present", "owner_from": "2027-06-01T00:00:00Z",
+                     "discharge_kw": 5, "charge_kw": 5, "capacity_kwh": 9}]}
+                    """);
+        }
         List<String> pools = switch (unit) {
             case "mistyped" -> throw HttpException.notFound("there is no such unit");
             case "moved" -> List.of("b", "a");
@@ -206,6 +231,50 @@ class PageTest {
         assertThat(page("/#/epoch/a/7", 10))
                 .containsPattern("<dt>applied</dt><dd>[2-9]<")
                 .containsPattern("Read \\d s ago from node 0");
+    }
+
+    @Test
+    void aViewRecoversSoonAfterItsNodeHasStalled() throws Exception {
+        assertThat(page("/stalled#/troubles/a", 10)).contains("this node does not answer");
+        assertThat(page("/stalled#/troubles/a", 20)).contains("1,234");
+    }
+
+    @Test
+    void aReplicaThatIsNotReadyShowsNothingAsLive() throws Exception {
+        cluster.replicas.set(0, seen("a", -1, 1, true, 0));
+        assertThat(page("/", 3)).contains("No coordinator").doesNotContain("1.50 MW", "1.48 MW");
+        assertThat(page("/#/pool/a", 3))
+                .contains("No replica is ready", "columns outdated")
+                .doesNotContain("1.50 MW");
+    }
+
+    @Test
+    void aNodeWhoseReplicasHaveNoStatusYetIsNotReady() throws Exception {
+        cluster.replicas.clear();
+        cluster.readiness = new Site.Readiness(false, 2, 2);
+        assertThat(page("/", 3)).contains("2 not ready").doesNotContain(">Ready<");
+    }
+
+    @Test
+    void aTargetThatHasRunOutLeavesTheTotals() throws Exception {
+        cluster.replicas.add(troubled("b", Optional.empty(), true));
+        assertThat(page("/", 3)).contains("<dt>Target up</dt><dd>1.50 MW");
+    }
+
+    @Test
+    void anotherPoolsNoticesPushOutNeitherAShortfallNorAPoolsOwnNotice() throws Exception {
+        for (int epoch = 0; epoch < 1_100; epoch++) {
+            cluster.notices.addFirst(notice("b", Kind.UNCONFIRMED, epoch, -1));
+        }
+        assertThat(page("/", 3)).containsSubsequence("<h3>a</h3>", "300 kW: units are silent", "Recent notices");
+        assertThat(page("/#/pool/a", 3)).contains("a epoch 7");
+    }
+
+    @Test
+    void aUnitShowsTodaysOwnerAndAMoveUnderWay() throws Exception {
+        assertThat(page("/#/unit/changing", 3))
+                .contains("Present, and Future from 2027-06-01", "being moved to b")
+                .doesNotContain("retired");
     }
 
     private HttpResponse<String> get(String path) throws Exception {

@@ -15,7 +15,6 @@ import tidewell.dispatch.PoolStatus;
 import tidewell.input.Words;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
-import tidewell.node.pool.Sighting;
 import tidewell.web.Access;
 import tidewell.web.Json;
 import tidewell.web.Router;
@@ -61,7 +60,7 @@ public final class ConditionRoute {
             for (HostedPool hosted : pools.all()) {
                 String pool = hosted.placement().pool();
                 if (!hosted.placement().settings().hasShard() && listener.mayRead(pool)) {
-                    Event event = Event.of(pool, hosted.sighting().flatMap(Sighting::pool));
+                    Event event = Event.of(pool, hosted.current());
                     if (!event.conditions().equals(told.put(pool, event.conditions()))) {
                         write(out, "data: " + Json.MAPPER.writeValueAsString(event) + "\n\n");
                     }

@@ -30,6 +30,9 @@ import tidewell.protocol.Clock;
 public final class ClusterPlant implements Plant {
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
+    /** A master switches nodes when the heartbeat stands still for this long, so a stuck replica's must not go on. */
+    private static final long SIGHTING_GOOD_MILLIS = 2_000;
+
     private record FeedReply(@Nullable Feed feed) {}
 
     private record TargetReply(@Nullable LastTarget target) {}
@@ -136,7 +139,7 @@ public final class ClusterPlant implements Plant {
         Optional<HostedPool> hosted = pools.find(pool);
         hosted.ifPresent(replica -> replica.atNextWarning(asker, () -> warn(asker, pool)));
         var status = hosted.flatMap(HostedPool::sighting)
-                .filter(seen -> clock.nowMillis() - seen.takenMillis() < Sighting.STALE_MILLIS)
+                .filter(seen -> clock.nowMillis() - seen.takenMillis() < SIGHTING_GOOD_MILLIS)
                 .flatMap(Sighting::pool);
         return CompletableFuture.completedFuture(
                 new FeedReply(status.map(Feed::of).orElse(null)));

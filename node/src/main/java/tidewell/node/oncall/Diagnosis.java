@@ -95,7 +95,7 @@ final class Diagnosis {
                     pool.settings().hasShard()
                             ? "no leader, so the other shards must cover for it"
                             : "no coordinator, so targets are refused",
-                    "A failover takes 2 s. If this lasts, a majority of the replicas is down or cut off: bring them back.",
+                    "A failover takes 2 s. If this lasts, a majority of the replicas is down, cut off or cannot write: bring them back.",
                     pool.pool()));
             return best;
         }
@@ -103,6 +103,11 @@ final class Diagnosis {
             found.add(Finding.warning(
                     "one more failed replica would stop dispatch",
                     "Restart no other node until the missing replica is back.",
+                    pool.pool()));
+        } else if (ready < seen.size()) {
+            found.add(Finding.warning(
+                    "a replica is not ready",
+                    "It is starting, behind or cut off. The list of nodes shows where.",
                     pool.pool()));
         }
         best.filter(_ -> !pool.settings().hasShard()).ifPresent(this::checkDelivery);

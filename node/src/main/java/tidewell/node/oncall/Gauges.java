@@ -38,9 +38,10 @@ final class Gauges {
                 (double) error.toMillis() / 1_000);
     }
 
-    void ofPool(int node, PoolView view) {
+    /** Of a pool's log, or a shard's. */
+    void ofLog(int node, PoolView view) {
         Labels pool = Labels.of("pool", view.pool());
-        add("pool_ready", "1 if this replica has caught up and hears a coordinator", pool, one(view.ready()));
+        add("pool_ready", "1 if this replica keeps up with its log and hears a coordinator", pool, one(view.ready()));
         add("pool_coordinator", "1 on the pool's coordinator", pool, one(view.ready() && view.coordinator() == node));
         add(
                 "pool_replicas",
@@ -53,6 +54,11 @@ final class Gauges {
                 pool,
                 view.waitingFor().size());
         add("pool_token", "Rises with each election", pool, (double) view.token());
+    }
+
+    void ofPool(int node, PoolView view) {
+        ofLog(node, view);
+        Labels pool = Labels.of("pool", view.pool());
         add("pool_target_watts", "The last accepted target, positive upward", pool, view.targetKw() * 1_000);
         add("pool_scheduled_watts", "The energy schedule in force, positive upward", pool, view.scheduledKw() * 1_000);
         add("pool_target_age_seconds", "Since it was due", pool, view.targetAgeMs() / 1_000.0);

@@ -81,6 +81,7 @@ public final class Metrics {
         var gauges = new Gauges();
         gauges.ofNode(status);
         gauges.ofClock(self.clockError());
+        status.shards().forEach(shard -> gauges.ofLog(status.node(), shard));
         for (PoolView pool : status.pools()) {
             gauges.ofPool(status.node(), pool);
             // A counter that first appears at 1 shows no increase, and an alert would miss the first notice.

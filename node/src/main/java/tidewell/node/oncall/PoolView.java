@@ -27,6 +27,7 @@ import tidewell.replication.ReplicaStatus;
  * @param phase starting, asking (the restart rule), catching_up or current
  * @param waitingFor the nodes whose answer the restart rule still needs
  * @param voters a dead replica is none until it is back. A node of 0.3.0 does not say.
+ * @param targetStands the pool follows its last target. A node of 0.4.0 does not say.
  * @param whole the replica holds every sealed segment
  */
 public record PoolView(
@@ -49,6 +50,7 @@ public record PoolView(
         long seq,
         double soldKw,
         double targetKw,
+        @Nullable Boolean targetStands,
         double meanTargetKw,
         double scheduledKw,
         long targetAgeMs,
@@ -126,7 +128,11 @@ public record PoolView(
                 hosted.placement().replicas(),
                 log.map(ReplicaStatus::leader).orElse(ReplicatedLog.NOBODY),
                 seen.filter(it -> it.ready(nowMillis)).isPresent(),
-                status.map(PoolStatus::conditions).orElse(Set.of(Condition.NO_COORDINATOR)).stream()
+                seen
+                        .flatMap(it -> it.current(nowMillis))
+                        .map(PoolStatus::conditions)
+                        .orElse(Set.of(Condition.NO_COORDINATOR))
+                        .stream()
                         .map(Words::of)
                         .toList(),
                 log.map(it -> Words.of(it.phase())).orElse("starting"),
@@ -143,6 +149,7 @@ public record PoolView(
                 status.map(PoolStatus::seq).orElse(0L),
                 kilo(settings.getSoldW()),
                 kilo(targetWatts),
+                status.filter(PoolStatus::targetStands).isPresent(),
                 kilo(status.map(PoolStatus::meanTargetWatts).orElse(0L)),
                 kilo(status.map(PoolStatus::scheduledWatts).orElse(0L)),
                 status.map(PoolStatus::targetAgeMillis).orElse(0L),

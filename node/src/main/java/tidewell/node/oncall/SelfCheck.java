@@ -67,14 +67,13 @@ public final class SelfCheck {
         List<PoolView> views = subject.pools().all().stream()
                 .map(pool -> PoolView.of(pool, nowMillis))
                 .toList();
-        boolean knowsItsPools = subject.catalog().informed() || !views.isEmpty();
         List<Finding> findings = findings(nowMillis);
         long folderBytes = usage.folderBytes();
         return new NodeStatus(
                 premises.node(),
                 processId,
                 Release.VERSION,
-                knowsItsPools && views.stream().allMatch(view -> view.ready() && view.whole()),
+                ready(subject.pools(), subject.catalog()),
                 premises.clock().wallMicros(),
                 (nowMillis - startedMillis) / 1_000,
                 usage.cpuSeconds(),
@@ -85,6 +84,12 @@ public final class SelfCheck {
                 views.stream().filter(view -> !Shards.isShard(view.pool())).toList(),
                 views.stream().filter(view -> Shards.isShard(view.pool())).toList(),
                 findings);
+    }
+
+    /** A node that holds no replica may only not have heard of its pools yet. */
+    public static boolean ready(HostedPools pools, Catalog catalog) {
+        List<HostedPool> hosted = pools.all();
+        return (catalog.informed() || !hosted.isEmpty()) && hosted.stream().allMatch(HostedPool::readyAndWhole);
     }
 
     /** Why a restart of the process would help, if it would. */

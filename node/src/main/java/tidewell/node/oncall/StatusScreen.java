@@ -127,8 +127,10 @@ final class StatusScreen {
                 pool.pool(),
                 pool.ready() ? "node " + pool.coordinator() : "none",
                 pool.epoch(),
-                format("%,d", Math.round(pool.targetKw())),
-                format("%,d", Math.round(pool.deliveredKw())),
+                pool.ready() && !Boolean.FALSE.equals(pool.targetStands())
+                        ? format("%,d", Math.round(pool.targetKw()))
+                        : "-",
+                pool.ready() ? format("%,d", Math.round(pool.deliveredKw())) : "-",
                 format("%,d/%,d", pool.answering(), pool.units()),
                 pool.covered() ? "covers" : "thin",
                 pool.conditions().stream().findFirst().orElse("-")

@@ -16,10 +16,12 @@ public record Sighting(
     /** A replica that has not been seen for this long is stuck. */
     public static final long STALE_MILLIS = 5_000;
 
-    /** One that cannot write confirms nothing, so it must not pass for a replica that others can rely on. */
+    /** Empty if the replica is stuck, since its last word may no longer hold. */
+    public Optional<PoolStatus> current(long nowMillis) {
+        return pool.filter(_ -> nowMillis - takenMillis < STALE_MILLIS);
+    }
+
     public boolean ready(long nowMillis) {
-        return pool.filter(PoolStatus::ready).isPresent()
-                && log.diskProblem().isEmpty()
-                && nowMillis - takenMillis < STALE_MILLIS;
+        return current(nowMillis).filter(PoolStatus::ready).isPresent();
     }
 }

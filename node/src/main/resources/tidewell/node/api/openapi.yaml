@@ -1123,6 +1123,7 @@ components:
         seq: {type: integer, format: int64}
         sold_kw: {type: number}
         target_kw: {type: number}
+        target_stands: {type: boolean, description: "False once that target has run out, or a restart of all replicas has dropped it."}
         mean_target_kw: {type: number, description: "Over about the last hour, or 0 while no target stands."}
         scheduled_kw: {type: number, description: "The energy schedule in force. It counts as baseline, and not as delivery."}
         target_age_ms: {type: integer, format: int64}

@@ -54,6 +54,16 @@ class DiagnosisTest {
     }
 
     @Test
+    void neitherATargetThatHasRunOutNorTheFiguresOfAReplicaThatIsBehindAreListed() {
+        view.put("delivered_kw", 490);
+        assertThat(screen(0, 1, 2)).contains("500", "490");
+        view.put("target_stands", false);
+        assertThat(screen(0, 1, 2)).contains("490").doesNotContain("500");
+        view.putAll(Map.of("target_stands", true, "ready", false));
+        assertThat(screen(0, 1, 2)).doesNotContain("500", "490");
+    }
+
+    @Test
     void aMakersOutageIsSummedOverPools() {
         view.put("makers", List.of(new Figures.Maker("acme", 10, 90, 0)));
         assertThat(screen(0, 1, 2)).contains("180 of the 200 units of maker acme are silent");

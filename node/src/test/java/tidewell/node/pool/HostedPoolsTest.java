@@ -26,7 +26,6 @@ import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
-import tidewell.replication.ReplicaStatus;
 import tidewell.settlement.Archive;
 
 @Timeout(90)
@@ -88,29 +87,15 @@ class HostedPoolsTest {
     }
 
     @Test
-    void aReplicaThatCannotWriteIsNotReady() throws Exception {
+    void aStuckReplicasLastWordDoesNotStand() throws Exception {
         HostedPool pool = host("a");
         awaitAccepted(pool, 1, 1);
-        Eventually.holds(
-                "it is ready",
-                () -> pool.sighting()
-                        .filter(seen -> seen.ready(clock.nowMillis()))
-                        .isPresent());
-        Sighting sound = pool.sighting().orElseThrow();
-        var full = new ReplicaStatus(
-                ReplicaStatus.Phase.CURRENT,
-                List.of(),
-                ReplicaStatus.Need.NOTHING,
-                Optional.of("no space"),
-                1,
-                0,
-                List.of(0),
-                1,
-                1);
+        Eventually.holds("it is ready", pool::readyAndWhole);
+        Sighting last = pool.sighting().orElseThrow();
+        long laterMillis = last.takenMillis() + Sighting.STALE_MILLIS;
 
-        assertThat(new Sighting(sound.pool(), full, sound.members(), true, sound.takenMillis())
-                        .ready(sound.takenMillis()))
-                .isFalse();
+        assertThat(last.current(laterMillis)).isEmpty();
+        assertThat(last.ready(laterMillis)).isFalse();
     }
 
     @Test
