@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.node.runtime.Sockets;
 import tidewell.protocol.Background;
+import tidewell.web.WebServer;
 import tidewell.web.identity.Credentials;
 
 /** Takes up replaced TLS files, and ends the connections of certificates that no longer hold. */
@@ -19,10 +20,11 @@ final class CredentialsWatch implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("credentials").daemon().factory());
 
-    CredentialsWatch(Credentials credentials, RevokedSerials revoked, List<Sockets> ports) {
+    CredentialsWatch(Credentials credentials, RevokedSerials revoked, List<Sockets> ports, WebServer web) {
         revoked.store(credentials.revoked());
         Runnable sweep = () -> {
             ports.forEach(Sockets::closeUntrusted);
+            web.closeUntrusted();
             revoked.store(credentials.revoked());
         };
         every(EXPIRY_EVERY_SECONDS, sweep);

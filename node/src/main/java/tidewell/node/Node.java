@@ -135,10 +135,13 @@ public final class Node implements AutoCloseable {
                 station);
         TargetRoute.rehearse();
         // Only now, so that until then an operator is refused at once and turns to another node, rather than waiting.
-        own(bind("http_port", config.self().httpPort(), address -> WebServer.bind(address, credentials.orElse(null))))
+        WebServer web = own(bind(
+                        "http_port",
+                        config.self().httpPort(),
+                        address -> WebServer.bind(address, credentials.orElse(null))))
                 .serve(router);
-        credentials.ifPresent(
-                inUse -> own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets))));
+        credentials.ifPresent(inUse ->
+                own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets), web)));
     }
 
     private void mount(SelfCheck.Subject parts, Calls calls, StationPort station) {

@@ -87,7 +87,8 @@ final class Handshake extends SimpleChannelInboundHandler<MqttMessage> {
     private void refuse(Writer writer, Terms.Refusal refusal) {
         server.host.rejected(writer.channel(), "it must " + refusal.advice());
         writer.reply(connAck(refusal.code(), writer.reason(refusal.advice())));
-        close(writer.channel());
+        packets.stopReading();
+        Farewell.begin(writer.channel());
     }
 
     private static MqttMessage connAck(MqttConnectReturnCode code, MqttProperties properties) {

@@ -236,7 +236,9 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
                     .reasonCode(code.byteValue())
                     .properties(writer.reason(reason))
                     .build());
-            close();
+            over = true;
+            packets.stopReading();
+            Farewell.begin(writer.channel());
         }
     }
 

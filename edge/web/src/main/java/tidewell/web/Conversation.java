@@ -60,6 +60,7 @@ record Conversation(
     private void answer(Exchange exchange) throws IOException {
         try {
             Identity identity = identify(exchange);
+            exchange.guardBody(() -> identify(exchange));
             BrowserGuard.check(exchange.method(), exchange.headers(), tls);
             Router.Match match = router.match(exchange.method(), exchange.uri().getRawPath());
             match.route().access().check(identity, match.parameters().get("pool"));

@@ -11,19 +11,19 @@ import java.util.SequencedSet;
 
 /**
  * The connections that have shown no good certificate yet. A newcomer is never refused, since it may be the operator.
- * When there is no room, the address that holds the most places loses its oldest. It belongs to one thread.
+ * When there is no room, the address that holds the most places loses its oldest. One thread uses it at a time.
  */
-final class Lobby<T> {
+public final class Lobby<T> {
     private final int places;
     private final Map<InetAddress, SequencedSet<T>> waiting = new LinkedHashMap<>();
     private int taken;
 
-    Lobby(int places) {
+    public Lobby(int places) {
         this.places = places;
     }
 
     /** Returns the connection that must make room, if one must. */
-    Optional<T> enter(InetAddress from, T connection) {
+    public Optional<T> enter(InetAddress from, T connection) {
         waiting.computeIfAbsent(from, _ -> new LinkedHashSet<>()).add(connection);
         if (++taken <= places) {
             return Optional.empty();
@@ -37,7 +37,7 @@ final class Lobby<T> {
         return Optional.of(oldest);
     }
 
-    void leave(InetAddress from, T connection) {
+    public void leave(InetAddress from, T connection) {
         SequencedSet<T> its = waiting.get(from);
         if (its != null && its.remove(connection)) {
             taken--;

@@ -22,6 +22,7 @@ final class RequestBody extends InputStream {
     private boolean last;
     private long bytesRead;
     private long maxBytes = Long.MAX_VALUE;
+    private Runnable recheck = () -> {};
 
     RequestBody(Connection connection, boolean awaitsContinue, Duration maxTime) {
         this.connection = connection;
@@ -32,6 +33,11 @@ final class RequestBody extends InputStream {
     void limit(long declaredBytes, long allowedBytes) {
         maxBytes = allowedBytes;
         refuseBeyondLimit(declaredBytes);
+    }
+
+    /** It runs after each piece, and may throw. */
+    void recheckWith(Runnable check) {
+        recheck = check;
     }
 
     private void refuseBeyondLimit(long bytes) {
@@ -77,6 +83,7 @@ final class RequestBody extends InputStream {
             piece = ByteBuffer.wrap(next.bytes());
             bytesRead += next.bytes().length;
             last = next.last();
+            recheck.run();
             refuseBeyondLimit(bytesRead);
         }
         return piece.hasRemaining();

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,6 +25,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -155,6 +158,45 @@ class IdentitiesTest {
         assertThat(status(old, "/read")).isEqualTo(403);
         assertThatThrownBy(stream::readAllBytes).isInstanceOf(IOException.class);
         assertThat(status(renewed, "/read")).isEqualTo(200);
+    }
+
+    @Test
+    void aRequestWhoseBodyEndsAfterTheRevocationTakesNoEffect() throws Exception {
+        var reading = new CountDownLatch(1);
+        var effects = new AtomicInteger();
+        router.post("/change", Access.READ, request -> {
+            reading.countDown();
+            return Response.json(effects.addAndGet(request.json(int[].class).length));
+        });
+        try (Socket socket = connect(Credentials.load(authority.issue(VIEWER, List.of())))) {
+            socket.getOutputStream()
+                    .write(
+                            "POST /change HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: 3\r\n\r\n[1"
+                                    .getBytes(StandardCharsets.US_ASCII));
+            reading.await();
+            authority.revoke(Role.VIEWER, "ann", false);
+            node.refresh();
+            socket.getOutputStream().write(']');
+
+            assertThat(socket.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 403");
+            assertThat(effects).hasValue(0);
+        }
+    }
+
+    @Test
+    void aSweepClosesTheRevokedAndNoOther() throws IOException {
+        try (Socket revoked = connect(Credentials.load(authority.issue(VIEWER, List.of())));
+                Socket other = connect(authority.credentials(new Identity(Role.VIEWER, "bob", Set.of())))) {
+            assertThat(List.of(ask(revoked), ask(other))).containsOnly("HTTP/1.1 200 OK");
+            authority.revoke(Role.VIEWER, "ann", false);
+            node.refresh();
+            server.closeUntrusted();
+
+            revoked.setSoTimeout(20_000);
+            assertThat(revoked.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                    .isLessThan(1_000);
+            assertThat(ask(other)).isEqualTo("HTTP/1.1 200 OK");
+        }
     }
 
     @Test

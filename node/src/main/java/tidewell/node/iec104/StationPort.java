@@ -11,14 +11,17 @@ import tidewell.iec104.Plant;
 import tidewell.iec104.PointTable;
 import tidewell.iec104.Station;
 import tidewell.node.runtime.AcceptLimiter;
+import tidewell.node.runtime.Door;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
 import tidewell.protocol.Clock;
 import tidewell.web.identity.Credentials;
+import tidewell.web.identity.Role;
 
 /** The port that IEC 104 masters connect to. A node that is given none never binds it. */
 public final class StationPort {
     private static final int ADMITTED_PER_SECOND = 100;
+    private static final int MAX_STRANGERS = 256;
 
     private final Sockets sockets;
     private final PointTable points;
@@ -34,9 +37,24 @@ public final class StationPort {
 
     /** Takes the port, and accepts nothing until {@link #serve}. */
     public Channel bind(InetSocketAddress address) throws IOException {
-        var limiter = new AcceptLimiter(sockets, Station.MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock);
-        listener = sockets.bind(address, limiter, this::attach);
+        // With TLS the door keeps the count.
+        int limit = sockets.secure() ? Integer.MAX_VALUE : Station.MAX_CONNECTIONS;
+        var door = new Door(sockets, MAX_STRANGERS, StationPort::quota, clock);
+        listener = sockets.bind(address, new AcceptLimiter(sockets, limit, ADMITTED_PER_SECOND, clock), channel -> {
+            door.receive(channel);
+            attach(channel);
+        });
         return listener;
+    }
+
+    /** Half of a room is the most that one identity gets. */
+    private static Optional<Door.Quota> quota(Role role) {
+        int places = 2 * Station.MAX_CONNECTIONS;
+        return switch (role) {
+            case OPERATOR, LOCAL -> Optional.of(new Door.Quota("operators", places, places));
+            case ADMIN, VIEWER, NODE -> Optional.of(new Door.Quota("readers", places, places));
+            case MAKER, UNIT -> Optional.empty();
+        };
     }
 
     /** IEC 62351-3 allows TLS 1.2, and common masters have nothing newer. */

@@ -13,11 +13,13 @@ import tidewell.mqtt.Inlet;
 import tidewell.mqtt.Outlet;
 import tidewell.mqtt.Server;
 import tidewell.node.runtime.AcceptLimiter;
+import tidewell.node.runtime.Door;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Clock;
 import tidewell.web.identity.Identity;
+import tidewell.web.identity.Role;
 
 /** The port that units and makers' clouds connect to. */
 public final class MqttServer implements Host {
@@ -25,6 +27,10 @@ public final class MqttServer implements Host {
     private static final int HEAP_PER_INBOX_BYTE = 8;
     private static final int ADMITTED_PER_SECOND = 10_000;
     private static final int ADMITTED_PER_SECOND_WITH_TLS = 500;
+    private static final int PLACES_PER_STRANGER = 4;
+
+    /** One for its pool, some for pools that it has left with records to hand in, and some that have died unnoticed. */
+    private static final int MAX_LINKS_OF_UNIT = 8;
 
     private final Sockets sockets;
     private final Clock clock;
@@ -46,8 +52,16 @@ public final class MqttServer implements Host {
     /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
     public int bind(InetSocketAddress address, int maxLinks) throws IOException {
         int perSecond = sockets.secure() ? ADMITTED_PER_SECOND_WITH_TLS : ADMITTED_PER_SECOND;
-        var limiter = new AcceptLimiter(sockets, Math.min(maxLinks, linksThatFit()), perSecond, clock);
-        listener = sockets.bind(address, limiter, server::attach);
+        int places = Math.min(maxLinks, linksThatFit());
+        var door = new Door(
+                sockets,
+                Math.ceilDiv(places, PLACES_PER_STRANGER),
+                role -> Optional.of(new Door.Quota("links", places, role == Role.MAKER ? places : MAX_LINKS_OF_UNIT)),
+                clock);
+        listener = sockets.bind(address, new AcceptLimiter(sockets, places, perSecond, clock), channel -> {
+            door.receive(channel);
+            server.attach(channel);
+        });
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 

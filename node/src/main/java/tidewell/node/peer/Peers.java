@@ -18,12 +18,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.catalog.Origin;
 import tidewell.node.runtime.AcceptLimiter;
+import tidewell.node.runtime.Door;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Wire;
 import tidewell.web.identity.Identity;
+import tidewell.web.identity.Role;
 
 /**
  * This node's connections to the others. They are simplex: a message travels only on a connection that its sender
@@ -85,11 +87,14 @@ public final class Peers {
 
     /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
     public int bind(InetSocketAddress address) throws IOException {
+        var nodes = new Door.Quota("nodes", MAX_CONNECTIONS, MAX_CONNECTIONS);
+        var door = new Door(
+                sockets, MAX_CONNECTIONS / 4, role -> Optional.of(nodes).filter(_ -> role == Role.NODE), clock);
         listener = sockets.bind(
-                address,
-                new AcceptLimiter(sockets, MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock),
-                channel ->
-                        channel.pipeline().addLast(new ReadTimeoutHandler(SILENT_INBOUND_SECONDS), new Inbound(this)));
+                address, new AcceptLimiter(sockets, MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock), channel -> {
+                    door.receive(channel);
+                    channel.pipeline().addLast(new ReadTimeoutHandler(SILENT_INBOUND_SECONDS), new Inbound(this));
+                });
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 

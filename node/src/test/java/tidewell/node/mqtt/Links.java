@@ -8,14 +8,23 @@ import tidewell.web.identity.Identity;
 
 /** Links for the tests of other packages, which lead nowhere. */
 public final class Links implements Outlet, Uplink {
-    private Links() {}
+    private final Identity client;
+
+    private Links(Identity client) {
+        this.client = client;
+    }
+
+    public static ClientLink of(Identity client) {
+        var nowhere = new Links(client);
+        return new ClientLink(nowhere, nowhere, new Tally(), new FairShare(Long.MAX_VALUE));
+    }
 
     public static ClientLink unconnected() {
         return unconnected(new FairShare(Long.MAX_VALUE));
     }
 
     public static ClientLink unconnected(FairShare inboxes) {
-        var nowhere = new Links();
+        var nowhere = new Links(Identity.LOCAL);
         return new ClientLink(nowhere, nowhere, new Tally(), inboxes);
     }
 
@@ -26,7 +35,7 @@ public final class Links implements Outlet, Uplink {
 
     @Override
     public Identity client() {
-        return Identity.LOCAL;
+        return client;
     }
 
     @Override

@@ -124,6 +124,19 @@ class MqttServerTest implements Uplink {
         assertThat(closed.take()).isSameAs(link);
     }
 
+    /** It writes far more than the sockets hold, so the writes end only if the node takes them. */
+    @Test
+    void aClientThatIsStillWritingCanReadWhyItWasClosed() throws Exception {
+        try (var client = new RawClient(port)) {
+            client.connect(RawClient.connecting("flood"));
+            client.send(RawClient.publishing("elsewhere", new byte[0]).build());
+            client.socket.getOutputStream().write(new byte[16 << 20]);
+
+            assertThat(client.farewell()).isEqualTo(Disconnect.TOPIC_NAME_INVALID);
+            assertThat(client.socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
     @Test
     void eachBreachIsNamed() throws IOException {
         byte[] notProtobuf = {(byte) 0xff};

@@ -7,11 +7,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.FairShare;
 import tidewell.node.mqtt.Links;
 import tidewell.protocol.Loop;
+import tidewell.web.identity.Identity;
+import tidewell.web.identity.Role;
 
 class InboxTest implements Loop {
     private static final ByteString MEGABYTE = ByteString.copyFrom(new byte[1 << 20]);
@@ -81,6 +84,19 @@ class InboxTest implements Loop {
             inbox.drain();
         }
         assertThat(taken).contains(quiet);
+    }
+
+    @Test
+    void anIdentityHasOneTurnAndOneShareHoweverManyLinksItHas() {
+        var flooder = new Identity(Role.MAKER, "flooder", Set.of());
+        for (int links = 0; links < 400; links++) {
+            fill(Links.of(flooder));
+        }
+        ClientLink honest = Links.of(new Identity(Role.MAKER, "honest", Set.of()));
+        assertThat(fill(honest)).isGreaterThanOrEqualTo(5);
+        inbox.drain();
+        inbox.drain();
+        assertThat(taken.getLast().link()).isSameAs(honest);
     }
 
     @Test
