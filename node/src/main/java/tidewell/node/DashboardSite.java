@@ -78,6 +78,7 @@ record DashboardSite(
     @Override
     public List<Heard> notices() {
         return board.newest(NoticeBoard.KEPT).stream()
+                .filter(posted -> !posted.notice().getAwaitingMeters())
                 .map(posted -> new Heard(posted.pool(), posted.notice(), clock.nowMillis() - posted.postedMillis()))
                 .toList();
     }

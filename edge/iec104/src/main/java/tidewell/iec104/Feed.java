@@ -4,15 +4,23 @@ import java.util.Set;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.PoolStatus;
 import tidewell.planner.Figures;
+import tidewell.protocol.log.Notice;
 
 /**
  * What the operator is shown of a pool. Powers are positive for upward regulation.
  *
  * @param epoch 0 until the operator's first target
  * @param shortWatts what is missing while the pool is short
+ * @param awaitingMeters a target is unconfirmed only until late readings are in, which is no condition
  */
 public record Feed(
-        boolean ready, long epoch, long targetWatts, Set<Condition> conditions, long shortWatts, Figures figures) {
+        boolean ready,
+        long epoch,
+        long targetWatts,
+        Set<Condition> conditions,
+        long shortWatts,
+        boolean awaitingMeters,
+        Figures figures) {
 
     public static Feed of(PoolStatus status) {
         return new Feed(
@@ -21,6 +29,7 @@ public record Feed(
                 status.targetWatts(),
                 status.conditions(),
                 status.shortWatts(),
+                status.trouble().filter(Notice::getAwaitingMeters).isPresent(),
                 status.figures());
     }
 }

@@ -25,7 +25,8 @@ enum Point {
     SHORT(202, Kind.STATUS, "", "A recent setpoint will not be met"),
     UNCONFIRMED(203, Kind.STATUS, "", "A recent setpoint cannot be shown to be met"),
     OPERATOR_SILENT(204, Kind.STATUS, "", "Setpoints have stopped and the pool is ramping to zero"),
-    COVER_LOST(205, Kind.STATUS, "", "The reserve would not cover the worst failure domain");
+    COVER_LOST(205, Kind.STATUS, "", "The reserve would not cover the worst failure domain"),
+    AWAITING_METERS(206, Kind.STATUS, "", "It is unconfirmed only until late readings are in");
 
     enum Kind {
         COMMAND,
@@ -69,7 +70,8 @@ enum Point {
             case HEARTBEAT -> Math.floorMod(Math.floorDiv(readMillis, 1_000), 60);
             case READY -> bit(feed.ready());
             case SHORT -> bit(feed.conditions().contains(Condition.SHORT));
-            case UNCONFIRMED -> bit(feed.conditions().contains(Condition.UNCONFIRMED));
+            case UNCONFIRMED -> bit(feed.conditions().contains(Condition.UNCONFIRMED) || feed.awaitingMeters());
+            case AWAITING_METERS -> bit(feed.awaitingMeters());
             case OPERATOR_SILENT -> bit(feed.conditions().contains(Condition.OPERATOR_SILENT));
             case COVER_LOST -> bit(feed.conditions().contains(Condition.UNCOVERED));
         };

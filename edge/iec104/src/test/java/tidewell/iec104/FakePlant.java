@@ -30,6 +30,7 @@ final class FakePlant implements Plant {
     volatile boolean reachable = true;
     volatile boolean ready = true;
     volatile boolean isShort;
+    volatile boolean awaitingMeters;
     volatile Consumer<String> warned = _ -> {};
 
     /** The connections that share its virtual time. */
@@ -70,6 +71,7 @@ final class FakePlant implements Plant {
                 target,
                 Set.of(isShort ? Condition.SHORT : Condition.NORMAL),
                 isShort ? 90_000 : 0,
+                awaitingMeters,
                 figures);
         return reply.thenApply(_ -> Optional.of(feed).filter(_ -> reachable));
     }

@@ -69,6 +69,21 @@ class SessionTest {
     }
 
     @Test
+    void aTargetThatAwaitsMetersIsUnconfirmedAndMarked() {
+        bench.run(300);
+        bench.frames.clear();
+        plant.awaitingMeters = true;
+        bench.run(300);
+        int objectBytes = Asdu.ADDRESS_BYTES + 1 + TimeTag.BYTES;
+        assertThat(bench.asdus())
+                .filteredOn(asdu -> asdu.type() == Asdu.TIMED_SINGLE_POINT && asdu.commonAddress() == 1)
+                .singleElement()
+                .satisfies(asdu -> assertThat(IntStream.range(0, asdu.qualifier())
+                                .map(i -> Byte.toUnsignedInt(asdu.objects().byteAt(i * objectBytes))))
+                        .containsExactly(203, 206));
+    }
+
+    @Test
     void aPoolThatMovesIsInvalidAtItsOldAddressAndWholeAtItsNewOne() {
         bench.run(300);
         bench.frames.clear();

@@ -66,7 +66,12 @@ public final class Metrics {
     }
 
     public void noticed(String pool, Notice notice) {
-        notices.labelValues(pool, Words.of(notice.getKind())).inc();
+        notices.labelValues(pool, kindOf(notice)).inc();
+    }
+
+    /** One that awaits meters is routine, and must not set off an alert on doubts. */
+    static String kindOf(Notice notice) {
+        return notice.getAwaitingMeters() ? "awaiting_meters" : Words.of(notice.getKind());
     }
 
     public void mount(Router router, SelfCheck self) {
