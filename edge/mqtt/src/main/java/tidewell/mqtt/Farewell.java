@@ -34,9 +34,14 @@ final class Farewell extends ChannelDuplexHandler {
     public void handlerAdded(ChannelHandlerContext context) {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         ChannelFuture sent = tls == null ? context.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound();
-        var _ = sent.addListener(_ -> ((DuplexChannel) context.channel()).shutdownOutput());
+        var _ = sent.addListener(_ -> {
+            var _ = ((DuplexChannel) context.channel()).shutdownOutput();
+        });
         context.executor().execute(context::fireChannelInactive);
-        var _ = context.executor().schedule(() -> context.close(), LINGER_MILLIS, TimeUnit.MILLISECONDS);
+        Runnable close = () -> {
+            var _ = context.close();
+        };
+        var _ = context.executor().schedule(close, LINGER_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
