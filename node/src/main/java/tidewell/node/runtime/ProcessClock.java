@@ -6,16 +6,17 @@ import java.util.concurrent.TimeUnit;
 import tidewell.protocol.Clock;
 
 /**
- * The machine's monotonic clock from a random origin. Processes on one machine would otherwise share an origin, and a
+ * The machine's monotonic clock, which here runs through a suspend, from a random origin. Processes on one machine would otherwise share an origin, and a
  * reading taken from the wrong process would pass every test there and break the fence in the field.
  */
 public final class ProcessClock implements Clock {
     private final long startNanos = System.nanoTime();
     private final long originMillis = ThreadLocalRandom.current().nextLong(1L << 30, 1L << 40);
+    private final Suspends suspends = new Suspends(() -> (System.nanoTime() - startNanos) / 1_000_000);
 
     @Override
     public long nowMillis() {
-        return originMillis + (System.nanoTime() - startNanos) / 1_000_000;
+        return originMillis + suspends.clockMillis();
     }
 
     @Override
