@@ -4,8 +4,12 @@
 
 **Cause.** Any logged warning of the epoch released the answer, and an epoch that was no longer recent was not waited for.
 
-**Fix.** `Acceptance` answers only when, in revision 0 or the newest revision, every shard that has a share has committed setpoints of the epoch. Until then it says `unknown`, within 2.8 s. A target that a newer one replaces first is `accepted` as `outdated`, once its grants are over. A shard's new leader tells of its epoch again, so that a retry finds it.
+**Fix.** `Acceptance` answers only when, in revision 0 or the newest revision, every shard that has a share has committed setpoints of the epoch. Until then it says `unknown`, within 2.8 s. A target that a newer one replaces first stays `unknown`. A shard's new leader tells of its epoch again, so that a retry finds it.
 
 **Tests.** `AcceptedWaitsForEveryShardTest`. The seeded runs no longer take a notice for an excuse.
+
+**Tried.** Answering such a replaced target `accepted` as `outdated`. A seeded run rightly called that a breach.
+
+**Limit.** A replica that has restarted since knows nothing of the shards of an old epoch, and answers its retry `accepted` as `outdated`.
 
 **Cost.** While a shard is silent and not yet lost, an answer is late or `unknown`.

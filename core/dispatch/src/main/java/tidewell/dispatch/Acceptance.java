@@ -3,8 +3,10 @@ package tidewell.dispatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import tidewell.dispatch.shares.ShardTable;
 import tidewell.protocol.Aim;
@@ -52,6 +54,8 @@ final class Acceptance {
     private final ShardTable shards;
     private final Notices notices;
     private final NavigableMap<Long, Open> openByEpoch = new TreeMap<>();
+    /** Epochs that were replaced before all their shards were known to have stored them. */
+    private final NavigableSet<Long> lapsed = new TreeSet<>();
     /** The newest epoch that all its shards have stored. */
     private long storedEpoch;
 
@@ -89,7 +93,11 @@ final class Acceptance {
             openByEpoch.computeIfAbsent(epoch, _ -> new Open(Optional.empty(), world.nowMillis()));
         }
         Open open = openByEpoch.get(epoch);
-        if (open == null) {
+        // One that is still followed has been carried on as an epoch that is stored.
+        if (lapsed.contains(epoch) && answer.outdated()) {
+            attempt.answer(
+                    new Answer.Unknown("a newer target came before every shard had stored this one: send the next"));
+        } else if (open == null) {
             attempt.answer(answer);
         } else {
             open.waiting.add(new Waiting(attempt, answer));
@@ -110,7 +118,7 @@ final class Acceptance {
                 open.first.map(first -> first.getSetpoints().getSharesList()).orElse(List.of());
         if (areStarted(firstShares, epoch)) {
             open.first.ifPresent(this::checkSum);
-            return release(epoch, open, false);
+            return release(epoch, open);
         }
         boolean moved = areStarted(open.shares, epoch);
         boolean replaced = isReplaced(epoch, open, nowMillis);
@@ -124,11 +132,14 @@ final class Acceptance {
                     .ifPresent(first -> warn(
                             first, doubtfulWatts, "not every shard is known to have stored its setpoints in time"));
         }
-        if (moved || replaced) {
-            return release(epoch, open, !moved);
+        if (moved) {
+            return release(epoch, open);
         }
-        giveUp(open, attempt -> !coordinating || attempt.isOverdue(nowMillis));
-        return false;
+        if (replaced && lapsed.add(epoch) && lapsed.size() > MAX_OPEN) {
+            lapsed.pollFirst();
+        }
+        giveUp(open, attempt -> replaced || !coordinating || attempt.isOverdue(nowMillis));
+        return replaced;
     }
 
     /** Its grants have run out, so a shard that lacks it will never command it, and the pool follows a newer one. */
@@ -163,10 +174,9 @@ final class Acceptance {
         }
     }
 
-    private boolean release(long epoch, Open open, boolean outdated) {
+    private boolean release(long epoch, Open open) {
         storedEpoch = Math.max(storedEpoch, epoch);
-        open.waiting.forEach(waiting -> waiting.attempt()
-                .answer(new Answer.Accepted(epoch, outdated || waiting.answer().outdated())));
+        open.waiting.forEach(waiting -> waiting.attempt().answer(waiting.answer()));
         return true;
     }
 

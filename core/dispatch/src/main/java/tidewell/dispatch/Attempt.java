@@ -74,6 +74,11 @@ final class Attempt {
         }
     }
 
+    /** Unless it has been answered. It may yet take effect. */
+    void giveUp() {
+        answer(new Answer.Unknown("the pool has not stored the target in time: try again"));
+    }
+
     void refuseForWantOfCoordinator() {
         refuse(Answer.Cause.UNAVAILABLE, "this node cannot reach the pool's coordinator and majority now");
     }

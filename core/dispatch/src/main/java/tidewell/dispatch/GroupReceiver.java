@@ -22,7 +22,12 @@ final class GroupReceiver {
                 leadership.shardLeader().ifPresent(leader -> leader.closeBelow(message.getCloseBelow()));
             case GRANT -> leadership.shardLeader().ifPresent(leader -> leader.granted(message.getGrant()));
             case CLOCK ->
-                leadership.shardLeader().ifPresent(leader -> leader.reporter().heard(node, message.getClock()));
+                leadership.shardLeader().map(ShardLeader::reporter).ifPresent(reporter -> {
+                    reporter.heard(node, message.getClock());
+                    if (message.hasCoordinator()) {
+                        reporter.heardOf(message.getCoordinator());
+                    }
+                });
             case LATE_RECORDS -> leadership.records().ifPresent(records -> records.take(message.getLateRecords()));
             case HERITAGE_QUERY -> {
                 if (leadership.isHeld()) {
@@ -41,11 +46,11 @@ final class GroupReceiver {
                 news,
                 parts.planner().shards().heard(node, news, parts.world().nowMillis()));
         if (news.hasStatus() || news.getEcho().getProcessId() != parts.world().processId()) {
-            parts.groups()
-                    .send(
-                            node,
-                            news.getShard(),
-                            GroupMessage.newBuilder().setClock(parts.world().readClock()));
+            var answer = GroupMessage.newBuilder().setClock(parts.world().readClock());
+            if (parts.peers().inReach(parts.log().leader())) {
+                answer.setCoordinator(parts.log().leader());
+            }
+            parts.groups().send(node, news.getShard(), answer);
         }
         parts.acceptance().review(leadership.isHeld());
     }

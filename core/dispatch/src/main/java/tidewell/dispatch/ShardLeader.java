@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import java.util.Comparator;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.shares.PoolPlanner;
@@ -28,6 +29,9 @@ final class ShardLeader implements Leader {
     /** About when a successor's close has come, if the coordinator stopped just as its target was due. */
     private static final int AWAITING_TARGET_MILLIS = 700;
 
+    /** A handover that has not happened by then has failed. */
+    private static final int HAND_OVER_EVERY_MILLIS = 3_000;
+
     /** A grant, with its end and its target's due time on this process's clock, and that target's age when it left. */
     private record Held(Grant grant, long endMillis, long dueMillis, long ageMillis) {
         long epoch() {
@@ -46,6 +50,7 @@ final class ShardLeader implements Leader {
     private final FenceWait fence;
     private @Nullable Held held;
     private long lowestToken;
+    private long handOverAgainMillis = Long.MIN_VALUE;
 
     /** How old a grant's echo has lately been when the next grant came. */
     private long spentMillis;
@@ -81,6 +86,7 @@ final class ShardLeader implements Leader {
         held = held != null && held.epoch() == next.epoch()
                 ? new Held(grant, next.endMillis(), Math.min(dueMillis, held.dueMillis()), ageMillis)
                 : next;
+        reporter.shares().granted(next.stamp(), grant.getShareW(), next.endMillis());
         reporter.granted(next.epoch(), dueMillis + grant.getRevision().getDeadlineMs());
         steer(false);
     }
@@ -127,6 +133,18 @@ final class ShardLeader implements Leader {
             reporter.tick();
             parts.strain().worked(startMillis, world.nowMillis());
         }
+        if (startMillis >= handOverAgainMillis && reporter.isCutFromCoordinator()) {
+            handOverAgainMillis = startMillis + HAND_OVER_EVERY_MILLIS;
+            handOver();
+        }
+    }
+
+    /** To the next replica in turn, so that all are tried. */
+    private void handOver() {
+        parts.log().members().stream()
+                .filter(node -> node != world.node() && parts.peers().inReach(node))
+                .min(Comparator.comparing((Integer node) -> node < world.node()).thenComparing(node -> node))
+                .ifPresent(parts.log()::handOver);
     }
 
     @Override
@@ -172,7 +190,10 @@ final class ShardLeader implements Leader {
             plan = parts.planner().revise(nowMillis);
         }
         Allocation.Builder revision = revisionOf(share.grant(), aim).setRevision(newEpoch ? 0 : last.getRevision() + 1);
-        plan.ifPresent(split -> reviser.propose(revision, split, share.dueMillis(), 0, share.endMillis()));
+        plan.ifPresent(split -> {
+            reporter.shares().proposed(aim.watts(), share.endMillis());
+            reviser.propose(revision, split, share.dueMillis(), 0, share.endMillis());
+        });
     }
 
     /**

@@ -17,7 +17,9 @@ import tidewell.dispatch.wire.Start;
 import tidewell.dispatch.wire.Sums;
 import tidewell.planner.Planner;
 import tidewell.planner.Proof;
+import tidewell.protocol.Aim;
 import tidewell.protocol.Layout;
+import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.ClockEcho;
@@ -49,15 +51,22 @@ final class ShardReporter {
 
     private static final int MAX_OPEN_TARGETS = 2_048;
 
+    /** Each of the pool's replicas answers once a second, so this is three answers on the slowest links. */
+    private static final int UNANSWERED_MILLIS = 4_000;
+
     private record Echo(ClockEcho reading, long heardMillis) {}
 
     private final Parts parts;
     private final Surroundings world;
     private final Planner planner;
     private final Supplier<ShardStatus> status;
+    private final SharesInForce shares;
     private final RunDown runDown = new RunDown();
     private final Deque<Start> starts = new ArrayDeque<>();
     private final Map<Integer, Echo> echoByNode = new HashMap<>();
+    private final long startedMillis;
+    private int coordinator = ReplicatedLog.NOBODY;
+    private long coordinatorNamedMillis;
     private long sumsDueMillis;
     private long statusDueMillis;
     private long provingUntilMillis;
@@ -74,11 +83,29 @@ final class ShardReporter {
         this.world = parts.world();
         this.planner = planner;
         this.status = status;
-        sumsDueMillis = statusDueMillis = provingUntilMillis = world.nowMillis();
+        shares = new SharesInForce(Aim.of(parts.state().last()).watts(), world.nowMillis());
+        startedMillis = sumsDueMillis = statusDueMillis = provingUntilMillis = world.nowMillis();
     }
 
     void heard(int node, ClockEcho reading) {
         echoByNode.put(node, new Echo(reading, world.nowMillis()));
+    }
+
+    SharesInForce shares() {
+        return shares;
+    }
+
+    /** One of the pool's replicas hears this coordinator. */
+    void heardOf(int node) {
+        coordinator = node;
+        coordinatorNamedMillis = world.nowMillis();
+    }
+
+    /** The pool has a coordinator, and only the link to it is down. */
+    boolean isCutFromCoordinator() {
+        Echo answer = echoByNode.get(coordinator);
+        long answeredMillis = answer == null ? startedMillis : answer.heardMillis();
+        return coordinator != ReplicatedLog.NOBODY && coordinatorNamedMillis - answeredMillis > UNANSWERED_MILLIS;
     }
 
     void granted(long epoch, long deadlineMillis) {
@@ -117,7 +144,9 @@ final class ShardReporter {
     /** The operator's answer waits for an epoch's first revision, so that is told at once, and again by each new leader. */
     void committed(Allocation allocation) {
         runDown.commanded(Leases.planned(allocation.getSetpoints()), world.nowMillis());
-        if (starts.isEmpty() || starts.getLast().getEpoch() != allocation.getEpoch()) {
+        boolean newShare = shares.committed(Aim.of(allocation).watts(), world.nowMillis());
+        boolean newEpoch = starts.isEmpty() || starts.getLast().getEpoch() != allocation.getEpoch();
+        if (newEpoch) {
             starts.addLast(Start.newBuilder()
                     .setEpoch(allocation.getEpoch())
                     .setAllocatedW(allocation.getAllocatedW())
@@ -125,6 +154,9 @@ final class ShardReporter {
             if (starts.size() > STARTS_REPEATED) {
                 starts.removeFirst();
             }
+        }
+        // Other shards may be waiting for the load that this one has given up.
+        if (newEpoch || newShare) {
             send(ShardNews.newBuilder());
         }
     }
@@ -174,6 +206,7 @@ final class ShardReporter {
                 .setTerm(parts.log().term())
                 .setClock(clock)
                 .setAfterEpoch(parts.state().afterEpoch())
+                .setSteering(shares.at(clock.getClockMs()))
                 .setClosedBelow(closedBelow)
                 .setOpenMs(
                         closedBelow == 0 ? 0 : Math.clamp(closedEndMillis - clock.getClockMs(), 0, Integer.MAX_VALUE))

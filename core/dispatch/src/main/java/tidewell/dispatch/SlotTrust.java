@@ -61,7 +61,10 @@ final class SlotTrust {
         if (sure == batch.count()) {
             return Optional.empty();
         }
-        if (rosterComplete && answeredVersion < ledger.tokenBase()) {
+        // With shards a client says Hello to one log and reports to others, which may learn of its units later.
+        boolean greetedElsewhere =
+                current && (roster.settings().hasShard() || roster.settings().getShardsCount() > 0);
+        if (rosterComplete && answeredVersion < ledger.tokenBase() && !greetedElsewhere) {
             link.reject("a slot is not enrolled in this pool, or is from before a restore: say Hello again");
         } else if (!current
                 && !believed

@@ -6,28 +6,37 @@ import tidewell.protocol.ReplicatedLog;
 final class TargetRouter {
     private static final int CHECKED_EVERY_MILLIS = 20;
 
-    /** An operator is still answered within its usual deadline. */
-    private static final int LONGEST_GRACE_MILLIS = 950;
+    /** More than a resting replica's summary takes to come back as an echo, beside the round trip. */
+    private static final int UNHEARD_MILLIS = 1_400;
 
     private final Parts parts;
     private final Forwarder forwarder;
     private final Leadership leadership;
+    private final long startedMillis;
     private boolean checkPlanned;
 
     TargetRouter(Parts parts, Forwarder forwarder, Leadership leadership) {
         this.parts = parts;
         this.forwarder = forwarder;
         this.leadership = leadership;
+        startedMillis = parts.world().nowMillis();
     }
 
     void route(Attempt attempt) {
         int leader = parts.log().leader();
-        if (leader != parts.world().node() && parts.peers().inReach(leader)) {
+        if (leader != parts.world().node() && parts.peers().inReach(leader) && isHeardBy(leader)) {
             forwarder.forward(attempt, leader, parts.peers().echoOf(leader));
             planCheck();
         } else {
             leadership.offer(attempt);
         }
+    }
+
+    /** A target that is sent into a link which is down one way could only be answered with a doubt. */
+    private boolean isHeardBy(int node) {
+        long heardMillis = Math.max(startedMillis, parts.peers().inTouchMillis(node));
+        return parts.world().nowMillis() - heardMillis
+                < UNHEARD_MILLIS + parts.peers().roundTripMillis(node);
     }
 
     private void planCheck() {
@@ -43,7 +52,8 @@ final class TargetRouter {
         forwarder.expire(
                 parts.state().settings().getShardsCount() == 0
                         ? 0
-                        : Math.min(2 * parts.peers().roundTripMillis(), LONGEST_GRACE_MILLIS));
+                        : Math.min(
+                                2 * parts.peers().roundTripMillis(), Attempt.LONGEST_MILLIS - Attempt.PATIENCE_MILLIS));
         if (forwarder.isIdle()) {
             return;
         }

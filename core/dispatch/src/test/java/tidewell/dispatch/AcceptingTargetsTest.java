@@ -92,6 +92,12 @@ class AcceptingTargetsTest {
         slow.elect(1);
         slow.run(100);
 
+        List<Answer> answers = slow.node(1).offer(2, 6_000, 0);
+        slow.run(2_850);
+        assertThat(answers).as("within 3 s").singleElement().isInstanceOf(Answer.Unknown.class);
+        slow.run(150);
+
+        assertThat(slow.allocations().getLast().getSeq()).as("with no retry").isEqualTo(2);
         assertThat(slow.answer(1, 2, 6_000)).isEqualTo(new Answer.Accepted(2));
     }
 

@@ -41,6 +41,8 @@ final class Bench {
     long tokenBase;
     /** How long a message between replicas takes. */
     int delayMillis = 1;
+    /** How long the log takes to prove that a replica is current. */
+    int readMillis;
 
     private final PoolSettings pool;
     private long processes;
@@ -141,6 +143,9 @@ final class Bench {
         final List<ByteString> received = new ArrayList<>();
         boolean paused;
         boolean cutOff;
+        /** It hears its peers, and they do not hear it. */
+        boolean mute;
+
         /** It hears its peers, and gets no entry. */
         boolean logHeldUp;
 
@@ -190,7 +195,7 @@ final class Bench {
 
         private void send(int to, ByteString message) {
             Node peer = node(to);
-            if (!cutOff && !peer.cutOff) {
+            if (!cutOff && !mute && !peer.cutOff) {
                 peer.received.add(message);
                 peer.schedule(() -> peer.replica.receive(id, message), delayMillis);
             }
@@ -269,7 +274,7 @@ final class Bench {
 
         @Override
         public void whenCurrent(Consumer<Boolean> then) {
-            execute(() -> then.accept(!cutOff));
+            schedule(() -> then.accept(!cutOff), readMillis);
         }
 
         @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Outlook;
+import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.Notice;
 
 /** A client drops repeats of (epoch, kind, repeat), so no two warnings may share those. */
@@ -26,24 +27,23 @@ class DroppingRepeatsLosesNoWarningTest {
     @Test
     void whileTheWarningsOfAFollowerThatWasCutOffReachTheLog() {
         warnAloneFor(20_000);
-        bench.nodes.forEach(node -> node.planner.lapse = BLIND);
+        bench.nodes.forEach(node -> node.planner.lapse = node.id == 1 ? null : BLIND);
         bench.heard.clear();
         bench.run(2_000);
         bench.node(1).cutOff = false;
 
         bench.run(1_900);
 
-        assertThat(bench.heard).isNotEmpty();
+        assertThat(bench.heard).extracting(Notice::getKind).contains(Notice.Kind.UNCONFIRMED);
     }
 
     @Test
     void afterARestartOfAllThatForgetsWhatWasTold() {
         bench.answer(0, 1, 50_000);
         bench.run(5_000);
+        bench.elect(ReplicatedLog.NOBODY);
         for (int restart = 0; restart < 2; restart++) {
             List.of(0, 1, 2).forEach(id -> bench.restart(id));
-            bench.run(10);
-            bench.nodes.forEach(node -> node.cutOff = true);
 
             assertThatALossIsHeardInEachDeadline();
         }

@@ -22,8 +22,8 @@ public final class Targets {
     public static final int PER_POOL_AND_SECOND = 50;
     public static final int BURST = 200;
 
-    /** A little longer than a replica may wait for its pool's shards on the slowest links. */
-    private static final Duration REPLICA_PATIENCE = Duration.ofMillis(3_400);
+    /** A little longer than a replica whose loop runs takes to answer. */
+    private static final Duration REPLICA_PATIENCE = Duration.ofMillis(2_900);
 
     /** A little longer than a replica may hold a target during a failover. */
     private static final Duration FORWARD_PATIENCE = Duration.ofMillis(2_750);

@@ -116,9 +116,11 @@ public final class ShardTable {
         return view.silentMillis(nowMillis) > Math.max(grantMillis(), view.lastGrantMillis());
     }
 
-    void granted(List<Share> shares, int grantMillis, long nowMillis) {
-        shares.forEach(share -> Optional.ofNullable(views.get(share.getShard()))
-                .ifPresent(view -> view.granted(grantMillis, nowMillis)));
+    void granted(long stamp, List<Share> shares, int grantMillis, long nowMillis) {
+        shares.forEach(share -> Optional.ofNullable(views.get(share.getShard())).ifPresent(view -> {
+            view.shared(stamp, share.getWatts());
+            view.granted(grantMillis, nowMillis);
+        }));
     }
 
     /** Revisions were committed whose shares are not known here. */

@@ -6,9 +6,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tidewell.dispatch.PeerClock;
 import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
+import tidewell.dispatch.wire.Steering;
 import tidewell.dispatch.wire.Sums;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Proof;
@@ -19,6 +21,9 @@ import tidewell.protocol.log.ClockEcho;
 /** One shard, as one of its pool's replicas knows it from the news of its leaders. */
 final class ShardView {
     private static final int MAX_STARTS = 16;
+
+    /** The revisions of the longest grant, at one a tick. An older share can no longer be taken. */
+    private static final int MAX_SHARES = 32;
 
     /** From a grant until no unit delivers under it: the grant, the longest hold, and the slowest inverter's ramp. */
     private static final int AT_REST_AFTER_MILLIS =
@@ -35,12 +40,17 @@ final class ShardView {
 
     private static final double WEIGHT_NOISE = 0.05;
 
+    /** A shard that is back renews no hold until it has a grant, and has heard its units. */
+    private static final int RESUMING_MILLIS = 750;
+
     private static final long NEVER = -PeerClock.UNBOUNDED_MILLIS;
 
     final int number;
 
     /** The sum of each of its revisions 0, by epoch. */
     private final NavigableMap<Long, Long> starts = new TreeMap<>();
+
+    private final NavigableMap<Long, Long> sharesByStamp = new TreeMap<>();
 
     private PeerClock clock = new PeerClock();
     private ShardNews newest = ShardNews.getDefaultInstance();
@@ -95,10 +105,21 @@ final class ShardView {
 
     private void take(Sums next) {
         long gapMillis = Math.max(1, heardMillis - summedMillis);
-        upWeight = follow(upWeight, next.getUp().getLastingW(), gapMillis);
-        downWeight = follow(downWeight, next.getDown().getLastingW(), gapMillis);
+        double keptLoad = keptLoad(gapMillis);
+        upWeight = follow(keptLoad * upWeight, next.getUp().getLastingW(), gapMillis);
+        downWeight = follow(keptLoad * downWeight, next.getDown().getLastingW(), gapMillis);
         sums = next;
         summedMillis = heardMillis;
+    }
+
+    /** The part of its load that it still has after a silence. If it was lost, the others have taken the rest. */
+    private double keptLoad(long silentMillis) {
+        long beforeWatts = runDownWatts(summedMillis);
+        boolean wasLost =
+                number != Shards.NONE && silentMillis > Math.max(lastGrantMillis, ShardTable.SHORTEST_GRANT_MILLIS);
+        return wasLost && beforeWatts != 0
+                ? Math.clamp((double) runDownWatts(heardMillis + RESUMING_MILLIS) / (double) beforeWatts, 0, 1)
+                : 1;
     }
 
     /**
@@ -180,6 +201,29 @@ final class ShardView {
 
     int lastGrantMillis() {
         return lastGrantMillis;
+    }
+
+    /** A revision of the pool with a share for it is committed. */
+    void shared(long stamp, long watts) {
+        sharesByStamp.put(stamp, watts);
+        if (sharesByStamp.size() > MAX_SHARES) {
+            sharesByStamp.pollFirstEntry();
+        }
+    }
+
+    /**
+     * The most that its units may be steered to in this direction, under the grants so far. Empty for the pool's own log,
+     * which takes its share in the same revision, and for a shard of a release that does not say.
+     */
+    OptionalLong mostSteeredWatts(int sign) {
+        Steering said = newest.getSteering();
+        return newest.hasSteering()
+                ? Stream.concat(
+                                Stream.of(said.getLowestW(), said.getHighestW()),
+                                sharesByStamp.tailMap(said.getGrantedStamp(), false).values().stream())
+                        .mapToLong(watts -> sign * watts)
+                        .max()
+                : OptionalLong.empty();
     }
 
     void granted(int grantMillis, long nowMillis) {

@@ -3,6 +3,7 @@ package tidewell.dispatch.shares;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
@@ -13,11 +14,15 @@ final class Sharing {
     /** Shares are left alone while no more than this part of the band could be placed better. */
     private static final double NEGLIGIBLE_BANDS = 0.15;
 
-    /** The time from a change of share until the shard's commands are applied. */
-    private static final int LEAD_MILLIS = 250;
+    /** A hold counts from when its command is applied, so it ends later than its shard says. Substitutes come no sooner. */
+    private static final int LAG_MILLIS = 250;
+
+    /** So much of the band may be counted on twice for a moment, or each drift of the weights would cost a round. */
+    private static final double DOUBLED_BANDS = 0.5;
 
     private final ShardTable table;
     private Map<Integer, Long> wattsByShard = Map.of();
+    private Map<Integer, Long> grantedByShard = Map.of();
 
     Sharing(ShardTable table) {
         this.table = table;
@@ -37,8 +42,7 @@ final class Sharing {
 
     void drawUp(long epoch, long targetWatts, long nowMillis) {
         var shares = new HashMap<>(runningDown(nowMillis));
-        long restWatts = targetWatts
-                - shares.values().stream().mapToLong(Long::longValue).sum();
+        long restWatts = targetWatts - sum(shares);
         int sign = Long.signum(restWatts);
         shares.putAll(ShareSplit.of(
                 restWatts,
@@ -60,8 +64,7 @@ final class Sharing {
             excessWatts += Math.max(0, overWatts);
             roomWatts += Math.max(0, -overWatts);
         }
-        long unplacedWatts = targetWatts
-                - shares.values().stream().mapToLong(Long::longValue).sum();
+        long unplacedWatts = targetWatts - sum(shares);
         if (shards.isEmpty()
                 || Math.abs(unplacedWatts) + Math.min(excessWatts, roomWatts) <= NEGLIGIBLE_BANDS * bandWatts) {
             return false;
@@ -70,9 +73,43 @@ final class Sharing {
         return true;
     }
 
+    /**
+     * The shares that may be granted now. Each is lowered at once, but raised only into power that no other shard may
+     * still be steering to, so that shards which are slow to follow never deliver the same power twice.
+     */
+    Map<Integer, Long> grantable(long targetWatts, double bandWatts, long nowMillis) {
+        int sign = Long.signum(targetWatts);
+        var steered = new HashMap<Integer, Long>();
+        double roomWatts = (double) sign * targetWatts + DOUBLED_BANDS * bandWatts;
+        for (ShardView view : table.steering()) {
+            OptionalLong watts = table.isLost(view, nowMillis) ? OptionalLong.empty() : view.mostSteeredWatts(sign);
+            watts.ifPresent(most -> steered.put(view.number, most));
+            roomWatts -= (double) watts.orElse(sign * wattsOf(view));
+        }
+        if (roomWatts < 0) {
+            // A shard that was lost still names its old share, which the others may have taken over.
+            grantedByShard.forEach(
+                    (shard, watts) -> steered.computeIfPresent(shard, (_, most) -> Math.min(most, sign * watts)));
+        }
+        var raises = new HashMap<Integer, Long>();
+        steered.forEach((shard, watts) ->
+                raises.put(shard, Math.max(0, sign * wattsByShard.getOrDefault(shard, 0L) - watts)));
+        double withheld = 1 - Math.clamp(roomWatts / (double) Math.max(1, sum(raises)), 0, 1);
+        grantedByShard = table.steering().stream()
+                .collect(Collectors.toMap(
+                        view -> view.number,
+                        view -> wattsOf(view)
+                                - sign * Math.round(withheld * (double) raises.getOrDefault(view.number, 0L))));
+        return grantedByShard;
+    }
+
+    private static long sum(Map<Integer, Long> wattsByShard) {
+        return wattsByShard.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     private Map<Integer, Long> runningDown(long nowMillis) {
         return table.steering().stream()
                 .filter(view -> table.isLost(view, nowMillis))
-                .collect(Collectors.toMap(view -> view.number, view -> view.runDownWatts(nowMillis + LEAD_MILLIS)));
+                .collect(Collectors.toMap(view -> view.number, view -> view.runDownWatts(nowMillis - LAG_MILLIS)));
     }
 }

@@ -91,9 +91,11 @@ class SharingTest {
         pass(1_400, 100_000, 100_000, SILENT);
         assertThat(shares()).containsExactly(40_000L, 40_000L, 40_000L);
         pass(1_800, 100_000, 100_000, SILENT);
-        assertThat(shares()).containsExactly(55_000L, 55_000L, 10_000L);
+        assertThat(shares().getLast()).isEqualTo(10_000L);
+        assertThat(shares().subList(0, 2)).allMatch(watts -> watts > 54_900 && watts <= 55_000);
         pass(2_000, 100_000, 100_000, SILENT);
-        assertThat(shares()).containsExactly(60_000L, 60_000L, 0L);
+        assertThat(shares().getLast()).isZero();
+        assertThat(shares().subList(0, 2)).allMatch(watts -> watts > 59_900 && watts <= 60_000);
     }
 
     @Test

@@ -1,0 +1,37 @@
+package tidewell.verification.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidewell.dispatch.Answer;
+import tidewell.testkit.ExpectedToFail;
+import tidewell.verification.world.Weather;
+
+/** The round trip between nodes may be up to 1 s. */
+class ShardsOnSlowLinksTest {
+    @Test
+    void everyTargetIsAcceptedAtARoundTripOf300Millis() {
+        assertThat(answersAt(300)).hasSize(15).allMatch(Answer.Accepted.class::isInstance);
+    }
+
+    @Test
+    @ExpectedToFail("N20")
+    void andAtOneOf900() {
+        assertThat(answersAt(900)).hasSize(15).allMatch(Answer.Accepted.class::isInstance);
+    }
+
+    private static List<Answer> answersAt(int roundTripMillis) {
+        var scene = new Scene(1, Scene.POOL, 3);
+        scene.weather(Weather.slow(roundTripMillis));
+        scene.timeline.run(10_000);
+        var answers = new ArrayList<List<Answer>>();
+        for (int seq = 1; seq <= 15; seq++) {
+            answers.add(scene.offer((scene.coordinator() + 1) % 3, seq, 30_000 + 1_000 * seq));
+            scene.timeline.run(2_000);
+        }
+        scene.timeline.run(3_000);
+        return answers.stream().flatMap(List::stream).toList();
+    }
+}
