@@ -127,7 +127,7 @@ class ArchitectureTest {
                         "tidewell.replication",
                         "tidewell.simulator")
                 .and()
-                .haveNameNotMatching(".*\\.File(Journal|Disk)(\\$.*)?")
+                .haveNameNotMatching(".*\\.(FileJournal|PoolJournals|FileDisk)(\\$.*)?")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
