@@ -12,9 +12,10 @@ names it, and the others treat it as an empty disk. No roster of one reaches Mic
 
 **Tried.** A new lineage at the growth: a flipped byte cuts the log back to the old mark, so the commonest fault would need a person, and groups that have already grown
 would get none. Blaming the sole voter for any longer log: a learner may hold its unsynced tail. The new seeds also found that a snapshot
-lost its lineage with the log behind it, and that a sole voter told learners of commits before its own sync.
+lost its lineage with the log behind it, and that a sole voter on a full disk elected itself, applied entries that no disk held, and showed a mark that it then lost.
+It now starts, stands and sends only what is durable.
 
 **Still open, and cannot be closed.** A whole folder from before the growth, started while no other node is heard. Every byte that it can read is as in a sound
 cluster of one, which must start. It accepts targets until it meets another node. `aWholeDiskFromBeforeTheGrowthThatStartsAloneTakesNoEntry` shows it.
 
-**Cost.** A pool with one replica, and the catalog of one node, start 2 s later. After damage they need `vouch`.
+**Cost.** A pool with one replica, and the catalog of one node, start 2 s later. After damage they need `vouch`. On a full disk they do not start until there is room.

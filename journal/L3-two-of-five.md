@@ -8,7 +8,7 @@
 take less than a majority of the wanted. A leader with an outdated directory could still have dropped the newcomers: the wanted members now have a version,
 every message carries the highest known, and a leader that is behind lets nobody go.
 
-**Tests.** `DeathDuringAJobTest` for the catalog, `MembershipTest.aLeaderThatHasMissedAGrowthDropsNobody`, and the resizing in `LogSeedsTest.trueWordsAndResizingLoseNothing`.
+**Tests.** `DeathDuringAJobTest.aPoolThatGrowsWhileItsReplicasDieIsNotListedWithMoreThanItsCommitsRestOn`, `MembershipTest.aLeaderThatHasMissedAGrowthDropsNobody`, and the resizing in `LogSeedsTest.trueWordsAndResizingLoseNothing`.
 
 **Not built.** The size as a field of the roster: MicroRaft's rosters carry only nodes, and 0.4.0 would drop it.
 

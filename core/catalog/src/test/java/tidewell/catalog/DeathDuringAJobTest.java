@@ -3,6 +3,7 @@ package tidewell.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -197,6 +198,31 @@ class DeathDuringAJobTest {
         cluster.insist(0, Edits.replicas("p0", 5));
 
         cluster.await(() -> !hosts(cluster, 2) && row(cluster).getReplicasCount() == 5, MENDED_MILLIS);
+    }
+
+    /** Each newcomer dies once it is listed, or after the time that this could take. */
+    @Test
+    void aPoolThatGrowsWhileItsReplicasDieIsNotListedWithMoreThanItsCommitsRestOn() {
+        var cluster = withPools(empty(7), 1);
+        var dead = new HashSet<Integer>();
+        for (int size = 3; size <= 5; size++) {
+            int desk = IntStream.range(0, 7)
+                    .filter(node -> !dead.contains(node))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.insist(desk, Edits.replicas("p0", size));
+            cluster.run(30_000);
+            int last = row(cluster).getReplicasList().getLast();
+            dead.add(last);
+            cluster.crash(last);
+            cluster.run(5_000);
+
+            var listed = row(cluster).getReplicasList();
+            boolean mostAreDead = 2 * listed.stream().filter(dead::contains).count() > listed.size();
+            assertThat(mostAreDead && cluster.commits("p0", 5_000))
+                    .as("on %s, without %s", listed, dead)
+                    .isFalse();
+        }
     }
 
     @Test

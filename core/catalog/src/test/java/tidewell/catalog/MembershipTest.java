@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.Unit;
+import tidewell.testkit.ExpectedToFail;
 
 class MembershipTest {
     @TempDir
@@ -167,6 +168,20 @@ class MembershipTest {
         cluster.run(5_000);
         assertThat(cluster.ask(0, Edits.pools(1, 2, 3)).getProblem()).contains("lost their disks");
         assertThat(cluster.node(3).hosted).isEqualTo(before).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("L13")
+    void aCatalogThatLostItsHistoryTakesChangesAgainFromWhatTheOtherNodesHold() {
+        var cluster = cluster(4);
+        for (int member : List.of(0, 1, 2)) {
+            cluster.kill(member);
+            cluster.wipe(member);
+        }
+        List.of(0, 1, 2).forEach(cluster::start);
+        cluster.run(60_000);
+
+        assertThat(cluster.ask(0, Edits.pools(1, 2, 3)).getProblem()).isEmpty();
     }
 
     @Test

@@ -20,6 +20,7 @@ final class Deadlock {
     private final Lineage lineage;
     private final Map<Integer, Standing> standings = new TreeMap<>();
     private Optional<StandIn> standIn = Optional.empty();
+    private boolean givingUp;
 
     Deadlock(int self, Presence presence, Lineage lineage) {
         this.self = self;
@@ -37,6 +38,7 @@ final class Deadlock {
         List<Integer> lost =
                 voters.stream().filter(node -> node != self && !able(node)).toList();
         boolean stuck = engine.leader() == ReplicatedLog.NOBODY
+                && !givingUp
                 && voters.contains(self)
                 && 2 * lost.size() == voters.size()
                 && back(engine, wanted).isPresent()
@@ -50,14 +52,18 @@ final class Deadlock {
         if (lost.isEmpty() || !gone.containsAll(lost)) {
             return false;
         }
-        lineage.branch(Stream.concat(Stream.of(self), others()).toList(), lost, engine.logEnd());
+        var next = new StandIn(
+                lost.getFirst(),
+                back(engine, wanted).orElseThrow(),
+                engine.roster().getVotersCount());
         // The lost voters may have led any of those terms, and left entries of it with the others.
         engine.skipToTerm(
                 others().mapToInt(node -> standing(node).getTerm()).max().orElseThrow());
-        standIn = Optional.of(new StandIn(
-                lost.getFirst(),
-                back(engine, wanted).orElseThrow(),
-                engine.roster().getVotersCount()));
+        givingUp = true;
+        lineage.branch(Stream.concat(Stream.of(self), others()).toList(), lost, engine.logEnd(), () -> {
+            givingUp = false;
+            standIn = Optional.of(next);
+        });
         return true;
     }
 

@@ -113,8 +113,11 @@ final class Engine implements RaftNodeExecutor, Transport {
         state = node.state();
         elections = new Elections(node, parts, outcome, damaged);
         followers = new Followers(node, parts.time, parts.roundTrip, (to, request) -> {
-            if (commitsAreDurable()) {
+            if (state.leaderElectionQuorumSize() > 1) {
                 post.send(to, request);
+            } else {
+                // A sole voter may restart without asking anyone, so no learner may hold more than its disk does.
+                sendWhenDurable(to, request);
             }
         });
         watchdog = new Watchdog(node, elections, followers, parts, random);
@@ -282,14 +285,14 @@ final class Engine implements RaftNodeExecutor, Transport {
     }
 
     int leader() {
-        return Peer.nodeOf(state.leader());
+        return leading() && !commitsAreDurable() ? Peer.NOBODY.node() : Peer.nodeOf(state.leader());
     }
 
     boolean leads() {
         return leading() && applier.applied().term() == state.term() && commitsAreDurable();
     }
 
-    /** MicroRaft commits the entry that opens a sole voter's term, and all before it, without waiting for the disk. */
+    /** MicroRaft elects a sole voter, and commits the entry that opens its term, without waiting for the disk. */
     private boolean commitsAreDurable() {
         return state.leaderElectionQuorumSize() > 1 || persistence.syncedTerm() == state.term();
     }

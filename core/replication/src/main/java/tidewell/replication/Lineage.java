@@ -74,11 +74,9 @@ final class Lineage {
         line = new Line(stored.getLineage(), stored.getAncestorsList());
     }
 
-    /** Called when no member has any history. */
-    void found() {
-        if (group.foundsAlone()) {
-            adopt(new Line(draw(), List.of()));
-        }
+    /** For a founder that is the only one, when no member has any history. */
+    void found(Runnable then) {
+        begin(List.of(), then);
     }
 
     /**
@@ -86,17 +84,17 @@ final class Lineage {
      *
      * @param heirs the nodes whose logs it has heard of
      */
-    void branch(Collection<Integer> heirs, Collection<Integer> gone, LogEnd end) {
+    void branch(Collection<Integer> heirs, Collection<Integer> gone, LogEnd end, Runnable then) {
         var last = Ancestor.newBuilder()
                 .setLineage(line.mark)
                 .addAllHeirs(heirs)
                 .addAllGone(gone)
                 .setLogEnd(end);
         long dropped = Math.max(0, line.ancestors.size() + 1 - MAX_ANCESTORS);
-        adopt(new Line(
-                draw(),
+        begin(
                 Stream.concat(line.ancestors.stream().skip(dropped), Stream.of(last.build()))
-                        .toList()));
+                        .toList(),
+                then);
     }
 
     /**
@@ -145,8 +143,14 @@ final class Lineage {
                 .map(conflicts::get);
     }
 
-    private long draw() {
-        return random.nextLong() | 1;
+    /** Nobody hears of a mark before it is durable. After a crash it would look like that of a fork. */
+    private void begin(List<Ancestor> ancestors, Runnable then) {
+        var next = new Line(random.nextLong() | 1, ancestors);
+        store.lineage(next.mark, next.ancestors);
+        store.whenDurable(() -> {
+            adopt(next);
+            then.run();
+        });
     }
 
     private void adopt(Line next) {
@@ -174,9 +178,8 @@ final class Lineage {
         if (stray == group.self()) {
             supersededBy.add(peer);
         }
-        String conflict = cause + ": stop it, move its data folder away, and start it empty while the others run";
-        if (conflicts.put(peer, conflict) == null) {
-            LOG.error(conflict);
+        if (conflicts.put(peer, cause) == null) {
+            LOG.error(cause);
         }
     }
 

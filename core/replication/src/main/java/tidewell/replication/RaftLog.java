@@ -230,6 +230,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 waitingFor(),
                 need(),
                 diskProblem(),
+                lineage.conflict(
+                        node -> lineup.members().contains(node) || members().contains(node)),
                 term(),
                 leader(),
                 settled.voters(roster()),
@@ -239,8 +241,6 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     private Optional<String> diskProblem() {
         return store.problem()
-                .or(() -> lineage.conflict(
-                        node -> lineup.members().contains(node) || members().contains(node)))
                 .or(() -> damage)
                 .or(() -> store.lagMillis() > HUNG_DISK_MILLIS
                         ? Optional.of("a write has waited for over " + HUNG_DISK_MILLIS / 1_000 + " s")
@@ -329,7 +329,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void whenCurrent(Consumer<Boolean> then) {
-        if (steps.stopped() || !reads.add(then)) {
+        if (steps.stopped() || lineage.superseded() || !reads.add(then)) {
             steps.outside().execute(() -> then.accept(false));
         }
         steps.endSoon();

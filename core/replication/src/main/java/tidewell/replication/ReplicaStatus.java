@@ -8,7 +8,8 @@ import java.util.Optional;
  *
  * @param waitingFor the members that it cannot go on without
  * @param need what a person can say to end the wait
- * @param diskProblem a write that keeps failing, damage that is not yet repaired, or a replica with another history
+ * @param diskProblem a write that keeps failing, or damage that is not yet repaired
+ * @param conflict which replica has another history, this one or a peer
  * @param voters without any whose vote is not yet committed
  */
 public record ReplicaStatus(
@@ -16,6 +17,7 @@ public record ReplicaStatus(
         List<Integer> waitingFor,
         Need need,
         Optional<String> diskProblem,
+        Optional<String> conflict,
         long term,
         int leader,
         List<Integer> voters,

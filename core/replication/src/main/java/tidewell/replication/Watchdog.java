@@ -31,6 +31,7 @@ final class Watchdog {
     private final RaftTime time;
     private final RoundTrip roundTrip;
     private final Loop loop;
+    private final Store store;
     private final Random random;
     private final Patience patience;
     private long leaderHeardMillis;
@@ -46,6 +47,7 @@ final class Watchdog {
         this.time = parts.time();
         this.roundTrip = parts.roundTrip();
         this.loop = parts.loop();
+        this.store = parts.store();
         this.random = random;
         patience = new Patience(time.runMillis());
     }
@@ -124,7 +126,8 @@ final class Watchdog {
 
     private void standIfLeaderless() {
         // A sole voter elects itself without a message to drop, even if it is only replaying a roster of long ago.
-        boolean soleAndBehind = state.leaderElectionQuorumSize() == 1 && !elections.reachesFloor();
+        // It then commits its whole log, synced or not.
+        boolean soleAndBehind = state.leaderElectionQuorumSize() == 1 && !(elections.reachesFloor() && store.idle());
         if (state.leaderState() != null || soleAndBehind || (follows() && patienceLeftMillis() > 0)) {
             return;
         }

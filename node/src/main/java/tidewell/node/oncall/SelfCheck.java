@@ -216,6 +216,11 @@ public final class SelfCheck {
     }
 
     private void checkWait(String of, ReplicaStatus log, List<Finding> found, String... pools) {
+        log.conflict()
+                .ifPresent(conflict -> found.add(Finding.critical(
+                        conflict,
+                        "Stop that node, move its data folder away, and start it empty while the others run.",
+                        pools)));
         String nodes = (log.waitingFor().size() > 1 ? "nodes " : "node ") + Text.list(log.waitingFor());
         String vouch = "tidewell vouch " + premises.node();
         switch (log.need()) {

@@ -38,8 +38,8 @@ class GivingUpTest {
         stage.cluster.start(0);
         stage.time.run(5_000);
 
-        assertThat(stage.log(0).status().diskProblem().orElseThrow()).contains("without node 0", "gave up");
-        assertThat(stage.log(1).status().diskProblem().orElseThrow()).contains("without node 0");
+        assertThat(stage.log(0).status().conflict().orElseThrow()).contains("without node 0", "gave up");
+        assertThat(stage.log(1).status().conflict().orElseThrow()).contains("without node 0");
         assertThat(stage.log(0).caughtUp()).isFalse();
         assertThat(stage.log(0).vouch()).isFalse();
         assertThat(stage.log(0).status().lastIndex()).isGreaterThan(lastIndex);
@@ -51,7 +51,7 @@ class GivingUpTest {
         stage.wipe(0);
         stage.await(stage.log(0)::caughtUp, 3_000);
         assertThat(stage.cluster.running())
-                .allMatch(replica -> replica.log.status().diskProblem().isEmpty());
+                .allMatch(replica -> replica.log.status().conflict().isEmpty());
     }
 
     @Test
@@ -120,7 +120,7 @@ class GivingUpTest {
         stage.cluster.mend(cut);
         stage.writeFor(5_000);
 
-        assertThat(stage.log(0).status().diskProblem().orElseThrow()).contains("gave up");
+        assertThat(stage.log(0).status().conflict().orElseThrow()).contains("gave up");
         stage.wipe(0);
         stage.assertWell();
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.verification.Seeds;
 import tidewell.verification.world.Check;
 
@@ -30,6 +32,13 @@ class LogSeedsTest {
         List.of(Check.values()).forEach(seeds::assertKept);
         List.of("words for a disk", "voters given up", "growths from one", "growths", "shrinkings")
                 .forEach(seeds::assertSaw);
+    }
+
+    /** Each once caught a sole voter that showed or applied what its disk lacked. */
+    @ParameterizedTest
+    @ValueSource(longs = {105_238, 107_852, 108_276, 111_381})
+    void aSoleVoterWithAFullDiskGetsAheadOfNobody(long seed) {
+        assertThat(LogWorld.runWithAKeeper(seed).findings()).isEmpty();
     }
 
     @Test

@@ -116,7 +116,7 @@ class RestartRuleTest {
         stage.cluster.mend(cut);
         stage.time.run(3_000);
 
-        assertThat(stage.log(0).status().diskProblem().orElseThrow()).contains("founded twice", "Node 0 lost its disk");
+        assertThat(stage.log(0).status().conflict().orElseThrow()).contains("founded twice", "Node 0 lost its disk");
         assertThat(stage.log(0).members()).containsExactly(0);
         assertThat(stage.log(1).leader()).isPositive();
 
@@ -124,7 +124,7 @@ class RestartRuleTest {
         stage.await(stage.cluster::settled, 3_000);
         assertThat(stage.cluster.replica(0).position()).isEqualTo(3);
         assertThat(stage.cluster.running())
-                .allMatch(replica -> replica.log.status().diskProblem().isEmpty());
+                .allMatch(replica -> replica.log.status().conflict().isEmpty());
     }
 
     @Test

@@ -17,7 +17,6 @@ public final class Keeper {
     private final NodeFaults faults;
     private final Map<String, Long> counts;
     private final Set<Integer> toEmpty = new TreeSet<>();
-    private final Set<Integer> givenUp = new TreeSet<>();
     private int listed;
     private boolean over;
 
@@ -65,7 +64,6 @@ public final class Keeper {
         timeline.tell("node " + replica.node + " is told to give up " + gone);
         replica.log.vouch(gone);
         counts.merge("voters given up", (long) gone.size(), Long::sum);
-        givenUp.addAll(gone);
         for (int node : gone) {
             faults.lost(node);
             toEmpty.add(node);
@@ -74,11 +72,11 @@ public final class Keeper {
         }
     }
 
-    /** An emptied node can get a log from replicas that have not yet heard of the word. Its status then says so. */
+    /** So is one that was down at the word and has a longer log, or that got one from replicas which had not heard of it. */
     private void emptyTheKeptOut() {
-        for (int node : givenUp) {
+        for (int node : cluster.wanted()) {
             if (cluster.find(node)
-                    .flatMap(replica -> replica.log.status().diskProblem())
+                    .flatMap(replica -> replica.log.status().conflict())
                     .filter(problem -> problem.contains("without node " + node + ","))
                     .isPresent()) {
                 cluster.cutPower(node);
