@@ -1,6 +1,9 @@
 package tidewell.node;
 
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,9 +23,13 @@ final class CredentialsWatch implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("credentials").daemon().factory());
 
+    private final Credentials credentials;
+    private final Runnable sweep;
+
     CredentialsWatch(Credentials credentials, RevokedSerials revoked, List<Sockets> ports, WebServer web) {
         revoked.store(credentials.revoked());
-        Runnable sweep = () -> {
+        this.credentials = credentials;
+        sweep = () -> {
             ports.forEach(Sockets::closeUntrusted);
             web.closeUntrusted();
             revoked.store(credentials.revoked());
@@ -34,6 +41,21 @@ final class CredentialsWatch implements AutoCloseable {
                 sweep.run();
             }
         });
+    }
+
+    Set<BigInteger> revoked() {
+        return credentials.revoked();
+    }
+
+    /** Says whether they are now refused. They are not while the node's own files are broken, or among them. */
+    CompletableFuture<Boolean> revoke(Set<BigInteger> serials) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    credentials.refresh(serials);
+                    sweep.run();
+                    return revoked().containsAll(serials);
+                },
+                timer);
     }
 
     private void every(long seconds, Runnable task) {

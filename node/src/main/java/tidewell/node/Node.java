@@ -138,10 +138,10 @@ public final class Node implements AutoCloseable {
         WebServer web = own(bind(
                         "http_port",
                         config.self().httpPort(),
-                        address -> WebServer.bind(address, credentials.orElse(null))))
-                .serve(router);
-        credentials.ifPresent(inUse ->
-                own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets), web)));
+                        address -> WebServer.bind(address, credentials.orElse(null))));
+        var watch = credentials.map(inUse -> own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets), web)));
+        new RevocationRoutes(watch, catalog, calls).mount(router);
+        web.serve(router);
     }
 
     private void mount(SelfCheck.Subject parts, Calls calls, StationPort station) {

@@ -1,16 +1,22 @@
 package tidewell.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tidewell.input.Folders;
 import tidewell.input.InputException;
+import tidewell.settlement.cli.BackupCommand;
+import tidewell.settlement.cli.RestoreCommand;
 import tidewell.web.NodeClient;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Credentials;
@@ -40,6 +46,44 @@ class RevocationTest {
             Files.writeString(list, older);
             cluster.start(0);
             assertThatThrownBy(() -> client.get("/v1/health", JsonNode.class)).hasMessageContaining("is revoked");
+        }
+    }
+
+    @Test
+    void aRestoreRevivesNobodyThoughTheListIsOld(@TempDir Path folder) throws Exception {
+        Authority authority = Authority.create(folder.resolve("pki"));
+        var olderLists = new HashMap<Path, String>();
+        for (int node = 0; node < 3; node++) {
+            Path list =
+                    authority.issue(Identity.node(node), List.of("127.0.0.1")).resolve("crl.pem");
+            olderLists.put(list, Files.readString(list));
+        }
+        Path admin = authority.issue(new Identity(Role.ADMIN, "bob", Set.of()), List.of());
+        Credentials viewer = Credentials.load(authority.issue(new Identity(Role.VIEWER, "ann", Set.of()), List.of()));
+        authority.revoke(Role.VIEWER, "ann", false);
+        try (var cluster = new TestCluster(folder, 3, folder.resolve("pki"))) {
+            String[] arguments = {folder.resolve("backup").toString(), "--node=" + cluster.address(0), "--tls=" + admin
+            };
+            cluster.start(0, 1, 2);
+            cluster.enrol(Credentials.load(admin));
+            assertThat(new CommandLine(new BackupCommand()).execute(arguments)).isZero();
+            cluster.stop(0, 1, 2);
+            for (int node = 0; node < 3; node++) {
+                Folders.delete(NodeConfig.read(cluster.config(node)).data());
+            }
+            for (var list : olderLists.entrySet()) {
+                Files.writeString(list.getKey(), list.getValue());
+            }
+            cluster.start(0, 1, 2);
+
+            assertThat(new CommandLine(new RestoreCommand()).execute(arguments)).isZero();
+
+            for (int node = 0; node < 3; node++) {
+                try (var client = new NodeClient(cluster.address(node), viewer)) {
+                    assertThatThrownBy(() -> client.get("/v1/health", JsonNode.class))
+                            .hasMessageContaining("is revoked");
+                }
+            }
         }
     }
 }

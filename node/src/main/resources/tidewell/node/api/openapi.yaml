@@ -863,6 +863,30 @@ paths:
           description: The pools that were left as they are, each with the reason.
           content: {application/json: {schema: {type: object, properties: {refused: {type: object}, warnings: {type: array, items: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/revocations:
+    get:
+      operationId: revocations
+      tags: [record]
+      x-access: read
+      summary: The certificates that this node knows to be revoked, for `tidewell backup`
+      responses:
+        "200":
+          description: Their serial numbers, in hexadecimal.
+          content: {application/json: {schema: {type: object, properties: {serials: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: revoke
+      tags: [record]
+      x-access: administer
+      summary: Has every node refuse these certificates for good, for `tidewell restore`
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [serials], properties: {serials: {type: array, items: {type: string}}}}}}
+      responses:
+        "200":
+          description: The nodes that did not confirm it.
+          content: {application/json: {schema: {type: object, properties: {not_on: {type: array, items: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/restoration:
     get:
       operationId: restoration

@@ -101,6 +101,11 @@ public final class BackupCommand extends ClusterCommand {
                 attempts.fail(pool, "the cluster does not have it, and the backup keeps it as it was");
             }
         }
+        try {
+            backup.noteRevoked(Revocations.of(client));
+        } catch (InputException unanswered) {
+            fail("the revoked certificates were not saved: " + unanswered.getMessage());
+        }
         attempts.problems().forEach(backup::noteFailure);
         backup.commit(attempts);
     }

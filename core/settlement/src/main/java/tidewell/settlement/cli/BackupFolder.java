@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.Durable;
@@ -25,6 +27,7 @@ import tidewell.settlement.segment.SegmentFolder;
 final class BackupFolder {
     private final Path root;
     private final SortedMap<String, BackupList.Entry> entries = new TreeMap<>();
+    private final SortedSet<String> revoked = new TreeSet<>();
 
     /** The pools that an earlier release saved, whose tables a restore needs until the commit. */
     private final Set<String> restingOnTables = new HashSet<>();
@@ -35,7 +38,9 @@ final class BackupFolder {
 
     static BackupFolder open(Path root) throws IOException {
         var folder = new BackupFolder(root);
-        boolean listed = BackupList.read(root).isPresent();
+        Optional<BackupList> list = BackupList.read(root);
+        boolean listed = list.isPresent();
+        list.ifPresent(earlier -> folder.revoked.addAll(earlier.revoked()));
         for (Backup pool : Backup.allIn(root)) {
             // An earlier release wrote the tables last, as the sign that a first backup was whole.
             if (listed || FleetTables.areIn(pool.folder().path())) {
@@ -49,7 +54,7 @@ final class BackupFolder {
                 }
             }
         }
-        new BackupList(true, folder.entries).write(root);
+        new BackupList(true, folder.entries, folder.revoked).write(root);
         return folder;
     }
 
@@ -168,6 +173,10 @@ final class BackupFolder {
         entries.put(pool, pool(pool).entry().withRecord(logs).withCopies(new TreeMap<>()));
     }
 
+    void noteRevoked(List<String> serials) {
+        revoked.addAll(serials);
+    }
+
     void noteFailure(String pool, String problem) {
         entries.computeIfPresent(pool, (_, entry) -> entry.withFailure(problem));
     }
@@ -188,11 +197,11 @@ final class BackupFolder {
 
     /** Once the list names the new parts, the readable copies follow, and the parts that it names no more are deleted. */
     void commit(Attempts attempts) throws IOException {
-        new BackupList(true, entries).write(root);
+        new BackupList(true, entries, revoked).write(root);
         for (String name : pools()) {
             attempts.of(name, () -> tidy(pool(name))).ifPresent(entry -> entries.put(name, entry));
         }
-        new BackupList(false, entries).write(root);
+        new BackupList(false, entries, revoked).write(root);
     }
 
     private static BackupList.Entry tidy(Backup pool) throws IOException {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.Durable;
@@ -23,8 +24,9 @@ import tools.jackson.core.JacksonException;
  *
  * @param updating the readable copies are being replaced, and need not have their hashes
  * @param pools empty until the first backup has ended
+ * @param revoked the serial numbers of all certificates that any backup into this folder found revoked
  */
-record BackupList(int format, boolean updating, SortedMap<String, Entry> pools) {
+record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, SortedSet<String> revoked) {
     /** No pool's name starts so. */
     static final String FILE = "_backup.json";
 
@@ -71,8 +73,8 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools) 
         }
     }
 
-    BackupList(boolean updating, SortedMap<String, Entry> pools) {
-        this(FORMAT, updating, pools);
+    BackupList(boolean updating, SortedMap<String, Entry> pools, SortedSet<String> revoked) {
+        this(FORMAT, updating, pools, revoked);
     }
 
     /** Empty for a new folder, or one of an earlier release. */
@@ -91,6 +93,7 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools) 
             if (list != null
                     && list.format == FORMAT
                     && list.pools != null
+                    && list.revoked != null
                     && list.pools.entrySet().stream().allMatch(BackupList::isWellFormed)) {
                 return Optional.of(list);
             }

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -83,6 +85,11 @@ public final class RestoreCommand extends ClusterCommand {
             restore.ifPresent(each -> attempts.of(backup.pool(), each::checkRecord));
         }
         refound(client);
+        Set<Integer> trusting = Revocations.spread(
+                client, BackupList.read(root).map(BackupList::revoked).orElseGet(TreeSet::new));
+        if (!trusting.isEmpty()) {
+            fail("nodes " + trusting + " may still trust certificates that were revoked: give them the newest crl.pem");
+        }
         load(client, restores);
         for (Backup backup : backups) {
             if (!attempts.problems().containsKey(backup.pool())) {

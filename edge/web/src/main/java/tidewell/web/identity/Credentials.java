@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,17 +68,23 @@ public final class Credentials {
      *
      * @return whether a new set is in use
      */
-    public synchronized boolean refresh() {
+    public boolean refresh() {
+        return refresh(Set.of());
+    }
+
+    /** As {@link #refresh()}, and these serial numbers are revoked too. */
+    public synchronized boolean refresh(Set<BigInteger> alsoRevoked) {
         if (folder == null) {
             return false;
         }
         List<String> found = versionsIn(folder);
-        if (found.equals(versions) && problem == null) {
+        var revoked = new HashSet<>(keys.revoked());
+        if (!revoked.addAll(alsoRevoked) && found.equals(versions) && problem == null) {
             return false;
         }
         versions = found;
         try {
-            keys = checkedSuccessor(KeySet.read(folder, keys.revoked()));
+            keys = checkedSuccessor(KeySet.read(folder, revoked));
             problem = null;
         } catch (InputException unusable) {
             problem = unusable.getMessage();
