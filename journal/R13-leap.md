@@ -8,4 +8,4 @@
 
 **Test.** `LeapTest`.
 
-**Cost.** A restore is refused while the cluster's clock is behind the backup. After two restores by 0.4.0, a backup from before them still leaps too little for up to a day each.
+**Cost.** Refusing a clock that is behind the backup was tried, and dropped: one wrong time in the record would have barred every restore. The leap then adds an hour's steps. After two restores by 0.4.0, a backup from before them still leaps too little for up to a day each.

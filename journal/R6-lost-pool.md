@@ -8,4 +8,4 @@
 
 **Test.** `BackupTest`, the tests of lost and damaged pools, and `WholeBackupTest.withoutTheCatalogTheRecordAndTheRosterAreSaved`.
 
-**Cost.** The mark comes within a second of a log's first epoch, and only while the catalog has a majority. A shard that is restored alone is behind what its pool's chain vouches for, so sealed answers of that pool fail until it has overtaken that. Without the catalog, a pool in the middle of a split is not saved.
+**Cost.** The mark comes within a second of a log's first epoch, and only while the catalog has a majority. A shard that is restored alone is behind what its pool's chain vouches for, so sealed answers of that pool fail until it has overtaken that. Without the catalog, a pool in the middle of a split is saved only if its record names no unit that the backup lacks.

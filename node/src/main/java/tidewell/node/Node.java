@@ -136,10 +136,9 @@ public final class Node implements AutoCloseable {
         TargetRoute.rehearse();
         // Only now, so that until then an operator is refused at once and turns to another node, rather than waiting.
         WebServer web = own(bind(
-                        "http_port",
-                        config.self().httpPort(),
-                        address -> WebServer.bind(address, credentials.orElse(null))));
-        var watch = credentials.map(inUse -> own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets), web)));
+                "http_port", config.self().httpPort(), address -> WebServer.bind(address, credentials.orElse(null))));
+        var watch = credentials.map(inUse ->
+                own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets), web)));
         new RevocationRoutes(watch, catalog, calls).mount(router);
         web.serve(router);
     }

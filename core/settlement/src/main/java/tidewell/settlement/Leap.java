@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import tidewell.input.InputException;
 import tidewell.protocol.Stamp;
 import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Chain;
@@ -21,6 +20,9 @@ public final class Leap {
 
     /** How far the clocks of the old cluster and the new one may disagree. */
     private static final Duration CLOCK_DOUBT = Duration.ofDays(1);
+
+    /** Where the clocks cannot tell how long a pool has run on. Its steps last a week at a target every 2 s. */
+    private static final Duration UNKNOWN_WHILE = Duration.ofHours(1);
 
     /** A token or an epoch, and a time by which it had been reached. */
     public record Reached(long count, Instant at) {
@@ -51,12 +53,12 @@ public final class Leap {
      * later restore leaps further than an earlier one, whichever backup each is from.
      */
     public static long after(Reached reached, Instant now) {
-        if (now.isBefore(reached.at())) {
-            throw new InputException("this cluster's clock says " + now + ", and the backup goes on until "
-                    + reached.at() + ": set the nodes' clocks, or wait until then");
-        }
-        return Math.max(
-                until(now),
-                reached.count() + 1 + Duration.between(reached.at(), now).dividedBy(FASTEST_STEP));
+        Duration since = now.isBefore(reached.at()) ? UNKNOWN_WHILE : Duration.between(reached.at(), now);
+        return Math.max(until(now), reached.count() + 1 + since.dividedBy(FASTEST_STEP));
+    }
+
+    /** Beyond a leap that was made at an unknown time. Only releases up to 0.4.0 made any that is ahead of the clock's. */
+    public static long beyond(long leap, Instant now) {
+        return leap < until(now) ? until(now) : leap + UNKNOWN_WHILE.dividedBy(FASTEST_STEP);
     }
 }

@@ -1,7 +1,6 @@
 package tidewell.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -29,8 +28,11 @@ class LeapTest {
     }
 
     @Test
-    void aClockThatIsBehindTheBackupIsRefused() {
-        assertThatThrownBy(() -> Leap.after(new Leap.Reached(7, START), START.minusSeconds(1)))
-                .hasMessageContaining("set the nodes' clocks");
+    void aRecordWhoseClockWasAheadIsLeaptOverToo() {
+        long count = Leap.until(START);
+
+        assertThat(Leap.after(new Leap.Reached(count, START), START.minusSeconds(60)))
+                .isGreaterThan(count + 100_000);
+        assertThat(Leap.beyond(count, START.minusSeconds(60))).isGreaterThan(count + 100_000);
     }
 }

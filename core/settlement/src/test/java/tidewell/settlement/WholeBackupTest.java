@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** A backup that was restorable stays so, and {@code verify} passes only what is whole. */
@@ -118,6 +120,29 @@ class WholeBackupTest {
         expect(0, verify(), pool.expected().size() + " rows", "saved without the catalog");
         assertThat(Files.readAllLines(backup.resolve("p01/units.csv")).getLast())
                 .startsWith("u20,");
+    }
+
+    @Test
+    void anUpdateThatWasCutShortIsNoPartOfTheBackup() throws IOException {
+        String rows = rowsOfBackup();
+        byte[] list = Files.readAllBytes(backup.resolve("_backup.json"));
+        pool.run(20);
+        desk.run("backup", backup);
+        Files.write(backup.resolve("_backup.json"), list);
+
+        assertThat(rowsOfBackup()).isEqualTo(rows);
+
+        // As if the cluster had been restored, and had gone on in another way.
+        var segments = new SegmentFolder(backup.resolve("p01"));
+        Link stray = segments.open(segments.highest()).link();
+        segments.write(stray.number(), SegmentFile.stub(Link.parse(stray.text().replace("rows ", "rows 1"))));
+        expect(0, desk.run("backup", backup), "pool p01");
+        expect(0, verify(), pool.expected().size() + " rows");
+    }
+
+    private String rowsOfBackup() throws IOException {
+        Desk.offline("query", "commands", "--pool=p01", "--archive", backup, "--out", root.resolve("rows.csv"));
+        return Files.readString(root.resolve("rows.csv"));
     }
 
     private void cutTheUnits() throws IOException {

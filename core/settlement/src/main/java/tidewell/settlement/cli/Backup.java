@@ -104,7 +104,7 @@ record Backup(SegmentFolder folder, BackupList.Entry entry) {
     }
 
     /** A restore would give the slots that the table lacks to other units. */
-    private void checkSlots(SavedPool fleet) throws IOException {
+    void checkSlots(SavedPool fleet) throws IOException {
         List<String> names = FleetTables.names(fleet);
         for (var log : entry.logs().entrySet()) {
             SegmentFile newest = folderOf(log.getKey()).open(log.getValue().segments());

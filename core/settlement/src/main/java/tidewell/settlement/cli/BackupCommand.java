@@ -128,11 +128,7 @@ public final class BackupCommand extends ClusterCommand {
         }
         SortedMap<String, Extent> logs = backup.copy(remote, checkpoint, progress("pool " + remote.name()));
         if (fleet.isEmpty()) {
-            Optional<SavedPool> saved = backup.savedFleet(remote.name()).filter(_ -> checkpoint.segments() == held);
-            PoolSettings logged = saved.isPresent()
-                    ? saved.get().getSettings()
-                    : FleetTables.logged(before.folder(), checkpoint.segments());
-            backup.putFleet(roster(remote, listed, logged), before.entry().savedUs(), WITHOUT_CATALOG);
+            saveWithoutCatalog(remote, listed, logs, backup);
         }
         backup.noteRecord(remote.name(), logs);
         return "pool " + remote.name() + ": " + checkpoint.segments() + " segments, " + (checkpoint.segments() - held)
@@ -144,6 +140,25 @@ public final class BackupCommand extends ClusterCommand {
                                         .mapToLong(ShardHead::getSegments)
                                         .sum() + " of its "
                                 + checkpoint.shards().size() + " shards");
+    }
+
+    private void saveWithoutCatalog(
+            RemotePool remote, JsonNode listed, SortedMap<String, Extent> logs, BackupFolder backup)
+            throws IOException {
+        Backup before = backup.pool(remote.name());
+        var after = new Backup(before.folder(), before.entry().withRecord(logs));
+        Optional<SavedPool> saved = backup.savedFleet(remote.name());
+        PoolSettings logged = saved.isPresent() && logs.equals(before.entry().logs())
+                ? saved.get().getSettings()
+                : FleetTables.logged(
+                        before.folder(), after.entry().extent(remote.name()).segments());
+        // A pool has no roster in the middle of a split. The units that were saved before may do for its record.
+        SavedPool fleet = attempts.of(remote.name(), () -> roster(remote, listed, logged))
+                .or(() -> saved.map(
+                        earlier -> earlier.toBuilder().setSettings(logged).build()))
+                .orElseThrow(() -> new InputException("it has no roster"));
+        after.checkSlots(fleet);
+        backup.putFleet(fleet, before.entry().savedUs(), WITHOUT_CATALOG);
     }
 
     private void saveFleet(SavedFleet fleet, List<JsonNode> pools, BackupFolder backup) {

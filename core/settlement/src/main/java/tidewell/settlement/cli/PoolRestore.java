@@ -72,7 +72,11 @@ final class PoolRestore {
         if (running.isPresent()) {
             survey(running.get());
         }
-        leap = Math.max(Leap.until(now), fleet.getSettings().getLeap());
+        leap = Leap.beyond(
+                Math.max(
+                        fleet.getSettings().getLeap(),
+                        running.map(pool -> pool.getSettings().getLeap()).orElse(0L)),
+                now);
         for (Leap.Reached each : reached) {
             leap = Math.max(leap, Leap.after(each, now));
         }

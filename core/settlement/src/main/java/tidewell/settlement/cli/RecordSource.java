@@ -7,8 +7,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tidewell.input.InputException;
-import tidewell.protocol.Shards;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 import tidewell.settlement.query.Times;
@@ -68,9 +68,9 @@ sealed interface RecordSource extends AutoCloseable {
         @Override
         public List<String> pools() throws IOException {
             var pools = new ArrayList<String>();
-            for (SegmentFolder folder : SegmentFolder.allIn(root)) {
+            for (SegmentFolder folder : BackupList.poolFolders(root)) {
                 String name = folder.path().getFileName().toString();
-                if (Shards.poolOf(name).equals(name) && folder.highest() > 0) {
+                if (segments(folder) > 0) {
                     pools.add(name);
                 }
             }
@@ -79,17 +79,35 @@ sealed interface RecordSource extends AutoCloseable {
 
         @Override
         public Basis seal(String pool) throws IOException {
-            Link head = Chain.in(folder(pool)).head();
+            Link head = chain(pool).head();
             return new Basis(head.number(), Times.instant(head.lastMicros()));
         }
 
         @Override
         public void write(String pool, Document document, Question question, OutputStream out) throws IOException {
             try {
-                document.write(StoredRecord.open(folder(pool), question), question, out);
+                document.write(StoredRecord.open(folder(pool), chain(pool), question), question, out);
             } catch (DamageException | HttpException problem) {
                 throw new InputException(root.resolve(pool) + ": " + problem.getMessage(), problem);
             }
+        }
+
+        private Chain chain(String pool) throws IOException {
+            return Chain.in(folder(pool)).asOf(Math.max(1, segments(folder(pool))));
+        }
+
+        /** A backup may hold more, from an update that was cut short. */
+        private long segments(SegmentFolder folder) throws IOException {
+            String pool = folder.path().getFileName().toString();
+            Optional<BackupList> list = BackupList.read(root);
+            if (list.isEmpty()) {
+                return folder.highest();
+            }
+            BackupList.Entry entry = list.get().pools().getOrDefault(pool, BackupList.Entry.NEW);
+            if (entry.uncopied() != null && folder.highest() > 0) {
+                throw new InputException(folder.path() + " has only a part of its record: run `tidewell backup` again");
+            }
+            return entry.extent(pool).segments();
         }
 
         private SegmentFolder folder(String pool) {

@@ -16,7 +16,10 @@ final class StoredRecord {
     private StoredRecord() {}
 
     static PoolRecord open(SegmentFolder folder, Question question) throws IOException {
-        Chain whole = Chain.in(folder);
+        return open(folder, Chain.in(folder), question);
+    }
+
+    static PoolRecord open(SegmentFolder folder, Chain whole, Question question) throws IOException {
         SegmentFile newest = whole.open(whole.head().number());
         boolean sharded = !newest.isStub()
                 && (newest.contents().getSettings().getShardsCount() > 0

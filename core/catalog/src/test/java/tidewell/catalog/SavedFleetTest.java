@@ -1,0 +1,118 @@
+package tidewell.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.FoundUnit;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.UnitQuery;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.saved.SavedFleet;
+import tidewell.protocol.saved.SavedSlot;
+
+/** The whole fleet out of one catalog and into another. */
+class SavedFleetTest {
+    private static final int UNITS = 25_000;
+
+    @TempDir
+    Path root;
+
+    private Cluster cluster;
+
+    @BeforeEach
+    void enrol() {
+        cluster = new Cluster(root.resolve("old"), 3, 1);
+        cluster.insist(0, Edits.pools(100, 100));
+        cluster.insist(0, Edits.fleet(UNITS, 2));
+    }
+
+    @Test
+    void aMoveWhileItIsReadIsWhollyInTheCopy() throws InterruptedException {
+        var reads = new AtomicInteger();
+        SavedFleet fleet = save(() -> {
+            if (reads.incrementAndGet() == 3) {
+                cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p1"))));
+                cluster.await(
+                        () -> cluster.directory().poolRow("p0").orElseThrow().getTransfers() == 0, 60_000);
+            }
+        });
+
+        assertThat(slots(fleet))
+                .filteredOn(slot -> slot.getUnit().getName().equals("u0"))
+                .extracting(SavedSlot::getSuperseded)
+                .containsExactly(true, false);
+        assertThat(slots(fleet)).hasSize(UNITS + 1);
+    }
+
+    @Test
+    void itComesBackAsItWas() throws InterruptedException {
+        SavedFleet fleet = save(() -> {});
+
+        restore(fleet);
+
+        assertThat(save(() -> {}).getPoolsList()).isEqualTo(fleet.getPoolsList());
+    }
+
+    @Test
+    void aNameThatTwoPoolsClaimIsInServiceInOne() throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        fleet.getPoolsBuilder(1).addSlots(fleet.getPools(0).getSlots(0));
+
+        restore(fleet.build());
+
+        assertThat(slots(save(() -> {})))
+                .filteredOn(slot -> slot.getUnit().getName().equals("u0"))
+                .extracting(slot -> slot.getUnit().getStanding())
+                .containsExactly(Unit.Standing.RETIRED, Unit.Standing.ACTIVE);
+    }
+
+    @Test
+    void aPoolThatGaveItsSlotsToOthersIsRefused() throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        fleet.getPoolsBuilder(1).setSlots(0, fleet.getPools(0).getSlots(0));
+
+        assertThat(cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet))
+                        .getRefusedPoolsMap())
+                .containsOnlyKeys("p1");
+    }
+
+    private void restore(SavedFleet fleet) {
+        cluster = new Cluster(root.resolve("new"), 3, 2);
+        assertThat(cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet))
+                        .getStatus())
+                .isEqualTo(Outcome.Status.DONE);
+    }
+
+    private SavedFleet save(Runnable beforeEachRead) throws InterruptedException {
+        return FleetCopy.read(new FleetCopy.Source() {
+                    @Override
+                    public Directory current() {
+                        return cluster.directory();
+                    }
+
+                    @Override
+                    public List<FoundUnit> units(String pool, int fromSlot) {
+                        beforeEachRead.run();
+                        var query = UnitQuery.newBuilder().setPool(pool).setFromSlot(fromSlot);
+                        return cluster.insist(0, CatalogRequest.newBuilder().setListUnits(query))
+                                .getUnitsList();
+                    }
+                })
+                .orElseThrow()
+                .build();
+    }
+
+    private static List<SavedSlot> slots(SavedFleet fleet) {
+        return fleet.getPoolsList().stream()
+                .flatMap(pool -> pool.getSlotsList().stream())
+                .map(bytes -> Codec.decode(SavedSlot.parser(), bytes))
+                .toList();
+    }
+}
