@@ -57,7 +57,10 @@ final class Requests {
 
     private void add(Allocation target, long fromMicros, long dueMicros) {
         PoolSettings settings = settingsSeen.getLast();
-        long leftMillis = Math.max(0, settings.getKeepTargetMs() - target.getKeptMs());
+        // A target that the pool gave up was still asked for.
+        boolean ranOut = target.hasRunOut() && !target.getRunOut().getGivenUp();
+        int keepMillis = ranOut ? target.getRunOut().getKeepTargetMs() : settings.getKeepTargetMs();
+        long leftMillis = Math.max(0, keepMillis - target.getKeptMs());
         all.add(new Request(
                 fromMicros,
                 Math.max(fromMicros, dueMicros + leftMillis * 1_000),
