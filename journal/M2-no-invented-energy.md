@@ -9,4 +9,6 @@ A fall ends where the next command may have begun. Records could also each claim
 
 **Tests.** `NoEnergyIsInventedTest`, `OneRecordMintsNothingTest`, and the units that stop following in `StatedEnergyThroughFaultsTest`.
 
+**Tried.** Comparing only with the model's net energy. Where that cancels, any record bore it out, and a pool that had stopped following was paid 0.8% too much. So its peaks count too.
+
 **Cost.** Issued days get a correction. A unit can still lie within its ratings, since nothing signs a meter.

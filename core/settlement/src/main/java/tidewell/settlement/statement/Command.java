@@ -24,6 +24,9 @@ record Command(
     /** One command may be this much longer on its way than the next. */
     private static final int JITTER_MILLIS = 500;
 
+    /** Few leases are shorter. A shorter record mostly shows that commands which were late have caught up. */
+    private static final int SHORT_LEASE_MILLIS = 1_000;
+
     static Command of(Slice slice, int unit, int row, Outcome outcome, LongConsumer payee) {
         Block block = slice.block();
         boolean metered = outcome == Outcome.APPLIED && slice.impossible(row).isEmpty();
@@ -52,9 +55,10 @@ record Command(
      * that it ran out shows in a record that ended before the next command could have replaced it.
      */
     boolean ranOutBefore(long nextProposedMillis) {
+        long jitterMillis = inForceMillis < SHORT_LEASE_MILLIS ? Arrivals.LATEST_ARRIVAL_MILLIS : JITTER_MILLIS;
         return hasRecord()
                 && (inForceMillis >= holdMillis
                         || (holdMillis == Commanding.LONGEST_HOLD_MILLIS
-                                && nextProposedMillis > proposedMillis + inForceMillis + JITTER_MILLIS));
+                                && nextProposedMillis > proposedMillis + inForceMillis + jitterMillis));
     }
 }

@@ -10,10 +10,10 @@ import tidewell.settlement.segment.Revisions;
  */
 final class UnitStream {
     private static final long WINDOW_MILLIS = 60_000;
-    /** A window waits for the commands that tell how its last ones ended. This is longer than any hold. */
-    private static final long LOOK_AHEAD_MILLIS = 20_000;
+    /** A window waits for the commands that tell how its last ones ended, and how late they were. */
+    private static final long LOOK_AHEAD_MILLIS = 60_000;
     /** By then a unit's last command has been drawn, and the slowest fall is over. */
-    private static final long AT_REST_MILLIS = 2 * WINDOW_MILLIS;
+    private static final long AT_REST_MILLIS = WINDOW_MILLIS + LOOK_AHEAD_MILLIS;
 
     private final List<Command> waiting = new ArrayList<>();
     private final ResponseFit fit;
