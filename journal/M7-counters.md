@@ -1,6 +1,6 @@
 # M7: A record has no time, a gap has no meter, and a trip loses the open record
 
-Open. `StatedEnergyThroughFaultsTest` shows it: lost links, late commands and trips are each paid up to 1.1% too little, and a pool in an audit of an upgrade 1.6%. Under overload the records themselves were 10 to 19% off.
+Open. `StatedEnergyThroughFaultsTest` shows it: lost links, late commands and trips are each paid about 1% too little. In two audits on real nodes, pools were paid from 1.6% too little to 0.7% too much. Under overload the records themselves were 10 to 19% off.
 No reader of today's records can mend that, and the fix below was not begun, since half of it would be a format with no use.
 
 ## The design

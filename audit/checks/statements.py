@@ -65,8 +65,10 @@ def paid_energy_is_true(history: History) -> Cases:
         for way, sign in ("up", 1), ("down", -1):
             true_kwh = sum(max(0, sign * (earlier.true_kw + later.true_kw) / 2) * (later.at - earlier.at)
                            for earlier, later in pairwise(samples)) / 3600
-            paid_kwh = sum(each.value for each in history.figures
-                           if (each.pool, each.owner, each.column) == (pool.name, "", f"delivered_{way}_kwh"))
+            pools = [each for each in history.figures if (each.pool, each.owner) == (pool.name, "")]
+            paid_kwh = sum(each.value for each in pools if each.column == f"delivered_{way}_kwh")
+            # Power that is off the schedule while no target stands is no delivery.
+            true_kwh -= sum(max(0, sign * each.value) for each in pools if each.column == "off_schedule_kwh")
             if true_kwh > pool.sold_kw / 3600 and samples[0].at // DAY_S == samples[-1].at // DAY_S:
                 yield PAID_SHARES[0] <= paid_kwh / true_kwh <= PAID_SHARES[1], (pool, way, paid_kwh, "true", true_kwh)
 
