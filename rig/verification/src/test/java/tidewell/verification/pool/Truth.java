@@ -1,8 +1,8 @@
 package tidewell.verification.pool;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,11 +16,13 @@ import tidewell.protocol.log.PoolSettings;
 final class Truth {
     record Told(Notice notice, long atMicros) {}
 
+    private record Key(long epoch, Notice.Kind kind, int repeat) {}
+
     private final PoolSettings pool;
     private final NavigableMap<Long, Target> targetsByDueMicros = new TreeMap<>();
     private final Map<Long, Target> targetsBySeq = new HashMap<>();
     private final Set<Long> acceptedSeqs = new HashSet<>();
-    private final List<Told> told = new ArrayList<>();
+    private final Map<Key, Told> told = new LinkedHashMap<>();
     private final NavigableMap<Long, Long> wattsFromMicros = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
     private long lastMetMicros;
 
@@ -44,8 +46,12 @@ final class Truth {
         wattsFromMicros.put(nowMicros, wattsFromMicros.lastEntry().getValue() + byWatts);
     }
 
+    /** The operator drops repeats, as it is told to. */
     void told(Notice notice, long trueMicros) {
-        told.add(new Told(notice, trueMicros));
+        told.merge(
+                new Key(notice.getEpoch(), notice.getKind(), notice.getRepeat()),
+                new Told(notice, trueMicros),
+                (one, other) -> other.atMicros() < one.atMicros() ? other : one);
         lastMetMicros = notice.getKind() == Notice.Kind.MET ? trueMicros : lastMetMicros;
     }
 
@@ -55,7 +61,7 @@ final class Truth {
     }
 
     List<Told> told(Notice.Kind... kinds) {
-        return told.stream()
+        return told.values().stream()
                 .filter(each -> List.of(kinds).contains(each.notice().getKind()))
                 .toList();
     }
