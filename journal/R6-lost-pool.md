@@ -8,4 +8,6 @@
 
 **Test.** `BackupTest`, the tests of lost and damaged pools, and `WholeBackupTest.withoutTheCatalogTheRecordAndTheRosterAreSaved`.
 
-**Cost.** The mark comes within a second of a log's first epoch, and only while the catalog has a majority. A shard that is restored alone is behind what its pool's chain vouches for, so sealed answers of that pool fail until it has overtaken that. Without the catalog, a pool in the middle of a split is saved only if its record names no unit that the backup lacks.
+**Cost.** The mark comes within a second of a log's first epoch, and only while the catalog has a majority. Without the catalog, a pool in the middle of a split is saved only if its record names no unit that the backup lacks.
+
+**Still open.** A shard that is restored alone may be behind what its pool's chain vouches for. Sealed answers, exports and backups of that pool then fail until it has overtaken that. A fix needs the pool's notes of its shards to go back, which the chain's format forbids. It was not attempted. `BackupTest.aPoolIsBackedUpThoughOneShardWentBackToAnOlderBackup` is expected to fail.

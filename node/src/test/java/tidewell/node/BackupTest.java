@@ -3,6 +3,7 @@ package tidewell.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,6 +19,8 @@ import tidewell.settlement.cli.BackupCommand;
 import tidewell.settlement.cli.QueryCommand;
 import tidewell.settlement.cli.RestoreCommand;
 import tidewell.settlement.cli.VerifyCommand;
+import tidewell.settlement.proof.Checkpoint;
+import tidewell.testkit.ExpectedToFail;
 
 /** A backup brings back everything, and neither it nor a restore harms what is there. */
 @Timeout(120)
@@ -133,6 +136,39 @@ class BackupTest extends BackupFixture {
     }
 
     @Test
+    void aShardThatIsLostAloneIsRestoredBesideItsPool() throws Exception {
+        backUpAPoolWithShards();
+        lose("s~0");
+        assertThat(cluster.get(0, "/v1/pools/s/settlement.csv").statusCode()).isEqualTo(503);
+
+        assertThat(fail(new RestoreCommand(), backup())).contains("4 units").doesNotContain("FAILED pool s");
+
+        target("s");
+        succeed(new BackupCommand(), backup());
+        succeed(new VerifyCommand(), backup());
+    }
+
+    /** It takes over 30 s, since the backup waits out a 503. */
+    @Test
+    @ExpectedToFail("R6")
+    void aPoolIsBackedUpThoughOneShardWentBackToAnOlderBackup() throws Exception {
+        backUpAPoolWithShards();
+        long saved = shardSegments();
+        Eventually.holds("the shard is ahead of the backup", () -> target("s") > 0 && shardSegments() > saved + 1);
+        lose("s~0");
+        run(new RestoreCommand(), backup());
+
+        succeed(new BackupCommand(), backup());
+    }
+
+    private long shardSegments() throws IOException {
+        return Checkpoint.parse("the answer", read("/v1/pools/s/checkpoint.txt?seal=true"))
+                .shards()
+                .getFirst()
+                .getSegments();
+    }
+
+    @Test
     void aLostPoolWithoutABackupIsGivenUpByOneCommand() throws Exception {
         long lostEpoch = target("a");
         assertThat(run(new RestoreCommand(), "--give-up=a").text()).contains("has lost no record");
@@ -179,6 +215,15 @@ class BackupTest extends BackupFixture {
         backUpLoseEverythingAndRestore();
 
         assertThat(fleet().getPools(0).getSettings().getDeadlineMs()).isEqualTo(1_500);
+    }
+
+    private void backUpAPoolWithShards() throws Exception {
+        apply("pools", "pool,sold_kw,shards\ns,100,2\n");
+        apply("units", UNITS + units("s", 0, 4));
+        Eventually.holds(
+                "each shard has a record",
+                () -> target("s") > 0 && fleet().getPools(2).getSettings().getRecordedLogsCount() == 3);
+        succeed(new BackupCommand(), backup());
     }
 
     private void lose(String pool) throws Exception {
