@@ -4,7 +4,7 @@
 
 **Cause.** A log that ends before the growth has history and a roster of one, so the restart rule asked nobody. And MicroRaft makes any sole voter leader as it starts.
 
-**Fix.** A replica that takes itself for the only voter listens for 2 s, and waits for the wanted nodes and any caller. If it is damaged it waits for a person.
+**Fix.** A replica that takes itself for the only voter listens for 2 s, and waits for the wanted nodes and any caller. If it found damage it waits for a person, through any restart.
 If it does go on, it draws a new lineage and notes where its log ended. A peer with commits past that point shows it to be a fork: it stops, the status
 names it, and the others treat it as an empty disk. No roster of one reaches MicroRaft while the replica is behind its floor.
 
@@ -16,6 +16,6 @@ lost its lineage with the log behind it, and that a sole voter on a full disk el
 It now starts, stands and sends only what is durable.
 
 **Still open, and cannot be closed.** A whole folder from before the growth, started while no other node is heard. Every byte that it can read is as in a sound
-cluster of one, which must start. It accepts targets until it meets another node. `aWholeDiskFromBeforeTheGrowthThatStartsAloneTakesNoEntry` shows it.
+cluster of one, which must start. It accepts targets until it meets another node. If its catalog made more changes meanwhile than the real one since the copy, the others take its directory (read, not run), and set their replicas aside in `dropped/`. `aWholeDiskFromBeforeTheGrowthThatStartsAloneTakesNoEntry` shows it.
 
 **Cost.** A pool with one replica, and the catalog of one node, start 2 s later. After damage they need `vouch`. On a full disk they do not start until there is room.

@@ -459,6 +459,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     /** Only once the disk has it all, since an operator who sees this may go on to replace the next disk. */
     private void catchUp() {
         floorDurable = true;
+        store.caughtUp();
+        steps.endSoon();
         if (damage.isPresent()) {
             LOG.warn("{}: the damage in {} is repaired", group.name, disk);
             damage = Optional.empty();

@@ -55,6 +55,9 @@ final class Recovery {
             setAside(files);
         }
         var stored = new Stored(term, snapshot, List.copyOf(entries), committedIndex);
+        ballot = ballot.toBuilder()
+                .setLostEntries(ballot.getLostEntries() || damage.isPresent())
+                .build();
         return new Found(
                 stored, damage, repairs, files.isEmpty() ? 0 : files.getLast().generation(), ballot);
     }

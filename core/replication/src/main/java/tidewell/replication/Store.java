@@ -98,21 +98,22 @@ final class Store {
     }
 
     void ballot(Ballot cast) {
-        ballot = cast.toBuilder()
-                .setLineage(ballot.getLineage())
-                .clearAncestors()
-                .addAllAncestors(ballot.getAncestorsList())
-                .build();
-        add(DiskRecord.newBuilder().setBallot(ballot).build().toByteString());
+        write(ballot.toBuilder().clearTerm().clearVotedFor().mergeFrom(cast));
     }
 
     void lineage(long mark, List<Ancestor> ancestors) {
-        ballot = ballot.toBuilder()
-                .setLineage(mark)
-                .clearAncestors()
-                .addAllAncestors(ancestors)
-                .build();
-        ballot(ballot);
+        write(ballot.toBuilder().setLineage(mark).clearAncestors().addAllAncestors(ancestors));
+    }
+
+    void caughtUp() {
+        if (ballot.getLostEntries()) {
+            write(ballot.toBuilder().clearLostEntries());
+        }
+    }
+
+    private void write(Ballot.Builder next) {
+        ballot = next.build();
+        add(DiskRecord.newBuilder().setBallot(ballot).build().toByteString());
     }
 
     void append(LogItem entry) {
@@ -189,7 +190,7 @@ final class Store {
         generation++;
         steps.add(new Append(true));
         add(header);
-        ballot(ballot);
+        write(ballot.toBuilder());
         return generation;
     }
 
