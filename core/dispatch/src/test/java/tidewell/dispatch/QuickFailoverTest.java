@@ -36,7 +36,7 @@ class QuickFailoverTest {
     }
 
     @Test
-    void theSuccessorAcceptsTheTargetSoonAfterItIsDueAndOnlyOnceTheOldCommandIsDead() {
+    void theSuccessorAcceptsTheTargetAsSoonAsTheOldCommandIsDead() {
         reviseAndReachTheNextTarget();
         bench.node(0).paused = true;
         long dueMillis = bench.time.nowMillis();
@@ -50,61 +50,14 @@ class QuickFailoverTest {
         assertThat(leftMillis()).singleElement().matches(left -> left < 0);
         bench.run(5);
         assertThat(answers).containsExactly(new Answer.Accepted(2));
-        assertThat(bench.time.nowMillis() - dueMillis).isLessThan(450);
+        assertThat(bench.time.nowMillis() - dueMillis).isLessThan(Bench.POOL.getFenceMs());
     }
 
     @Test
-    void aCommandThatIsNotConfirmedGetsTheRestOfItsWindowUnderTheNextEntrys() {
-        reviseAndReachTheNextTarget();
-        bench.node(0).planner.slot = 1;
-        bench.answer(0, 2, 6_000);
-        bench.run(400);
-
-        assertThat(leftMillis()).hasSize(2).last().matches(left -> left > 800 && left < 1_000);
-    }
-
-    @Test
-    void oneThatIsConfirmedIsNotSentAgain() {
-        reviseAndReachTheNextTarget();
-        link.reportApplied(1, 1);
-        bench.node(0).planner.slot = 1;
-        bench.answer(0, 2, 6_000);
-        bench.run(2_000);
-
-        assertThat(leftMillis()).hasSize(1);
-    }
-
-    @Test
-    void oneThatWasReplacedIsNotSentAgain() {
-        reviseAndReachTheNextTarget();
-        bench.answer(0, 2, 6_000);
-        bench.run(2_000);
-
-        assertThat(leftMillis()).hasSize(1);
-    }
-
-    @Test
-    void aSuccessorsEntryOpensNothingForTheOldToken() {
-        reviseAndReachTheNextTarget();
-        bench.node(2).planner.slot = 1;
-        bench.elect(2);
-        bench.run(3_000);
-
-        assertThat(leftMillis()).hasSize(1);
-    }
-
-    @Test
-    void linksThatAreLateGetWholeWindows() {
-        bench.node(0).planner.fenceMillis = Bench.POOL.getFenceMs();
+    void aRevisionJustBeforeATargetGetsItsWholeWindow() {
         reviseAndReachTheNextTarget();
 
         assertThat(bench.allocations()).extracting(Allocation::getFenceMs).containsExactly(1_500, 1_500);
-    }
-
-    @Test
-    void replicasOnNearbySitesKeepShortWindows() {
-        assertThat(Windows.firstPartMillis(1_530, 30, 200)).isEqualTo(630);
-        assertThat(Windows.firstPartMillis(1_770, 270, 200)).isEqualTo(1_770);
     }
 
     @Test

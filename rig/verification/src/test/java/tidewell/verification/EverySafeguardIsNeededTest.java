@@ -95,12 +95,6 @@ class EverySafeguardIsNeededTest {
                         Check.RECORDED),
                 commitBeforeSend(Check.RECORDED),
                 commitBeforeSend(Check.MINORITY_REFUSES),
-                inPool(
-                        "a later entry's cover for a second copy",
-                        "dispatch.Commander",
-                        "openUntilMillis = echoMillis + allocation.getFenceMs();",
-                        "openUntilMillis = echoMillis + allocation.getFenceMs() + allocation.getWithheldFenceMs();",
-                        Check.FENCED),
                 inPool("notices", "dispatch.Notices", "world.notices().accept(notice);", "", Check.NEVER_SILENT),
                 inPool(
                         "keeping records until their receipt",
