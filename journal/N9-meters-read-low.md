@@ -4,7 +4,7 @@
 
 **Cause.** The margin for low meters came from the learned gains. A reading that falls short puts a ceiling on its unit, and nothing is learned under a ceiling, so the gains stayed at 1.
 
-**Fix.** Each unit keeps the share of a settled setpoint that it has lately metered, and a fall beyond noise counts at once. Unless its agent states an accuracy,
+**Fix.** Each unit keeps the share of a settled setpoint that it has lately metered, and a change beyond noise counts at once. Unless its agent states an accuracy,
 its upper bound is its reading over that share, up to 6% more.
 
 **Tried.** Each unit's learned gain in place of its kind's changed nothing, for the same reason.

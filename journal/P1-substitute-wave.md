@@ -11,4 +11,4 @@
 **Still open.** The paused shard. Its holds are taken to end without the units' delay, and it gets its share back while the others still carry it.
 
 **Cost.** A maker's trip is outside the corridor for 3.7 s, where it was under 1.9 s, and repeated trips for 3.1 s, where they were under 2.3 s. A target that is due just as its coordinator is lost waits for up to the whole
-window of 1.5 s, where it was under 0.45 s.
+window of 1.5 s, where it was under 0.45 s. With shards it waits 1.1 s, where it was under 0.7 s.

@@ -15,6 +15,7 @@ class ShardedPoolTest {
         return Recipe.parse("{units: " + units + ", pools: 1, shards: 3, " + more + "}");
     }
 
+    /** It waits for the shards' last windows. A grant of just before the fault would last longer. */
     @ParameterizedTest
     @ValueSource(strings = {"kill", "pause", "partition"})
     void aSuccessorClosesTheGrantsAndDoesNotWaitThemOut(String fault) {
@@ -28,7 +29,7 @@ class ShardedPoolTest {
         assertThat(run.recording().revisions)
                 .filteredOn(revision -> revision.allocation().getSeq() == 8)
                 .first()
-                .satisfies(first -> assertThat(first.atMillis()).isBetween(14_100L, 14_700L));
+                .satisfies(first -> assertThat(first.atMillis()).isBetween(14_100L, 15_150L));
         assertThat(run.tally().misses()).isZero();
     }
 

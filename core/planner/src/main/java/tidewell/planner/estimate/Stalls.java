@@ -336,8 +336,9 @@ final class Stalls {
         return stalled || pause == Pause.WAKING || known;
     }
 
+    /** It or its like have been seen to stall, and to get going again. */
     boolean mayStall() {
-        return minWatts > 0 || restSeconds > 0 || wakeSeconds > 0;
+        return (minWatts > 0 || restSeconds > 0 || wakeSeconds > 0) && !isUnanswered();
     }
 
     double minWatts() {
