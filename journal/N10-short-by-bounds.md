@@ -10,4 +10,7 @@ This is the planner's part. Which replica may say it is the dispatcher's.
 
 **Test.** `FalseShortTest`, 5 of 5 failed.
 
+**Still open.** In 21 of the 574 runs of [N7's sweep](N7-frozen-coarse-meter.md), one or two targets that were reached got a `short`. In each, every unit had failed at once, most often for a few seconds.
+Most likely `short` is said at once from ceilings and set-aside meters, which say nothing of what the units did before or give once the fault ends. It is a test that is expected to fail.
+
 **Cost.** A target that is lost because units have tripped or gone silent is `unconfirmed`, just as early. They may hear, so nothing rules it out. A shard of 0.4.0 sends no `absent_w`, so its silent units count as before until it is upgraded.

@@ -14,9 +14,12 @@ kept the real fleet unproved for 10 s after a derate.
 
 **Tests.** `FrozenCoarseMeterTest` (17 of 18 failed), `ProofTest.butNotUntilItsRecordsBearItOut`, `StaysUsefulTest`.
 
+**Still open.** A sweep of 14,350 targets on new seeds (100 to 250 units; frozen, late, ignoring and derated ones) had no silent miss, no untold lapse, and one false `met`:
+a meter 4 s late that froze for 8 s as its battery ran empty. The cause is not traced. It is a test that is expected to fail.
+
 **Cost.** In the lab, seeds 101 to 105, of the targets that were reached, before and after:
 
 | | targets | unmarked notices | marked | `met` by the deadline | `met` within 8 s of it |
 | --- | --- | --- | --- | --- | --- |
 | ideal, RegD, 1,000 units | 200 | 0, 0 | 0 | 200, 200 | 200, 200 |
-| real, RegD, 3,000 units | 200 | 28, 26 | 152 | 193, 27 | 193, 199 |
+| real, RegD, 3,000 units | 200 | 28, 22 | 157 | 193, 27 | 193, 197 |
