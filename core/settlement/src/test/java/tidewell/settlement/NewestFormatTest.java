@@ -43,7 +43,7 @@ class NewestFormatTest {
 
     @Test
     void aRestartWithAReplicaDownDoesNotGiveItUp() throws IOException {
-        Books books = changeSettingsBetweenTwoTargets(new Books(root, Books.POOL, "Ash"));
+        Books books = changeSettingsBetweenTwoTargets(new Books(root, Books.POOL, ""));
         books.replicas.cutOff.add(2);
         books.replicas.restart(0);
         Contents contents = sealed(books);
@@ -56,7 +56,7 @@ class NewestFormatTest {
 
     @Test
     void aSegmentThatNeedsNothingOfItKeepsTheOlderFormat() throws IOException {
-        Books books = changeSettingsBetweenTwoTargets(new Books(root, Books.POOL, "Ash"));
+        Books books = changeSettingsBetweenTwoTargets(new Books(root, Books.POOL, ""));
         books.replicas.sealAll();
         books.command(3, 12_000, 4_000, 1_000);
 

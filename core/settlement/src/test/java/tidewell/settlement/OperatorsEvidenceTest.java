@@ -17,6 +17,7 @@ import tidewell.settlement.proof.Signatures;
 import tidewell.settlement.proof.WithoutOwners;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Draft;
+import tidewell.settlement.segment.MerkleTree;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.segment.SegmentHasher;
@@ -81,6 +82,20 @@ class OperatorsEvidenceTest {
                         desk.run("prove", "--pool=p01", "--unit=u1", asOperator),
                         desk.run("backup", root.resolve("backup"), asOperator)))
                 .allMatch(run -> run.status() != 0 && run.text().contains("needs a viewer or admin"));
+    }
+
+    @Test
+    void itCannotConfirmARightGuessOfTheOwners() throws IOException {
+        long number = evidence().highest();
+        SegmentFile given = evidence().open(number);
+        Names guess = given.names(0).toBuilder()
+                .addAllOwners(replicas.folder(0).open(number).names(0).getOwnersList())
+                .build();
+        var filledIn =
+                new Draft(given.contents(), given.revisions(), given.evidence(), _ -> guess, List.of(given.block(0)));
+
+        assertThat(new MerkleTree(new SegmentHasher(filledIn).digests().leaves()).root())
+                .isNotEqualTo(given.link().units());
     }
 
     @Test

@@ -122,7 +122,7 @@ public final class UnitProof {
                 file.link().text(),
                 segmentPath,
                 unitPath,
-                hasher.saltOf(slot).toString(),
+                hasher.saltOf(slot, names).toString(),
                 names.getOwners(unit),
                 commands(file.revisions(), block, unit),
                 late(file.evidence().getRecords(), slot));

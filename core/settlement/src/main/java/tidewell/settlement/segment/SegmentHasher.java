@@ -77,15 +77,16 @@ public final class SegmentHasher {
     }
 
     /** Says nothing of the segment's salt, or of any other unit's. */
-    public Hash saltOf(int slot) {
+    public Hash saltOf(int slot, Names names) {
         digest.update(salt);
+        digest.update(names.getLeafSecret().toByteArray());
         digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(slot).array());
         return Hash.finish(digest);
     }
 
     private Hash leaf(int slot, Names names, Block block, int unit) {
         var records = UnitRecords.of(late, slot);
-        byte[] unitSalt = saltOf(slot).bytes();
+        byte[] unitSalt = saltOf(slot, names).bytes();
         byte[] name = counted(names.getUnits(unit));
         digest.update(MerkleTree.LEAF);
         digest.update(unitSalt);
