@@ -5,9 +5,9 @@
 **Cause.** An epoch was built whole in memory and copied whole into the socket's buffer, and 24 queries could be open whatever the heap.
 
 **Fix.** An epoch is streamed, and no chunk is over 256 KiB. A query reserves what it will hold from a quarter of the heap (`ReadingRoom`), and an
-identity must leave as much free as it holds.
+identity must leave as much free as it holds. Other large answers, such as a page of units, are counted in the same way until they are read.
 
-**Tests.** `EpochJsonTest`, `ReadingRoomTest`.
+**Tests.** `EpochJsonTest`, `ReadingRoomTest`, `CrowdingTest.largeAnswersThatNobodyReadsAreLimitedAndSmallOnesStillGo`.
 
 **Not taken.** Smaller row groups: an export is verified by making the same bytes again.
 

@@ -23,9 +23,14 @@ record Conversation(
         boolean tls,
         Router router,
         Places otherRequests,
-        MemoryBudget memory)
+        MemoryBudget memory,
+        ReadingRoom largeAnswers)
         implements Runnable {
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(40);
+
+    /** All the places for requests may hold this much. The answer to a change is never refused, since it has been made. */
+    private static final int SMALL_ANSWER_BYTES = 128 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
 
     @Override
@@ -91,6 +96,13 @@ record Conversation(
             }
             if (response.body() instanceof Response.Streamed streamed) {
                 exchange.stream(response, streamed, () -> identify(exchange));
+            } else if (response.body() instanceof Response.Whole whole
+                    && whole.bytes().length > SMALL_ANSWER_BYTES
+                    && exchange.method().equals("GET")) {
+                try (var place = largeAnswers.enter(request.identity())) {
+                    place.reserve(whole.bytes().length);
+                    exchange.sendWhole(response);
+                }
             } else {
                 exchange.sendWhole(response);
             }

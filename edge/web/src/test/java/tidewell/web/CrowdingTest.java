@@ -24,6 +24,9 @@ import tidewell.web.identity.Role;
 class CrowdingTest {
     private static final String TARGET = "POST /pools/p HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
+    /** More than the sockets hold. */
+    private static final byte[] LARGE = new byte[8 << 20];
+
     private final CountDownLatch uploading = new CountDownLatch(WebServer.MAX_OTHER_REQUESTS);
     private final List<Socket> sockets = new ArrayList<>();
     private final WebServer server;
@@ -33,6 +36,7 @@ class CrowdingTest {
                 .serve(new Router()
                         .post("/pools/{pool}", Access.OPERATE, _ -> Response.text("text/plain", ""))
                         .get("/status", Access.READ, _ -> Response.json("well"))
+                        .get("/large", Access.READ, _ -> Response.bytes("text/plain", LARGE))
                         .get("/busy", Access.READ, _ -> Response.error(503, "busy"))
                         .post("/table", Access.ADMINISTER, request -> {
                             uploading.countDown();
@@ -58,6 +62,18 @@ class CrowdingTest {
     private static String head(Socket socket) throws IOException {
         var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).lines();
         return String.join("\n", lines.takeWhile(line -> !line.isEmpty()).toList());
+    }
+
+    @Test
+    void largeAnswersThatNobodyReadsAreLimitedAndSmallOnesStillGo() throws IOException {
+        var heads = new ArrayList<String>();
+        for (int i = 0; i <= ReadingRoom.MAX_QUERIES_OF_IDENTITY; i++) {
+            heads.add(head(open("GET /large HTTP/1.1\r\nHost: localhost\r\n\r\n")));
+        }
+        assertThat(heads.getFirst()).contains("200 OK");
+        assertThat(heads.getLast()).contains("503");
+        assertThat(head(open("GET /status HTTP/1.1\r\nHost: localhost\r\n\r\n")))
+                .contains("200 OK");
     }
 
     @Test

@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import tidewell.settlement.ledger.LedgerView;
+import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.query.ReadAhead;
 import tidewell.settlement.segment.DamageException;
 import tidewell.web.HttpException;
+import tidewell.web.ReadingRoom;
 import tidewell.web.identity.Identity;
 
 /**
@@ -22,6 +25,18 @@ final class Readers {
     private static final int BYTES_PER_TURN = 256 << 10;
     private static final Duration TURN_WAIT = Duration.ofSeconds(60);
 
+    /** A decoded block is at most the rows of a full segment of a small pool. */
+    private static final long SCAN_BYTES = (8L << 20) + ReadAhead.MAX_BLOCKS * (5L << 20);
+
+    /** Names, a statement's sums, and the index of a draft. */
+    private static final long BYTES_PER_UNIT = 1 << 10;
+
+    /** A segment and the tail of the largest shard, fetched and decoded. */
+    private static final long SHARD_BYTES = 192L << 20;
+
+    /** A row group with long names, in buffers that grow by doubling. */
+    private static final long PARQUET_BYTES = 96L << 20;
+
     interface Query {
         void read(LedgerView view) throws IOException;
     }
@@ -32,6 +47,15 @@ final class Readers {
 
     private final ReadingRoom room = new ReadingRoom(Runtime.getRuntime().maxMemory() / HEAP_PER_READ_BYTE, TURN_WAIT);
     private final Semaphore turns = new Semaphore(MAX_AT_WORK, true);
+
+    /** About the most that a query of this log holds at once. The tail is parsed, and then sorted into blocks. */
+    static long bytesToRead(Tail tail, boolean parquet) {
+        return SCAN_BYTES
+                + 2 * tail.bytes()
+                + BYTES_PER_UNIT * tail.units().size()
+                + (tail.settings().getShardsCount() > 0 ? SHARD_BYTES : 0)
+                + (parquet ? PARQUET_BYTES : 0);
+    }
 
     /** {@code bytes} is the memory that the answer needs. */
     void run(Identity reader, long bytes, OutputStream client, Answer answer) throws IOException, InterruptedException {

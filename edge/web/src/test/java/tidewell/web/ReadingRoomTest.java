@@ -1,4 +1,4 @@
-package tidewell.settlement.http;
+package tidewell.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import tidewell.web.HttpException;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
