@@ -8,6 +8,8 @@ elected a replica whose roster was out of date, and committed its tail on one di
 **Fix.** `vouch N` speaks for a disk only. `vouch N --gone M` names the voter, says what may be lost, and needs `--yes`. It draws a new
 lineage, so node M cannot bring its log back. The stand-in no longer invents acknowledgements: those of the returned replica count for it.
 
+The word is taken only on answers that are under a second old, and skips 1,000 terms: a seed had the returned replica lead a term unseen, which the survivor then led too.
+
 **Tests.** `GivingUpTest`. `LogSeedsTest.trueWordsAndResizingLoseNothing` draws true words and gives voters up. `roster.pml` fails with `NO_WORD_OF_ITS_OWN`.
 
 **Tried.** Writing a new roster by force, as some stores do: MicroRaft allows one uncommitted roster, and the survivor often has one.

@@ -3,6 +3,7 @@ package tidewell.replication;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -15,14 +16,23 @@ import tidewell.replication.format.Standing;
  * rely on this roster, or may have gone on with a later one. On a person's word that it is gone, it gets a {@link StandIn}.
  */
 final class Deadlock {
+    /** An older answer says too little of what its sender has done with the lost voters since. */
+    private static final long FRESH_MILLIS = 1_000;
+
+    /** More elections than the lost voters can have held unseen, so that no term, and no token, is used twice. */
+    private static final int TERMS_SKIPPED = 1_000;
+
     private final int self;
+    private final RaftTime time;
+    private final Map<Integer, Long> answeredMillis = new TreeMap<>();
     private final Presence presence;
     private final Lineage lineage;
     private final Map<Integer, Standing> standings = new TreeMap<>();
     private Optional<StandIn> standIn = Optional.empty();
     private boolean givingUp;
 
-    Deadlock(int self, Presence presence, Lineage lineage) {
+    Deadlock(int self, Presence presence, Lineage lineage, RaftTime time) {
+        this.time = time;
         this.self = self;
         this.presence = presence;
         this.lineage = lineage;
@@ -30,6 +40,7 @@ final class Deadlock {
 
     void answered(int node, Standing standing) {
         standings.put(node, standing);
+        answeredMillis.put(node, time.runMillis());
     }
 
     /** The voters that would have to be given up. Only a replica that can be elected without them names any. */
@@ -42,6 +53,8 @@ final class Deadlock {
                 && voters.contains(self)
                 && 2 * lost.size() == voters.size()
                 && back(engine, wanted).isPresent()
+                && others().filter(node -> wanted.contains(node) || voters.contains(node))
+                        .allMatch(this::isFresh)
                 && others().noneMatch(node -> outranks(node, engine));
         return stuck ? lost : List.of();
     }
@@ -56,9 +69,8 @@ final class Deadlock {
                 lost.getFirst(),
                 back(engine, wanted).orElseThrow(),
                 engine.roster().getVotersCount());
-        // The lost voters may have led any of those terms, and left entries of it with the others.
-        engine.skipToTerm(
-                others().mapToInt(node -> standing(node).getTerm()).max().orElseThrow());
+        engine.skipToTerm(TERMS_SKIPPED
+                + others().mapToInt(node -> standing(node).getTerm()).reduce(engine.term(), Math::max));
         givingUp = true;
         lineage.branch(Stream.concat(Stream.of(self), others()).toList(), lost, engine.logEnd(), () -> {
             givingUp = false;
@@ -89,6 +101,10 @@ final class Deadlock {
         List<Integer> voters = engine.roster().getVotersList();
         return !engine.last().reaches(new Position(theirs.getLastTerm(), theirs.getLastIndex()))
                 && (voters.contains(node) || !theirs.getLatest().getVotersList().equals(voters));
+    }
+
+    private boolean isFresh(int node) {
+        return time.runMillis() - Objects.requireNonNull(answeredMillis.get(node)) <= FRESH_MILLIS;
     }
 
     private Stream<Integer> others() {

@@ -107,7 +107,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         store = new Store(disk, header, found, clock, steps);
         applier = new Applier(machine);
         lineage = new Lineage(group, store, found.ballot(), random);
-        deadlock = new Deadlock(group.self, presence, lineage);
+        deadlock = new Deadlock(group.self, presence, lineage, time);
         var parts = new Engine.Parts(group, store, applier, time, roundTrip, presence, steps, this::send);
         rollCall = new RollCall(parts, found, lineage, random);
         settled = new SettledRoster(store, rollCall.standing().getCommitted());
