@@ -15,6 +15,8 @@ would get none. Blaming the sole voter for any longer log: a learner may hold it
 lost its lineage with the log behind it, and that a sole voter on a full disk elected itself, applied entries that no disk held, and showed a mark that it then lost.
 It now starts, stands and sends only what is durable.
 
+One seed in 25,000 showed the same fault after a growth to five, with two disks from a time of two voters. So the answers must now come from a majority of the wanted too.
+
 **Still open, and cannot be closed.** A whole folder from before the growth, started while no other node is heard. Every byte that it can read is as in a sound
 cluster of one, which must start. It accepts targets until it meets another node. If its catalog made more changes meanwhile than the real one since the copy, the others take its directory (read, not run), and set their replicas aside in `dropped/`. `aWholeDiskFromBeforeTheGrowthThatStartsAloneTakesNoEntry` shows it.
 

@@ -41,6 +41,13 @@ class LogSeedsTest {
         assertThat(LogWorld.runWithAKeeper(seed).findings()).isEmpty();
     }
 
+    /** In the first a returned replica had led a term unseen. In the second two of five disks are from before the growth. */
+    @ParameterizedTest
+    @ValueSource(longs = {203_791, 214_801})
+    void anOutdatedRosterElectsNobody(long seed) {
+        assertThat(LogWorld.runWithAKeeper(seed).findings()).isEmpty();
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(LogWorld.run(7).timeline().fingerprint())
