@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.replication.RaftLog;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.Timeline;
 
@@ -32,6 +33,18 @@ class NarrowLinkTest {
         assertThat(queuedBytes).isLessThan(5L * ENTRIES * ENTRY_BYTES / 2);
         assertThat(caughtUp).isTrue();
         assertThat(time.findings()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("L14")
+    void noEntryIsQueuedTwiceOnALinkThatLosesNothing() {
+        fallBehind();
+        cluster.filter(this::isSmall);
+
+        cluster.start(2);
+        time.runUntil(cluster::settled, 3L * ENTRIES * ENTRY_BYTES / BYTES_A_MILLISECOND);
+
+        assertThat(queuedBytes).isLessThan((ENTRIES + 1L) * ENTRY_BYTES);
     }
 
     @Test
