@@ -116,3 +116,126 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [Random faults on real processes](fault-campaign.md)
 - [Simulating the real code, and proving that the checks can fail](verification.md)
 - [Checking the promises from outside](audit.md)
+
+## Bugs of 0.4.0
+
+A page for each: how it showed, its cause, the fix, what failed, the test and the cost. An id that ends in a letter was found while the fix of that number was tested.
+
+### The log and the catalog
+
+- [L1: A true vouch lost accepted targets](L1-true-vouch.md)
+- [L2: A group that grew from one replica led alone](L2-grown-from-one.md)
+- [L3: A pool that grew to five accepted targets with three dead](L3-two-of-five.md)
+- [L4: A node of the old cluster overwrote a restored one](L4-old-node-after-restore.md)
+- [L5: One death during a move stopped all mending](L5-death-during-a-move.md)
+- [L6: An empty disk never rejoined once the other founders were replaced](L6-empty-disk.md)
+- [L7: Losing one site during a move stopped the pool](L7-site-lost-in-a-move.md)
+- [L8: vouch refused the deadlock that it is for](L8-vouch-refused.md)
+- [L9: A pool or shard that was placed on a dead node never started](L9-never-founded.md)
+- [L10: A replica was released before its removal was committed](L10-early-release.md)
+- [L11: Each new leader of the catalog began the three minutes anew](L11-dead-clock.md)
+- [L12: A cut-off node listed old pools, and a new pool got 404](L12-current-listings.md)
+- [L13: A majority on sound disks had no coordinator](L13-majority-without-a-coordinator.md)
+- [L14: A returning node behind a slow link got the same data again and again](L14-narrow-link.md)
+- [L15: A start that hung](L15-start-that-hung.md)
+- [L16: Bytes of a failed sync were believed by the next process](L16-failed-sync.md)
+
+### Notices and verdicts
+
+- [N1: One report of one unit stopped every replica of its pool](N1-one-report.md)
+- [N2: `repeat` numbers were used again](N2-repeats.md)
+- [N3: Replicas that were behind warned of nothing](N3-blind-replicas.md)
+- [N4: A schedule that ran alone was not watched](N4-schedule-alone.md)
+- [N5: A split took a standing target to zero](N5-split-under-a-target.md)
+- [N6: Raising `keep_target_ms` brought a target back](N6-run-out.md)
+- [N7: A coarse meter that froze gave false `met` and silent misses](N7-frozen-coarse-meter.md)
+- [N8: `met` was said on a prediction](N8-predicted-met.md)
+- [N9: Meters that began to read 5% low gave a lasting false `met`](N9-meters-read-low.md)
+- [N10 to N12: What the replicas made of the planner's word](N10-roles.md)
+- [N10: The planner said `short` without proof](N10-short-by-bounds.md)
+- [N11: A notice gave as little as 1% of the lack](N11-size-of-a-notice.md)
+- [N12: `restored` comes late, or never, on late meters](N12-restored-on-late-meters.md)
+- [N13: `accepted` came before a shard had stored its setpoints](N13-accepted-waits.md)
+- [N14: "Was sent before" was false, and not in the record](N14-reminders.md)
+- [N15: Notices that were owed waited for a new target](N15-owed-notices.md)
+- [N16: One unit with a wrong epoch made every target `unconfirmed`](N16-false-epoch.md)
+- [N17: After a restore the planner confused neighbouring revisions](N17-stamps.md)
+- [N18: A standing target grew a full record](N18-full-record.md)
+- [N19: Late answers, `unknown` on a one-way cut, and bursts (partly open)](N19-answers-and-bursts.md)
+- [N20: Slow links, a target's age, and a suspend (partly open)](N20-slow-links-age-suspend.md)
+- [N21: One cut link took a shard out, and splits closed makers' connections](N21-one-cut-link.md)
+
+### Power
+
+- [P1: The substitute wave overshot by a quarter](P1-substitute-wave.md)
+- [P2: Shards delivered the same power twice](P2-same-power-twice.md)
+- [P3: Power strays as a pool winds down](P3-stray-power.md)
+- [P4: Overshoot with no fault, and beyond the award](P4-overshoot-without-fault.md)
+- [P5: A meter's lag of over 10 s was accepted and cut](P5-very-late-meters.md)
+- [P6: `covered` and the power in time offer power that is not there](P6-power-in-time.md)
+- [P7: The list of troubles named sound units, and missed broken ones](P7-troubles.md)
+- [P8: One log was given more units than it could steer](P8-size-of-one-log.md)
+- [P9: False reports drew a setpoint of four times the nameplate](P9-claimed-setpoint.md)
+
+### Money
+
+- [M1: A checkpoint lowered what is paid](M1-one-stream.md)
+- [M2: Energy was paid that no meter showed](M2-no-invented-energy.md)
+- [M3: Records that got their receipt vanished if the unit had a new slot](M3-former-slot.md)
+- [M4: A seal just after a restart paid a future owner](M4-no-format-one.md)
+- [M5: After a move, the new pool billed the old pool's deliveries, or dropped them](M5-journal-knows-its-pool.md)
+- [M6: Giving one unit another maker cut off its old maker's other units](M6-change-of-maker.md)
+- [M7: A record has no time, a gap has no meter, and a trip loses the open record](M7-counters.md)
+- [M8: Under a schedule, owners' energy was far from the pool's](M8-owners-under-a-schedule.md)
+- [M9: Under a schedule, missing records were paid as delivery](M9-missing-records.md)
+- [M10: Later settings rewrote earlier quarters](M10-settings-of-their-time.md)
+- [M11: Paid availability was lost, misplaced or too high](M11-availability.md)
+- [M12: Owners' delivered energy was called what is paid](M12-dividing-the-pay.md)
+- [M13: The statement threw after the clocks stepped back under a schedule](M13-clock-step.md)
+
+### Backup, restore and queries
+
+- [R1: `backup` ruined a good backup under retention](R1-retention.md)
+- [R2: A restore lost awards, schedules, moved units and retirements](R2-whole-fleet.md)
+- [R3: After a restore, a pool that was split gave too few rows](R3-split-restore.md)
+- [R4: `backup` overwrote the fleet with an empty table](R4-empty-table.md)
+- [R5: `restore` undid the fleet of an idle cluster](R5-idle-cluster.md)
+- [R6: One lost or splitting pool stopped all backups, and came back empty](R6-lost-pool.md)
+- [R7: Tables of awards and trades were misread](R7-misread-schedules.md)
+- [R8: `verify` passed altered and incomplete folders](R8-verify.md)
+- [R9: Answers of 200 lacked notices and availability](R9-notices-by-period.md)
+- [R10: Raising `retention_days` left every node unready](R10-retention-raised.md)
+- [R11: Commands hung on a silent node](R11-silent-node.md)
+- [R12: A deadline that 0.3.0 allowed could not be restored](R12-old-deadline.md)
+- [R13: An older backup, restored after two restores, left the pool dead](R13-leap.md)
+- [R14: Planned owners, a pool named `lock`, and revocations](R14-small-faults.md)
+
+### Sites
+
+- [S1: One failed write of the Java agent's journal lost records and left a setpoint on](S1-failing-journal.md)
+- [S2: One bad SunSpec reading became the baseline](S2-one-bad-reading.md)
+- [S3: An inverter that was back under its own control was billed](S3-own-control.md)
+- [S4: A setpoint outlived a dead `tidewell sunspec`, or ended early](S4-revert-timer.md)
+- [S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery](S5-house-and-sun.md)
+- [S6: An orderly stop of `tidewell sunspec` lost the open record](S6-orderly-stop.md)
+- [S7: A counter that reset killed the example agent, and one that stuck paid nothing](S7-faulty-counter.md)
+
+### Interfaces
+
+- [I1: An older IEC 104 setpoint replaced a newer one](I1-setpoint-order.md)
+- [I2: A held target came back](I2-hold-revived.md)
+- [I3: A master heard of a miss after 4.3 to 4.7 s](I3-late-points.md)
+- [I4: Reads within the limits ended a node with OutOfMemoryError](I4-readers-memory.md)
+- [I5: A confirmed setpoint was not followed, and a refused one took effect](I5-true-confirmations.md)
+- [I6: With `hold`, a master that only read fought an HTTP operator](I6-hold-only-setpoints.md)
+- [I7: One home could take the MQTT port, and bare sockets kept the operator off IEC 104](I7-places-by-identity.md)
+- [I8: A revoked admin's open request still took effect](I8-revoked-request.md)
+- [I9: A pool that could commit nothing was ready](I9-one-readiness.md)
+- [I10: The dashboard and the status showed what was no longer true](I10-true-views.md)
+- [I11: A flood got no reason, and an operator could confirm a guess of the owners](I11-flood-and-guess.md)
+- [I11: A name could become a formula](I11-formula-in-a-name.md)
+
+### Tests and documents
+
+- [X1: Tests that could fail by chance](X1-chance-failures.md)
+- [X2: The stored sample of 0.4.0 was not the release's](X2-samples-of-the-release.md)
