@@ -5,7 +5,7 @@ value that the master had countermanded three times.
 
 **Cause.** A connection held for as long as it was open, and took its target up again however long ago that had run out.
 
-**Fix.** A repeat needs the master's answer to a frame of the last 2 s, and a target that the pool still follows.
+**Fix.** A repeat needs the master's answer to a frame of the last 2 s (longer for a slow master: I2b), and a target that the pool still follows.
 
 **Tests.** `HoldTest.aNodeThatWakesRepeatsNothingForAMasterThatDiedMeanwhile`, `aTargetThatWasCountermandedInAnOutageDoesNotComeBack`.
 

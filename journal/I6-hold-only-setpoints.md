@@ -4,8 +4,8 @@
 
 **Cause.** A connection repeated whatever target was last.
 
-**Fix.** It repeats only a target that has a setpoint's id in the log.
+**Fix.** The log marks a target that came over HTTP, and no connection repeats that.
 
 **Test.** `HoldTest.aTargetThatCameOverHttpIsNotHeld`.
 
-**Cost.** A setpoint that a coordinator of 0.4.0 logged has no id, so only the connection that sent it holds it.
+**Cost.** A target that passed through a node of 0.4.0 has no mark, and is held whichever way it came (I6b).

@@ -77,7 +77,7 @@ final class Intake {
     private Optional<AcceptedTarget> repeated(Attempt attempt) {
         return state.accepted(attempt.seq())
                 .filter(earlier -> earlier.getTargetW() == attempt.targetWatts())
-                .filter(earlier -> attempt.setpointId() == 0 || earlier.getSetpointId() == attempt.setpointId());
+                .filter(earlier -> Offer.mayBeOne(earlier.getSetpointId(), attempt.setpointId()));
     }
 
     boolean hasNewerThan(Attempt attempt) {

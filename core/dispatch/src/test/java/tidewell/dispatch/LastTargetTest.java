@@ -27,6 +27,22 @@ class LastTargetTest {
                         refused -> assertThat(refused.cause()).isEqualTo(Answer.Cause.CONFLICT));
     }
 
+    /** A refusal would tell the master that a setpoint which is in force never takes effect. */
+    @Test
+    void aRetryIsKnownThoughTheCoordinatorBeforeLoggedNoId() {
+        assertThat(setpoint(1, 5_000, Offer.UNKNOWN_ORIGIN)).isEqualTo(new Answer.Accepted(1));
+        assertThat(setpoint(1, 5_000, 71)).isEqualTo(new Answer.Accepted(1));
+        assertThat(setpoint(1, 5_000, Offer.OWN_SEQ)).isEqualTo(new Answer.Accepted(1));
+    }
+
+    @Test
+    void aTargetOverHttpIsNoRepeatOfTheOneBeforeAndNoSetpointsFirstTry() {
+        setpoint(1, 5_000, Offer.OWN_SEQ);
+        setpoint(2, 5_000, Offer.OWN_SEQ);
+        assertThat(bench.lastTarget(2).loggedForMillis()).isBetween(900L, 1_002L);
+        assertThat(setpoint(2, 5_000, 71)).isInstanceOf(Answer.Refused.class);
+    }
+
     @Test
     void aRepeatKeepsItsSetpointsTimeInTheLogAndAnyOtherTargetCountsAnew() {
         setpoint(1, 5_000, 71);

@@ -59,6 +59,10 @@ final class Monitor {
             }
             var _ = read(view);
         }
+    }
+
+    /** Gives a master that is slow with test frames something else to answer. */
+    void offerProof() {
         if (link.needsFrameForProof()) {
             views.values().stream()
                     .flatMap(view -> view.image.repeatOne().stream())

@@ -76,6 +76,7 @@ final class Session {
                 monitor.refresh(stations);
             }
         }
+        monitor.offerProof();
     }
 
     /** A warning may come just ahead of its deadline, so it does not wait for the next read. */

@@ -8,10 +8,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidewell.iec104.Frame.Control;
@@ -29,12 +31,20 @@ final class Bench implements Clock {
     boolean answersProbes = true;
     boolean acknowledges = true;
 
+    /** The master answers each frame this much later. */
+    long lagMillis;
+
+    private record Lagging(long atMillis, Frame reply) {}
+
+    private final Queue<Lagging> lagging = new ArrayDeque<>();
+
     /** What the master has sent and the network holds back. */
     private @Nullable List<byte[]> delayed;
 
     private int sent;
     private int received;
     private int lastAcknowledged;
+    private int lateAcknowledged;
 
     Bench(FakePlant plant) {
         this(plant, PointTable.STANDARD);
@@ -71,7 +81,9 @@ final class Bench implements Clock {
     }
 
     byte[] numbered(Asdu command) {
-        return new Information(sent++ % Frame.NUMBERS, acknowledges ? received : 0, command).encode();
+        return new Information(
+                        sent++ % Frame.NUMBERS, acknowledges && lagMillis == 0 ? received : lateAcknowledged, command)
+                .encode();
     }
 
     void send(Asdu command) {
@@ -160,7 +172,18 @@ final class Bench implements Clock {
             lastAcknowledged = received;
             replies.addFirst(new Frame.Supervisory(received));
         }
-        replies.forEach(this::send);
+        if (lagMillis == 0) {
+            replies.forEach(this::send);
+            return;
+        }
+        replies.forEach(reply -> lagging.add(new Lagging(nowMillis() + lagMillis, reply)));
+        while (!lagging.isEmpty() && lagging.element().atMillis() <= nowMillis()) {
+            Frame reply = lagging.remove().reply();
+            if (reply instanceof Frame.Supervisory(int number)) {
+                lateAcknowledged = number;
+            }
+            send(reply);
+        }
     }
 
     @Override

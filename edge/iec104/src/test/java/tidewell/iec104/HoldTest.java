@@ -16,13 +16,15 @@ import tidewell.dispatch.Offer;
 /** A master that sends only on a change. */
 class HoldTest {
     private final FakePlant plant = new FakePlant();
+    private PointTable holding;
     private Bench bench;
 
     @BeforeEach
     void connect(@TempDir Path folder) throws IOException {
         plant.pools = List.of(FakePlant.NORTH);
         String table = "name,object_address,hold\nsetpoint,1,yes\nheartbeat,2,\n";
-        bench = Bench.started(plant, PointTable.read(Files.writeString(folder.resolve("points.csv"), table)));
+        holding = PointTable.read(Files.writeString(folder.resolve("points.csv"), table));
+        bench = Bench.started(plant, holding);
     }
 
     private List<Long> acceptedWatts() {
@@ -90,10 +92,48 @@ class HoldTest {
         assertThat(acceptedWatts()).containsExactly(40_000L);
     }
 
+    /** The master's earlier connection went with the node that was upgraded. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSetpointThatTheReleaseBeforeLoggedIsHeldOn(boolean logsIds) {
+        plant.logsIds = logsIds;
+        plant.judge(new Offer(1, 7_000, 0, Offer.UNKNOWN_ORIGIN));
+        bench.run(60_000);
+        assertThat(acceptedWatts()).containsOnly(7_000L).hasSizeBetween(27, 31);
+    }
+
+    @Test
+    void aNewValueMayFollowTheRepeatOfSuchASetpointAtOnce() {
+        plant.judge(new Offer(1, 7_000, 0, Offer.UNKNOWN_ORIGIN));
+        for (int step = 0; step < 1_000 && plant.accepted.size() < 4; step++) {
+            bench.run(10);
+        }
+        bench.send(Bench.setpoint(1, 9));
+        assertThat(acceptedWatts()).containsExactly(7_000L, 7_000L, 7_000L, 7_000L, 9_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 3_000, 6_000})
+    void aMasterThatIsAlwaysSlowHoldsUntilItFallsSilent(int lagMillis) {
+        bench.channel.close().syncUninterruptibly();
+        var slow = new Bench(plant, holding);
+        slow.lagMillis = lagMillis;
+        slow.send(Frame.Control.START_ACT);
+        slow.run(lagMillis + 100L);
+        slow.send(Bench.setpoint(1, 5));
+        slow.run(60_000);
+        assertThat(acceptedWatts()).containsOnly(5_000L).hasSizeBetween(27, 31);
+        slow.delay();
+        slow.run(Link.ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+        int repeats = plant.accepted.size();
+        slow.run(30_000);
+        assertThat(plant.accepted).hasSize(repeats);
+    }
+
     @Test
     void aTargetThatCameOverHttpIsNotHeld() {
         bench.send(Bench.setpoint(1, 40));
-        plant.judge(new Offer(2, 7_000, 0));
+        plant.judge(new Offer(2, 7_000, 0, Offer.OWN_SEQ));
         bench.run(30_000);
         assertThat(acceptedWatts()).containsExactly(40_000L, 7_000L);
     }

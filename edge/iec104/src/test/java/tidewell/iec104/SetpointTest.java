@@ -257,6 +257,20 @@ class SetpointTest {
     }
 
     @Test
+    void aMasterThatIsSlowWithTestFramesHasAFrameToAcknowledgeFourTimesASecond() {
+        var bench = Bench.started(plant);
+        bench.answersProbes = false;
+        bench.run(1_000);
+        for (int kilowatts = 1; kilowatts <= 30; kilowatts++) {
+            plant.judge(new Offer(kilowatts * 10L, 1, 0));
+            bench.run(310);
+            bench.send(Bench.setpoint(1, kilowatts));
+            assertThat(acceptedWatts()).endsWith(kilowatts * 1_000L);
+            bench.run(kilowatts * 7L);
+        }
+    }
+
+    @Test
     void oneOfUnknownAgeMayFollowItsOwnConnectionsLastButNoOther() {
         var bench = Bench.started(plant);
         bench.answersProbes = false;

@@ -28,7 +28,11 @@ import tidewell.protocol.Clock;
 
 /** Every pool of the cluster, for the station. For one that this node does not replicate, it asks those that do. */
 public final class ClusterPlant implements Plant {
+    /** How long a reply that is of little use waits for a better one. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
+
+    /** For the first reply. The last target takes a follower two round trips, of up to a second each. */
+    private static final Duration LONGEST_WAIT = Duration.ofMillis(2_500);
 
     /** A master switches nodes when the heartbeat stands still for this long, so a stuck replica's must not go on. */
     private static final long SIGHTING_GOOD_MILLIS = 2_000;
@@ -48,6 +52,7 @@ public final class ClusterPlant implements Plant {
     private final Targets targets;
     private final Calls calls;
     private final Clock clock;
+    private final FirstSeen firstSeen = new FirstSeen();
     private volatile Consumer<String> warned = _ -> {};
 
     public ClusterPlant(Catalog catalog, HostedPools pools, Targets targets, Calls calls, Clock clock) {
@@ -89,7 +94,8 @@ public final class ClusterPlant implements Plant {
 
     @Override
     public CompletableFuture<Optional<LastTarget>> lastTarget(String pool) {
-        return ask(pool, TARGET, this::targetHere, reply -> Optional.ofNullable(reply.target()), _ -> true);
+        return ask(pool, TARGET, this::targetHere, reply -> Optional.ofNullable(reply.target()), _ -> true)
+                .thenApply(found -> found.map(last -> firstSeen.date(pool, last, clock.nowMillis())));
     }
 
     @Override
@@ -115,19 +121,22 @@ public final class ClusterPlant implements Plant {
         var replicas = catalog.directory().pool(pool).map(Placement::replicas).orElse(List.of());
         var replies = replicas.contains(calls.self())
                 ? Stream.of(here.apply(pool))
-                : replicas.stream().map(node -> calls.ask(node, kind, pool, PATIENCE));
+                : replicas.stream().map(node -> calls.ask(node, kind, pool, LONGEST_WAIT));
         return best(replies.map(reply -> reply.thenApply(value)).toList(), good);
     }
 
-    /** The first good reply. Another counts only once all have come or the patience is over. */
+    /** The first good reply. Another counts only once all have come, or some has and the patience is over. */
     static <T> CompletableFuture<Optional<T>> best(List<CompletableFuture<Optional<T>>> replies, Predicate<T> good) {
         var firstGood = new CompletableFuture<Optional<T>>();
         var all = replies.stream()
-                .map(reply -> reply.thenApply(found -> found.filter(good).isPresent() && firstGood.complete(found)));
-        var _ = CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> firstGood.complete(Optional.empty()));
+                .map(reply -> reply.thenApply(found -> found.filter(good).isPresent() && firstGood.complete(found)))
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(all).whenComplete((_, _) -> firstGood.complete(Optional.empty()));
+        var _ = CompletableFuture.anyOf(all).thenRun(() -> {
+            var _ = firstGood.completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        });
         return firstGood
-                .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .completeOnTimeout(Optional.empty(), LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(found -> found.or(() -> replies.stream()
                         .filter(reply -> reply.state() == Future.State.SUCCESS)
                         .flatMap(reply -> reply.resultNow().stream())

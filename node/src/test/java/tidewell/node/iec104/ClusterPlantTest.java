@@ -19,6 +19,16 @@ class ClusterPlantTest {
         assertThat(best.join()).contains("ready");
     }
 
+    /** The other call ends when its patience does, so that much time has then passed for the first too. */
+    @Test
+    void aFirstReplyIsAwaitedForLongerThanABetterOne() {
+        var far = new CompletableFuture<Optional<String>>();
+        var best = ClusterPlant.best(List.of(far), "ready"::equals);
+        ClusterPlant.best(List.of(later, cutOff), "ready"::equals).join();
+        far.complete(Optional.of("ready"));
+        assertThat(best.join()).contains("ready");
+    }
+
     @Test
     void anotherCountsWhenNoReadyOneAnswers() {
         assertThat(ClusterPlant.best(List.of(later, cutOff), "ready"::equals).join())
