@@ -29,9 +29,12 @@ def parse() -> argparse.Namespace:
     steps = modes.add_parser("steps", help="the same, with a fault at each sharp step of the target")
     moves = modes.add_parser("moves", help="the same, with a fault at each stage of a split, a drain and a mending")
     schedule = modes.add_parser("schedule", help="the same, with an energy schedule on top of the targets")
+    links = modes.add_parser("links", help="the same, with single cut links, hung disks and faults in a wind-down")
+    outages = modes.add_parser("outages", help="the same, with a held IEC 104 setpoint, long outages and vouches")
+    resize = modes.add_parser("resize", help="the same, with changes of replicas, and a catalog with no majority")
     upgrade = modes.add_parser("upgrade", help="start an earlier release, and upgrade it in turn under load")
     upgrade.add_argument("--earlier", type=Path, required=True, help="the launcher in a checkout of that release")
-    here = [local, staged, answers, rejoin, steps, moves, schedule, upgrade]
+    here = [local, staged, answers, rejoin, steps, moves, schedule, links, outages, resize, upgrade]
     remote = modes.add_parser("remote", help="use a running cluster, whose faults are yours to cause")
     again = modes.add_parser("judge", help="judge a saved history again")
     for mode in *here, remote:
@@ -41,9 +44,12 @@ def parse() -> argparse.Namespace:
         mode.add_argument("--shards", type=int, default=0, help="how many shards each of the audit's pools has")
         mode.add_argument("--units", type=int, default=120, help="in each of the audit's pools")
         mode.add_argument("--hardware", choices=["ideal", "real"], default="ideal", help="of the audit's own units")
+        mode.add_argument("--agents", choices=["counters", "plain"], default="counters",
+                          help="whether their records have counters")
     parser.set_defaults(founders=0)
     local.add_argument("--founders", type=int, choices=[5, 6], default=0, help="more nodes than a pool has replicas")
-    moves.set_defaults(founders=5)
+    for mode in moves, resize:
+        mode.set_defaults(founders=5)
     for mode in here:
         mode.add_argument("--replicas", type=int, choices=[3, 4, 5], default=3)
         mode.add_argument("--split", type=int, default=0, help="split the running pools into this many shards")
@@ -64,7 +70,7 @@ def record(options: argparse.Namespace) -> History:
     if any(options.out.iterdir()):
         raise RuntimeError(f"{options.out} is not empty: give a new folder")
     tidewell = Launcher(options.tidewell, options.out.resolve())
-    setup = Setup(options.seed, options.units, options.shards, options.hardware)
+    setup = Setup(options.seed, options.units, options.shards, options.hardware, options.agents)
     if options.mode != "remote":
         history = audit_here(tidewell, setup, options)
     else:

@@ -15,6 +15,8 @@ SLOW_SYNC_S = 1.5
 RAMP_S = 12
 # In place of an HTTP status.
 NOT_SENT, NO_ANSWER = -1, -2
+# The defaults of `keep_target_ms` and `ramp_down_ms`.
+KEEP_S, RAMP_DOWN_S = 10, 4
 OWNER_PREFIX = "owner-"
 # What one record says after a blip of the unit's counter.
 BLIP_W = 200_000_000
@@ -65,6 +67,7 @@ class Attempt(NamedTuple):
     reason: str
     # That of its epoch, once it has been looked up in the record.
     scheduled_kw: float = 0
+    outdated: bool = False
 
     @property
     def sum_kw(self) -> float:
@@ -107,6 +110,8 @@ class Notice(NamedTuple):
     seq: int | None
     kw: float
     repeat: int = 0
+    awaiting_meters: bool = False
+    cause: str = ""
 
 
 class LoggedNotice(NamedTuple):
@@ -114,6 +119,7 @@ class LoggedNotice(NamedTuple):
     pool: str
     epoch: int
     kind: str
+    repeat: int = 0
 
 
 class Command(NamedTuple):
@@ -178,6 +184,37 @@ class Reading(NamedTuple):
     node: int
     asked: float
     epochs: list[int]
+
+
+class RowReading(NamedTuple):
+    """The outcome of each command proposed since some time, by "unit epoch revision", as one node listed them."""
+    pool: str
+    node: int
+    asked: float
+    since: float
+    outcomes: dict[str, str]
+
+
+class Chore(NamedTuple):
+    """A command that was run beside the faults."""
+    command: str
+    start: float
+    end: float
+    code: int
+
+
+class Keep(NamedTuple):
+    """A change of `keep_target_ms`."""
+    pool: str
+    keep_s: float
+    confirmed: float
+
+
+class Resize(NamedTuple):
+    """A change of `replicas` in the audit's pools."""
+    replicas: int
+    asked: float
+    done: float
 
 
 class Suspension(NamedTuple):
@@ -270,6 +307,7 @@ class Row(NamedTuple):
     outcome: str
     proposed: float
     owner: str
+    impossible: str = ""
 
 
 @dataclass
@@ -301,6 +339,12 @@ class History:
     station_revisions: list[Revision] = field(default_factory=list)
     figures: list[Figure] = field(default_factory=list)
     proofs: list[Proof] = field(default_factory=list)
+    row_readings: list[RowReading] = field(default_factory=list)
+    chores: list[Chore] = field(default_factory=list)
+    keeps: list[Keep] = field(default_factory=list)
+    resizes: list[Resize] = field(default_factory=list)
+    # Each open record that a unit had reported of a command under which it then tripped.
+    open_records: list[Delivery] = field(default_factory=list)
 
     def probe(self, promise: str, question: str, expected: object, got: object) -> None:
         self.probes.append(Probe(promise, question, str(expected), str(got)))

@@ -15,7 +15,7 @@ from .client.operators import Operators
 from .client.records import Records
 from .client.statements import Statements
 from .client.web import Directory, Web, await_true, identity
-from .history import History, Pool, now
+from .history import History, Keep, Pool, now
 from .launcher import Launcher
 from .threads import spawn, together
 
@@ -84,7 +84,7 @@ class Run:
         """Lasts for the duration, and until all that runs beside it is done."""
         say(f"targets start, for at least {duration_s:.0f} s")
         with self.targets(self.history.pools, self._follow_nodes, self._keep_copying, self.master.drive,
-                          self.records.keep_reading, self.records.keep_sealing):
+                          self.records.keep_reading, self.records.keep_reading_rows, self.records.keep_sealing):
             self.fleet.troubled = True
             together(*(partial(work, duration_s) for work in [time.sleep, self.desk.work, self.fleet.lag]), *beside)
             self.fleet.troubled = False
@@ -99,6 +99,8 @@ class Run:
             seen = self._fetch_at_rest()
             if len(seen.commands) == len(self.history.commands):
                 break
+        for pool in self.fleet.pools:
+            self.records.compare_views(pool)
         self.desk.compare_slots()
         self.records.compare_nodes()
         self.records.verify_copies()
@@ -109,6 +111,10 @@ class Run:
     def await_ready(self) -> None:
         self.history.probe("recovery", "every node is ready after a fault", True,
                            await_true(lambda: self.nodes.refresh() and self.nodes.all_ready(), PATIENCE_S))
+
+    def keep_targets(self, pool: str, keep_s: float) -> None:
+        self.nodes.post("/v1/pools", f"pool,keep_target_ms\n{pool},{keep_s * 1000:.0f}\n")
+        self.history.keeps.append(Keep(pool, keep_s, now()))
 
     def stop(self) -> None:
         self.fleet.running = self.operators.listening = False

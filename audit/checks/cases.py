@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from itertools import pairwise
 from typing import TypeVar
 
-from ..history import SAMPLE_S, Attempt, Command, Delivery, History, Receipt, Revision, Row
+from ..history import KEEP_S, SAMPLE_S, Attempt, Command, Delivery, History, Notice, Receipt, Revision, Row, Span
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -15,6 +15,9 @@ Cases = Iterator[tuple[bool, object]]
 Check = Callable[[History], Cases]
 
 KILLS = {"kill", "empty_disk", "old_disk", "torn_write", "flipped_byte", "power_loss"}
+# What keeps a node from its pool's log.
+CUTS = {"partition", "one_way_partition", "link_cut", "full_disk", "hung_disk"}
+WARNINGS = {"short", "unconfirmed"}
 
 
 def grouped(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
@@ -29,10 +32,41 @@ def accepted(history: History) -> list[Attempt]:
 
 
 def firsts_of_targets(history: History) -> list[Revision]:
-    """Revision 0 of each epoch, but for those that a pool with a schedule makes by itself."""
-    scheduled = {each.pool for each in history.trades}
-    return [each for each in history.revisions
-            if each.revision == 0 and not (each.carried_on and each.pool in scheduled)]
+    """Revision 0 of each epoch, but for those that a pool makes by itself, which have a check of their own."""
+    return [each for each in history.revisions if each.revision == 0 and not each.carried_on]
+
+
+def without_repeats(notices: Iterable[Notice]) -> list[Notice]:
+    """What is left to an operator who drops repeats as the docs say, in the order of arrival."""
+    firsts: dict[tuple[str, int, str, int], Notice] = {}
+    for each in sorted(notices, key=lambda each: each.received):
+        firsts.setdefault((each.pool, each.epoch, each.kind, each.repeat), each)
+    return list(firsts.values())
+
+
+def faults(history: History, start: float, end: float) -> list[Span]:
+    """Those of nodes that may have held at some moment of this time."""
+    return [span for span in history.spans if span.nodes and span.earliest < end and start < span.end]
+
+
+def replicas(history: History, at: float) -> int:
+    """Of each of the audit's pools. While that changes, the fewer."""
+    count = min(pool.replicas for pool in history.pools)
+    for resize in history.resizes:
+        if resize.asked <= at:
+            count = resize.replicas if resize.done <= at else min(count, resize.replicas)
+    return count
+
+
+def stored_records(history: History) -> list[Delivery]:
+    """Those that units closed, and each open one that they reported and that is stored since a trip lost it."""
+    rows = {(*address(row), row.delivered_w, row.in_force_ms) for row in history.rows}
+    cut_short = {address(each): each for each in reversed(history.open_records) if each[:6] in rows}
+    return [*history.deliveries, *cut_short.values()]
+
+
+def kept_s(history: History, pool: str, at: float) -> float:
+    return next((each.keep_s for each in reversed(history.keeps) if each.pool == pool and each.confirmed <= at), KEEP_S)
 
 
 def address(item: Command | Delivery | Receipt | Row) -> tuple[str, str, int, int]:

@@ -3,13 +3,14 @@ import math
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
-from ..history import Command, History
-from .cases import Cases, address, grouped
+from ..history import Command, History, Row
+from .cases import Cases, address, faults, grouped
 
 MAX_HOLD_MS = 10_000
 MAX_COMMANDS_IN_10_S = 20
-# The docs give no time for a suspension to take hold. This allows for a fault and a whole hold.
-SUSPENSION_S = 40
+MAX_BURST, COMMANDS_PER_S = 5, 1.4
+# The docs give no time for a suspension to take hold. The longer allows for a fault and a whole hold.
+SUSPENSION_S, SUSPENSION_IN_FAULT_S = 5, 40
 MOVE_S = 14
 
 
@@ -67,19 +68,38 @@ def command_rate_is_bounded(history: History) -> Cases:
             yield last - first >= 10, (unit, MAX_COMMANDS_IN_10_S + 1, "commands from", first, "to", last)
 
 
+def bursts_are_bounded(history: History) -> Cases:
+    """A bucket that leaks at the documented rate. One more is allowed, for the nodes' clocks."""
+    for unit, rows in grouped(history.rows, lambda row: (row.pool, row.unit)).items():
+        level, last, worst = 0.0, 0.0, (0.0, 0.0)
+        for at in sorted(row.proposed for row in rows):
+            level, last = max(0, level - COMMANDS_PER_S * (at - last)) + 1, at
+            worst = max(worst, (level, at))
+        yield worst[0] <= MAX_BURST + 1, (unit, "a burst of", *worst, faults(history, worst[1] - 10, worst[1]))
+
+
+def _loads_after(history: History, unit: str, pool: str | None, confirmed: float) -> list[Row]:
+    """With no fault near, these are too late."""
+    loads = [row for row in history.rows if row.unit == unit and pool in (None, row.pool) and row.setpoint_w
+             and row.proposed > confirmed + SUSPENSION_S]
+    return [row for row in loads if not faults(history, confirmed - SUSPENSION_S, row.proposed)]
+
+
 def suspended_get_no_load(history: History) -> Cases:
     commands = grouped(history.commands, lambda each: each.unit)
     for suspension in history.suspensions:
-        loads = [each for each in commands.get(suspension.unit, [])
-                 if each.setpoint_w and each.arrived > suspension.confirmed + SUSPENSION_S]
+        loads = [*(each for each in commands.get(suspension.unit, [])
+                   if each.setpoint_w and each.arrived > suspension.confirmed + SUSPENSION_IN_FAULT_S),
+                 *_loads_after(history, suspension.unit, None, suspension.confirmed)]
         yield not loads, (suspension, loads[:1])
 
 
 def departed_get_no_commands(history: History) -> Cases:
     commands = grouped(history.commands, lambda each: (each.pool, each.unit))
     for departure in history.departures:
-        late = [each for each in commands.get((departure.pool, departure.unit), [])
-                if each.arrived > departure.confirmed + SUSPENSION_S]
+        late = [*(each for each in commands.get((departure.pool, departure.unit), [])
+                  if each.arrived > departure.confirmed + SUSPENSION_IN_FAULT_S),
+                *_loads_after(history, departure.unit, departure.pool, departure.confirmed)]
         yield not late, (departure, late[:1])
 
 
@@ -92,3 +112,11 @@ def moves_leave_a_gap(history: History) -> Cases:
             first_new = min(each.arrived for each in by_side[False])
             old_ends = max((each.expires + each.hold_ms / 1000 for each in by_side.get(True, [])), default=0)
             yield first_new >= max(old_ends, departure.asked + MOVE_S), (departure, old_ends, first_new)
+
+
+def splits_leave_a_gap(history: History) -> Cases:
+    for unit, commands in grouped(history.commands, lambda each: (each.pool, each.unit)).items():
+        by_log = sorted(grouped(commands, lambda each: each.shard).values(), key=lambda each: each[0].arrived)
+        for old, new in pairwise(by_log):
+            old_ends = max(each.expires + each.hold_ms / 1000 for each in old)
+            yield old_ends <= min(each.arrived for each in new), (unit, old[0].shard, "until", old_ends, new[0])

@@ -1,15 +1,20 @@
 """Promises that a target is met, or that the operator is told in time."""
 from bisect import bisect_left, bisect_right
 from itertools import pairwise
+from math import inf
 
-from ..history import Attempt, History, Notice, Revision, Sample, Span
-from .cases import KILLS, Cases, accepted, firsts_of_targets, grouped, own_stall, same_kw, stopped
+from ..history import KEEP_S, RAMP_DOWN_S, Attempt, History, Notice, Revision, Sample, Span
+from .cases import (CUTS, KILLS, WARNINGS, Cases, accepted, faults, firsts_of_targets, grouped, kept_s, own_stall,
+                    replicas, same_kw, stopped, without_repeats)
 
 DEADLINE_S = 4
 LAST_CALL_S = 0.35
 LOGGING_S = 1
 # Once a second, from a node that may be starved for 300 ms.
 HEARTBEAT_S = 1.3
+# For a commit to reach every replica.
+SPREAD_S = 0.5
+ZERO_S = 7 + SPREAD_S
 
 
 def band_kw(history: History, pool: str, target_kw: float) -> float:
@@ -18,11 +23,16 @@ def band_kw(history: History, pool: str, target_kw: float) -> float:
 
 
 def targets(history: History) -> list[Attempt]:
-    """The first acceptance of each target."""
-    by_epoch = grouped(accepted(history), lambda each: (each.pool, each.epoch))
-    scheduled_kw = {(each.pool, each.epoch): each.scheduled_kw for each in history.revisions if each.revision == 0}
-    return [min(attempts, key=lambda each: each.answered)._replace(scheduled_kw=scheduled_kw.get(key, 0))
-            for key, attempts in by_epoch.items()]
+    """The first acceptance of each target that took effect. One that had none counts as never answered."""
+    attempts = grouped(history.attempts, lambda each: (each.pool, each.seq))
+    taken = []
+    for first in firsts_of_targets(history):
+        tried = [each if each.answer == "accepted" else each._replace(answered=inf)
+                 for each in attempts.get((first.pool, first.seq), []) if same_kw(each.target_kw, first.target_kw)]
+        if tried:
+            taken.append(min(tried, key=lambda each: each.answered)._replace(
+                epoch=first.epoch, scheduled_kw=first.scheduled_kw))
+    return taken
 
 
 def samples_of(history: History, pool: str, start: float, end: float) -> list[Sample]:
@@ -35,8 +45,8 @@ def powers_kw(history: History, pool: str, start: float, end: float) -> list[flo
     return [each.true_kw for each in samples_of(history, pool, start, end)]
 
 
-def reached(history: History, target: Attempt) -> bool:
-    powers = powers_kw(history, target.pool, target.due, target.due + DEADLINE_S)
+def reached(history: History, target: Attempt, by: float = inf) -> bool:
+    powers = powers_kw(history, target.pool, target.due, min(by, target.due + DEADLINE_S))
     band = band_kw(history, target.pool, target.target_kw)
     return bool(powers) and min(powers) <= target.sum_kw + band and max(powers) >= target.sum_kw - band
 
@@ -50,12 +60,12 @@ def can_be_warned(history: History, target: Attempt) -> bool:
         outlasts = target.due if span.fault in KILLS else deadline - LAST_CALL_S
         return span.fault in KILLS | {"pause"} and span.earliest < deadline and span.end > outlasts
 
-    replicas = next(each.replicas for each in history.pools if each.name == target.pool)
     deadline = target.due + DEADLINE_S
     down = {node for span in history.spans if stops(span) for node in span.nodes}
     lost = {node for span in history.spans if stops(span) and span.start > target.due for node in span.nodes}
     proposers = {each.node for each in history.revisions if each[:3] == (target.pool, target.epoch, 0)}
-    return not proposers <= lost or len(lost if target.answered < deadline else down) <= replicas // 2
+    counted = lost if target.answered < deadline else down
+    return not proposers <= lost or len(counted) <= replicas(history, target.due) // 2
 
 
 def allocated_short(history: History) -> list[Attempt]:
@@ -81,18 +91,21 @@ def excused(history: History) -> list[Attempt]:
 
 
 def _warned(history: History, owed: list[Attempt], within_s: float) -> Cases:
-    warnings = grouped((each for each in history.notices if each.kind in ("short", "unconfirmed")),
-                       lambda each: (each.pool, each.epoch))
+    warnings = grouped((each for each in without_repeats(history.notices) if each.kind in WARNINGS),
+                       lambda each: (each.pool, each.seq))
     for target in owed:
-        first = min(warnings.get((target.pool, target.epoch), []), key=lambda each: each.received, default=None)
+        first = min(warnings.get((target.pool, target.seq), []), key=lambda each: each.received, default=None)
         yield (first is not None and first.received - target.due <= within_s,
                (target, "first notice", first, own_stall(history, target.due, target.due + DEADLINE_S)))
 
 
 def revisions_add_up(history: History) -> Cases:
-    for each in history.revisions:
+    """A shard's too, within its pool's band."""
+    wholes_kw = {each[:2]: each.target_kw for each in history.revisions if each.revision == 0}
+    for each in history.revisions + history.shard_revisions:
         gap_kw = each.allocated_kw + each.held_kw + each.short_kw - each.target_kw - each.scheduled_kw
-        yield abs(gap_kw) <= band_kw(history, each.pool, each.target_kw), each
+        whole_kw = each.target_kw if each.shard < 0 else wholes_kw.get(each[:2], each.target_kw)
+        yield abs(gap_kw) <= band_kw(history, each.pool, whole_kw), each
 
 
 def short_allocations_are_told(history: History) -> Cases:
@@ -104,7 +117,7 @@ def misses_are_told(history: History) -> Cases:
 
 
 def excused_are_told_late(history: History) -> Cases:
-    return _warned(history, excused(history), float("inf"))
+    return _warned(history, excused(history), inf)
 
 
 def held_targets_are_told_or_dropped(history: History) -> Cases:
@@ -129,26 +142,42 @@ def streams_have_a_heartbeat(history: History) -> Cases:
 def _could_be_logged(history: History, notice: Notice) -> bool:
     """Its node was neither cut off nor stopped from the raising until the pool had shown that it took entries."""
     shown = min((each.answered for each in accepted(history)
-                 if each.pool == notice.pool and each.due > notice.raised + LOGGING_S), default=notice.raised)
-    return not any(notice.node in span.nodes and span.earliest < shown and span.end > notice.raised
-                   for span in history.spans)
+                 if each.pool == notice.pool and each.due > notice.received + LOGGING_S), default=notice.received)
+    return not any(notice.node in span.nodes and span.fault in KILLS | CUTS | {"pause", "rolling_restart"}
+                   for span in faults(history, min(notice.raised, notice.received), shown))
 
 
 def notices_are_recorded(history: History) -> Cases:
-    logged = set(history.logged_notices)
-    for key, copies in grouped(history.notices, lambda each: (each.pool, each.epoch, each.kind)).items():
-        if key in logged or any(_could_be_logged(history, each) for each in copies):
+    """Each repeat too, unless its seq never took effect."""
+    logged, taken = set(history.logged_notices), {(each.pool, each.seq) for each in history.revisions}
+    for key, copies in grouped(history.notices, lambda each: (each.pool, each.epoch, each.kind, each.repeat)).items():
+        if key in logged or any((each.pool, each.seq) in taken and _could_be_logged(history, each) for each in copies):
             yield key in logged, [each for each in copies if each.listener == "steady"]
 
 
 def silence_ends_at_zero(history: History) -> Cases:
-    """After its last target a pool says that the operator is silent, and comes to rest."""
+    """After its last target a pool says that the operator is silent, and every setpoint is zero 7 s after the ramp."""
     for pool, taken in grouped(targets(history), lambda each: each.pool).items():
         last = max(taken, key=lambda each: each.epoch)
         told = [each.received - last.due for each in history.notices
                 if (each.pool, each.epoch, each.kind) == (pool, last.epoch, "operator_silent")]
         final_kw = next(each.true_kw for each in reversed(history.samples) if each.pool == pool)
         yield bool(told) and abs(final_kw) <= band_kw(history, pool, 0), (last, "told after", told, "ends at", final_kw)
+        late = [each for each in history.rows if each.pool == pool and each.setpoint_w
+                and each.proposed > last.due + KEEP_S + RAMP_DOWN_S + ZERO_S]
+        yield not late, (last, late[-1:])
+
+
+def silence_is_true(history: History) -> Cases:
+    taken = accepted(history)
+    for notice in history.verdicts:
+        if notice.kind == "operator_silent":
+            said = min(notice.raised, notice.received) if abs(notice.raised - notice.received) < 60 else notice.received
+            fresh = [each for each in taken if each.pool == notice.pool and not each.outdated
+                     and each.answered < said - SPREAD_S
+                     and each.due > notice.received + SPREAD_S - min(kept_s(history, each.pool, at)
+                                                                     for at in (each.due, notice.received + 1))]
+            yield not fresh, (notice, "though this was accepted:", fresh[-1:])
 
 
 def streams_resume_exactly(history: History) -> Cases:

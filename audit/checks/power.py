@@ -1,18 +1,21 @@
 """Promises about true power after a target's own deadline."""
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
-from itertools import groupby
+from itertools import groupby, pairwise
 from math import inf
 
-from ..history import Attempt, History
-from .cases import KILLS, Cases, grouped, own_stall
+from ..history import KEEP_S, RAMP_DOWN_S, Attempt, History
+from .cases import KILLS, WARNINGS, Cases, faults, grouped, kept_s, own_stall, replicas, without_repeats
 from .notices import DEADLINE_S, band_kw, powers_kw, targets
 
 MAX_STRAY_SHARE = 0.01
+# A doubt that only awaits meters is no alarm, and must have become one by then.
+ALARM_S = DEADLINE_S + 9
 
 
 def _in_force(taken: list[Attempt], start: float, end: float) -> list[Attempt]:
-    ends = [*(each.due for each in taken[1:]), inf]
-    return [each for each, replaced in zip(taken, ends) if each.due <= end and replaced >= start]
+    first = max(0, bisect_left(taken, start, key=lambda each: each.due) - 1)
+    return taken[first:bisect_right(taken, end, key=lambda each: each.due)]
 
 
 def outside_corridor(history: History, taken: list[Attempt], at: float, true_kw: float) -> bool:
@@ -27,7 +30,7 @@ def targets_by_pool(history: History) -> dict[str, list[Attempt]]:
     carried = [Attempt(each.pool, each.seq, each.target_kw, each.proposed, each.proposed, each.proposed, each.node,
                        "accepted", each.epoch, 200, "carried on", each.scheduled_kw)
                for each in history.revisions if each.revision == 0 and each.carried_on]
-    return grouped(sorted(targets(history) + carried, key=lambda each: each.epoch), lambda each: each.pool)
+    return grouped(sorted(targets(history) + carried, key=lambda each: (each.due, each.epoch)), lambda each: each.pool)
 
 
 def _lapses(history: History, taken: list[Attempt]) -> Iterator[tuple[float, float]]:
@@ -51,7 +54,7 @@ def _told_otherwise(history: History, pool: str, start: float) -> bool:
     down = {node for span in history.spans if span.fault in KILLS | {"pause"} for node in span.nodes
             if span.earliest < start + DEADLINE_S and _heard_again(history, node, span.end) > start + DEADLINE_S}
     return (any(all(each.answer != "accepted" for each in attempts) for attempts in periods.values())
-            or len(down) >= next(each.replicas for each in history.pools if each.name == pool)
+            or len(down) >= replicas(history, start)
             or any(span.fault == "earlier_release" and start < span.end for span in history.spans))
 
 
@@ -68,7 +71,7 @@ def lapses_are_told(history: History) -> Cases:
     for pool, taken in targets_by_pool(history).items():
         for start, end in _lapses(history, taken):
             near = {each.epoch for each in _in_force(taken, start - DEADLINE_S, start + DEADLINE_S)}
-            told = [each for each in history.notices
+            told = [each for each in without_repeats(history.notices)
                     if each.pool == pool and each.epoch in near and each.received >= start - DEADLINE_S]
             in_time = any(each.received <= start + DEADLINE_S for each in told)
             last = _in_force(taken, start, start)[-1]
@@ -76,10 +79,54 @@ def lapses_are_told(history: History) -> Cases:
                 yield in_time, (pool, start, end, told[:1], own_stall(history, start, start + DEADLINE_S))
 
 
+def _heard_throughout(history: History, start: float, end: float) -> bool:
+    """Some one node's stream had its heartbeats all this time, so the operator raised no alarm of its own."""
+    near = (each for each in history.silences if each.end > start and each.start < end)
+    beats = grouped(near, lambda each: each.node)
+    return any(each[0].start <= start and each[-1].end >= end and all(one.end - one.start < 2 for one in each)
+               and all(later.start - earlier.end < 0.1 for earlier, later in pairwise(each)) for each in beats.values())
+
+
+def lapses_are_told_again(history: History) -> Cases:
+    """For as long as the target is kept."""
+    warnings = [each for each in without_repeats(history.verdicts) if each.kind in WARNINGS]
+    upgraded = max((span.end for span in history.spans if span.fault == "earlier_release"), default=0)
+    for pool, taken in targets_by_pool(history).items():
+        for start, end in _lapses(history, taken):
+            last = _in_force(taken, end, end)[-1]
+            ends = [each.due + min(kept_s(history, pool, at) for at in (each.due, later))
+                    for each in _in_force(taken, start, end)
+                    for later in [min((one.due for one in taken if one.due > each.due), default=inf)]
+                    if not each.scheduled_kw and later > each.due + KEEP_S]
+            end = min([end, *ends])
+            told = [each for each in warnings if each.pool == pool and start < each.received < end]
+            for earlier, later in pairwise([start, *(each.received for each in told), end]):
+                if start > upgraded and (later - earlier <= DEADLINE_S
+                                         or _heard_throughout(history, later - DEADLINE_S, later)):
+                    yield later - earlier <= DEADLINE_S, (last, "no warning from", earlier, "to", later,
+                                                          faults(history, earlier, later),
+                                                          own_stall(history, earlier, later))
+            if start > upgraded and end - start > ALARM_S and _heard_throughout(history, start, start + ALARM_S):
+                yield (any(not each.awaiting_meters and each.received <= start + ALARM_S for each in told),
+                       (last, "no alarm from", start, told[:3]))
+
+
+def silent_spells(history: History, pool: str) -> Iterator[tuple[Attempt, float]]:
+    """Each target that ran out and was ramped down, with the due time of the next."""
+    taken = sorted((each for each in targets(history) if each.pool == pool), key=lambda each: each.epoch)
+    for last, until in zip(taken, [*(each.due for each in taken[1:]), inf]):
+        if until > last.due + kept_s(history, pool, last.due) + RAMP_DOWN_S + DEADLINE_S:
+            yield last, until
+
+
 def winding_down_does_not_stray(history: History) -> Cases:
     for pool in history.pools:
-        last = max((each for each in targets(history) if each.pool == pool.name), key=lambda each: each.epoch)
-        powers = powers_kw(history, pool.name, last.due + DEADLINE_S, inf)
-        outward = [kw if last.target_kw > 0 else -kw for kw in powers]
-        for where, stray_kw in ("beyond the target", max(outward) - abs(last.target_kw)), ("past zero", -min(outward)):
-            yield stray_kw < MAX_STRAY_SHARE * pool.sold_kw, (where, stray_kw, "of", pool.sold_kw, last)
+        for last, until in silent_spells(history, pool.name):
+            if not any(each.pool == pool.name and each.scheduled_kw and last.due - 1 < each.proposed < until
+                       for each in history.revisions):
+                powers = powers_kw(history, pool.name, last.due + DEADLINE_S, until)
+                outward = [kw if last.target_kw > 0 else -kw for kw in powers]
+                for where, stray_kw in [("beyond the target", max(outward) - abs(last.target_kw)),
+                                        ("past zero", -min(outward))]:
+                    yield stray_kw < MAX_STRAY_SHARE * pool.sold_kw, (
+                        where, stray_kw, "of", pool.sold_kw, last, faults(history, last.due, until))

@@ -7,7 +7,7 @@ from typing import Any
 
 from ..history import History, Proof, fields, owner_of
 from . import ed25519
-from .cases import Cases
+from .cases import Cases, stored_records
 
 KEY_BYTES = 32
 
@@ -32,7 +32,7 @@ def proofs_lead_to_the_checkpoint(history: History) -> Cases:
 def proofs_hold_the_records(history: History) -> Cases:
     for proof in history.proofs:
         own = {(each.epoch, each.revision, each.delivered_w, each.in_force_ms)
-               for each in history.deliveries if each[:2] == proof[:2]}
+               for each in stored_records(history) if each[:2] == proof[:2]}
         owners = {leaf["owner"] for leaf in json.loads(proof.document)["leaves"]}
         differences = own ^ _proved_records(proof)
         rightful = {owner_of(proof.unit), *(each.owner for each in history.handovers if each.unit == proof.unit)}

@@ -1,6 +1,8 @@
 """Promises about the settlement record."""
-from ..history import History, owner_of
-from .cases import Cases, address, grouped
+from math import inf
+
+from ..history import BLIP_W, History, owner_of
+from .cases import Cases, address, grouped, stored_records
 
 # The docs give no bound. A wrong clock in the audit is an hour off.
 STAMP_S = 1
@@ -31,8 +33,41 @@ def deliveries_are_recorded(history: History) -> Cases:
                (delivery, found))
 
 
+def applied_commands_have_their_delivery(history: History) -> Cases:
+    """Also if its unit tripped under it, unless that was an agent with counters which had not yet reported it."""
+    reported = {*map(address, history.deliveries + history.open_records)}
+    rows = {address(row): row for row in history.rows}
+    for command in history.commands:
+        if command.outcome == "applied" and (row := rows.get(address(command))):
+            if not history.open_records or address(row) in reported:
+                yield row.delivered_w is not None, row
+
+
+def only_blips_are_impossible(history: History) -> Cases:
+    for row in history.rows:
+        yield bool(row.impossible) == (row.delivered_w == BLIP_W), row
+
+
+def reads_of_rows_are_complete(history: History) -> Cases:
+    """Each has every command that had arrived and every record that had its receipt, and no outcome that changes."""
+    arrived = {address(each): each.arrived for each in reversed(history.commands)}
+    rows, receipts = (grouped(history.rows, lambda each: each.pool), grouped(history.receipts, lambda each: each.pool))
+    for reading in history.row_readings:
+        receipted = {each.unit: each[2:4] for each in receipts[reading.pool] if each.received < reading.asked}
+        recent = {f"{row.unit} {row.epoch} {row.revision}": row
+                  for row in rows[reading.pool] if reading.since <= row.proposed < reading.asked + 60}
+        wrong = [(key, "is not in the record") for key in reading.outcomes.keys() - recent.keys()]
+        for key, row in recent.items():
+            unreceipted = row.delivered_w is None or row[2:4] > receipted.get(row.unit, (0, 0))
+            said = reading.outcomes.get(key, "missing")
+            if not (said == row.outcome or said == "unheard" and unreceipted
+                    or said == "missing" and arrived.get(address(row), inf) > reading.asked):
+                wrong.append((key, f"was {said}, and is {row.outcome}"))
+        yield not wrong, (reading[:4], len(wrong), wrong[:3])
+
+
 def nothing_is_invented(history: History) -> Cases:
-    made = set(map(address, history.deliveries))
+    made = set(map(address, stored_records(history)))
     for row in history.rows:
         yield row.delivered_w is None or address(row) in made, row
 
@@ -66,6 +101,6 @@ def times_are_true(history: History) -> Cases:
 
 
 def receipts_are_for_records(history: History) -> Cases:
-    closed = {address(delivery): delivery.closed for delivery in history.deliveries}
+    closed = {address(delivery): delivery.closed for delivery in stored_records(history)}
     for receipt in history.receipts:
-        yield closed.get(address(receipt), float("inf")) <= receipt.received, receipt
+        yield closed.get(address(receipt), inf) <= receipt.received, receipt

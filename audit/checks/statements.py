@@ -1,10 +1,15 @@
 """The statements, worked out again from what the audit's own units recorded."""
 from bisect import bisect
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import pairwise
+from math import inf
+from statistics import fmean
 
-from ..history import BLIP_W, History, Revision, Sample
-from .cases import Cases, address, grouped
+from ..history import BLIP_W, RAMP_DOWN_S, History, Pool, Revision, Sample
+from .cases import Cases, address, grouped, kept_s, stored_records
+from .notices import DEADLINE_S, samples_of, targets
+from .power import outside_corridor, silent_spells, targets_by_pool
 from .schedule import dispatched
 
 QUARTER_S, DAY_S = 900, 86_400
@@ -12,6 +17,8 @@ WATT_MS_IN_KWH = 3.6e9
 # Figures are printed with six decimals.
 ROUNDING = 1e-6
 PAID_SHARES = 0.995, 1.005
+# Due times are the audit's, and the statement counts whole seconds.
+REQUESTED_SHARE, IN_BAND_SHARE = 0.01, 0.02
 POOL_COLUMNS = ["metered_up_kwh", "metered_down_kwh", "commands", "without_record"]
 REQUESTED_COLUMNS = ["requested_up_kwh", "requested_down_kwh"]
 OWNER_COLUMNS = [*POOL_COLUMNS, *REQUESTED_COLUMNS, "requested_s"]
@@ -31,7 +38,7 @@ def own_sums(history: History) -> dict[tuple[str, str, float, str], float]:
 
     sums: dict[tuple[str, str, float, str], float] = defaultdict(float)
     epoch_sums: dict[tuple[str, float, int], int] = defaultdict(int)
-    deliveries = {address(each): each for each in history.deliveries}
+    deliveries = {address(each): each for each in stored_records(history)}
     setpoints_w = {address(each): each.setpoint_w for each in history.commands}
     scheduled = grouped((each for each in history.revisions if each.shard == -1 and each.scheduled_kw),
                         lambda each: (each.pool, each.epoch))
@@ -59,18 +66,63 @@ def _less_the_schedule(history: History, pool: str) -> list[Sample]:
             for each in history.samples if each.pool == pool]
 
 
+def _stated(history: History, pool: str, column: str) -> float:
+    return sum(each.value for each in history.figures if (each.pool, each.owner, each.column) == (pool, "", column))
+
+
+def _within_one_day(history: History) -> list[Pool]:
+    return history.pools if history.samples[0].at // DAY_S == history.samples[-1].at // DAY_S else []
+
+
+def _true_steps(history: History, pool: str) -> Iterator[tuple[bool, float]]:
+    """Each step's energy less the schedule, and whether a schedule ran alone then, by the audit's own targets."""
+    alone = [(last.due + kept_s(history, pool, last.due) + RAMP_DOWN_S + DEADLINE_S, until)
+             for last, until in silent_spells(history, pool)
+             if any(each.pool == pool and each.scheduled_kw and last.due < each.proposed < until
+                    for each in history.revisions)]
+    for earlier, later in pairwise(_less_the_schedule(history, pool)):
+        yield (any(start <= earlier.at < end for start, end in alone),
+               (earlier.true_kw + later.true_kw) / 2 * (later.at - earlier.at) / 3600)
+
+
 def paid_energy_is_true(history: History) -> Cases:
-    for pool in history.pools:
-        samples = _less_the_schedule(history, pool.name)
+    """What is off the schedule while no target stands is no delivery, and is stated apart."""
+    for pool in _within_one_day(history):
+        steps = list(_true_steps(history, pool.name))
         for way, sign in ("up", 1), ("down", -1):
-            true_kwh = sum(max(0, sign * (earlier.true_kw + later.true_kw) / 2) * (later.at - earlier.at)
-                           for earlier, later in pairwise(samples)) / 3600
-            pools = [each for each in history.figures if (each.pool, each.owner) == (pool.name, "")]
-            paid_kwh = sum(each.value for each in pools if each.column == f"delivered_{way}_kwh")
-            # Power that is off the schedule while no target stands is no delivery.
-            true_kwh -= sum(max(0, sign * each.value) for each in pools if each.column == "off_schedule_kwh")
-            if true_kwh > pool.sold_kw / 3600 and samples[0].at // DAY_S == samples[-1].at // DAY_S:
+            true_kwh = sum(max(0, sign * kwh) for alone, kwh in steps if not alone)
+            paid_kwh = _stated(history, pool.name, f"delivered_{way}_kwh")
+            if true_kwh > pool.sold_kw / 3600:
                 yield PAID_SHARES[0] <= paid_kwh / true_kwh <= PAID_SHARES[1], (pool, way, paid_kwh, "true", true_kwh)
+        off_kwh, stated_kwh = sum(kwh for alone, kwh in steps if alone), _stated(history, pool.name, "off_schedule_kwh")
+        yield (abs(stated_kwh - off_kwh) <= (PAID_SHARES[1] - 1) * sum(abs(kwh) for _, kwh in steps),
+               (pool, "off the schedule", stated_kwh, "true", off_kwh))
+
+
+def _requests(history: History, pool: str) -> Iterator[tuple[float, float, float]]:
+    """Each target's power, start and end."""
+    taken = sorted((each for each in targets(history) if each.pool == pool), key=lambda each: each.epoch)
+    for each, until in zip(taken, [*(each.due for each in taken[1:]), inf]):
+        yield each.target_kw, each.due, max(each.due, min(until, each.due + kept_s(history, pool, each.due)))
+
+
+def requested_energy_is_true(history: History) -> Cases:
+    for pool in _within_one_day(history):
+        for way, sign in ("up", 1), ("down", -1):
+            own_kwh = sum(max(0, sign * kw) * (end - start) for kw, start, end in _requests(history, pool.name)) / 3600
+            stated_kwh = _stated(history, pool.name, f"requested_{way}_kwh")
+            yield abs(stated_kwh - own_kwh) <= REQUESTED_SHARE * own_kwh + 0.01, (pool, way, stated_kwh, "own", own_kwh)
+
+
+def time_in_band_is_true(history: History) -> Cases:
+    by_pool = targets_by_pool(history)
+    for pool in _within_one_day(history):
+        taken = by_pool[pool.name]
+        true_s = sum((end - start) * fmean(not outside_corridor(history, taken, *each[1:]) for each in samples)
+                     for _, start, end in _requests(history, pool.name)
+                     if (samples := samples_of(history, pool.name, start, end)))
+        stated_s, whole_s = (_stated(history, pool.name, column) for column in ("in_band_s", "requested_s"))
+        yield abs(stated_s - true_s) <= IN_BAND_SHARE * whole_s, (pool, stated_s, "of", whole_s, "true", true_s)
 
 
 def statements_match(history: History) -> Cases:

@@ -3,8 +3,9 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
-from ..history import NOT_SENT, SLOW_SYNC_S, History, Span
-from .cases import KILLS, Cases, accepted, firsts_of_targets, grouped, own_stall, same_kw, stopped
+from ..history import NO_ANSWER, NOT_SENT, SLOW_SYNC_S, History, Span
+from .cases import (KILLS, Cases, accepted, faults, firsts_of_targets, grouped, kept_s, own_stall, replicas, same_kw,
+                    stopped)
 
 ANSWERS = {200: "accepted", 409: "refused", 422: "refused", 503: "refused", 504: "unknown"}
 # A node's proposal times are on its own clock.
@@ -14,6 +15,12 @@ ANSWER_S = 3.5
 LAST_COMMAND_S = 1
 # A node is listed within this long of being added.
 LISTING_S = 10
+# The docs give a node 1.4 s and a round trip to notice that it is cut off.
+NOTICING_S = 2
+# For a restart, a failover and its fence.
+AFTERMATH_S = 10
+# The docs say "about 300 ms".
+RIVALRY_S = 0.6
 
 
 def accepted_are_recorded(history: History) -> Cases:
@@ -40,6 +47,40 @@ def epochs_rise_with_seq(history: History) -> Cases:
             else:
                 in_order = later.seq == earlier.seq if later.carried_on else later.seq > earlier.seq
                 yield later.revision == 0 and in_order, (earlier, later)
+
+
+def carried_epochs_keep_the_target(history: History) -> Cases:
+    """Only a schedule or a new shard makes one, and it asks for no more than the operator last did."""
+    reasons = {each.pool for each in history.trades} | {each.pool for each in history.shard_revisions}
+    for firsts in grouped((each for each in history.revisions if each.revision == 0), lambda each: each.pool).values():
+        for earlier, later in pairwise(sorted(firsts)):
+            if later.carried_on:
+                low_kw, high_kw = sorted([0, earlier.target_kw])
+                yield later.pool in reasons and low_kw <= later.target_kw <= high_kw, (earlier, later)
+
+
+def outdated_is_true(history: History) -> Cases:
+    """It is said if a later target had been accepted, and only if one was sent or this one may have run out."""
+    for pool, attempts in grouped(history.attempts, lambda each: each.pool).items():
+        for each in attempts:
+            if each.answer == "accepted":
+                later = [other for other in attempts if other.seq > each.seq and other.sent < each.answered]
+                replaced = any(other.answer == "accepted" and other.answered < each.sent for other in later)
+                old = each.answered - each.due > kept_s(history, pool, each.due) - 1
+                blackout = any(len(span.nodes) > 1 for span in faults(history, each.due, each.answered))
+                yield (bool(later) or old or blackout if each.outdated else not replaced), each
+
+
+def sound_clusters_accept(history: History) -> Cases:
+    for (_, due), attempts in grouped(history.attempts, lambda each: (each.pool, each.due)).items():
+        if not [span for span in faults(history, due - AFTERMATH_S, due + ANSWER_S) if span.fault != "earlier_release"]:
+            yield any(each.answer == "accepted" for each in attempts), (attempts[:3], own_stall(history, due, due + 2))
+
+
+def chores_succeed(history: History) -> Cases:
+    for chore in history.chores:
+        if not faults(history, chore.start - AFTERMATH_S, chore.end):
+            yield chore.code == 0, chore
 
 
 def repeats_are_not_conflicts(history: History) -> Cases:
@@ -73,8 +114,8 @@ def _periods(history: History, fault: str) -> Iterator[tuple[Span, float, float]
                 yield span, due, min((each.answered for each in attempts if each.answer == "accepted"), default=inf)
 
 
-def _majority(history: History) -> int:
-    return min(pool.replicas for pool in history.pools) // 2 + 1
+def _majority(history: History, span: Span) -> int:
+    return replicas(history, span.start) // 2 + 1
 
 
 def restarts_cost_no_target(history: History) -> Cases:
@@ -83,16 +124,16 @@ def restarts_cost_no_target(history: History) -> Cases:
 
 
 def acceptance_waits_for_disks(history: History) -> Cases:
-    for fault, sync_s in ("slow_disk", SLOW_SYNC_S), ("full_disk", inf):
+    for fault, sync_s in ("slow_disk", SLOW_SYNC_S), ("full_disk", inf), ("hung_disk", inf):
         for span, due, taken in _periods(history, fault):
-            if len(span.nodes) >= _majority(history):
+            if len(span.nodes) >= _majority(history, span):
                 yield taken >= min(due + sync_s, span.end), (span, "due", due, "accepted", taken)
 
 
 def few_bad_disks_delay_nothing(history: History) -> Cases:
-    for fault, within_s in ("slow_disk", SLOW_SYNC_S), ("full_disk", ANSWER_S):
+    for fault, within_s in ("slow_disk", SLOW_SYNC_S), ("full_disk", ANSWER_S), ("hung_disk", ANSWER_S):
         for span, due, taken in _periods(history, fault):
-            if len(span.nodes) < _majority(history):
+            if len(span.nodes) < _majority(history, span):
                 yield (taken < due + within_s,
                        (span, "due", due, "accepted", taken, own_stall(history, due, due + within_s)))
 
@@ -102,6 +143,24 @@ def confirmed_setpoints_are_recorded(history: History) -> Cases:
     for confirmation in history.confirmations:
         if confirmation.positive:
             yield confirmation.kw in recorded, confirmation
+
+
+def refused_setpoints_are_not_recorded(history: History) -> Cases:
+    recorded = {each.target_kw for each in history.station_revisions}
+    for confirmation in history.confirmations:
+        if not confirmation.positive:
+            yield confirmation.kw not in recorded, confirmation
+
+
+def lone_setpoints_are_confirmed(history: History) -> Cases:
+    """With no fault near, and no other setpoint just before or after."""
+    confirmed = {each.kw for each in history.confirmations if each.positive}
+    valid = [each for each in history.setpoints if each.valid]
+    for earlier, each, later in zip(valid, valid[1:], valid[2:]):
+        near = [span for span in faults(history, each.sent - AFTERMATH_S, each.sent + ANSWER_S)
+                if span.fault != "earlier_release"]
+        if not near and min(each.sent - earlier.sent, later.sent - each.sent) > RIVALRY_S:
+            yield each.kw in confirmed, (each, "after", earlier, own_stall(history, earlier.sent, later.sent))
 
 
 def setpoints_keep_their_order(history: History) -> Cases:
@@ -116,7 +175,7 @@ def minority_accepts_nothing(history: History) -> Cases:
     first_arrivals = {key: min(each.arrived for each in commands) for key, commands in grouped(
         history.commands, lambda each: (each.pool, each.shard, each.epoch, each.revision)).items()}
     for span in history.spans:
-        if "partition" in span.fault and len(span.nodes) < _majority(history):
+        if "partition" in span.fault and len(span.nodes) < _majority(history, span):
             for attempt in history.attempts:
                 if attempt.node in span.nodes and span.start < attempt.due and attempt.answered < span.end:
                     yield attempt.answer != "accepted", (span, attempt)
@@ -126,11 +185,20 @@ def minority_accepts_nothing(history: History) -> Cases:
                     yield revision.node not in span.nodes or arrived >= span.end, (span, revision)
 
 
+def minority_refuses(history: History) -> Cases:
+    """Once it has had time to notice, it does not leave the operator in doubt."""
+    for span in history.spans:
+        if "partition" in span.fault and len(span.nodes) < _majority(history, span):
+            for each in history.attempts:
+                if each.node in span.nodes and span.start + NOTICING_S < each.sent and each.answered < span.end:
+                    yield each.answer == "refused" or each.status == NO_ANSWER, (span, each)
+
+
 def _without_majority(history: History, span: Span) -> list[int]:
     """The nodes that this fault left with too few others, whichever of them replicate a pool."""
     rest = [node.id for node in history.nodes if node.first_listed < span.end + LISTING_S and node.id not in span.nodes]
     side = span.nodes if span.fault == "partition" else rest if span.fault in KILLS | {"pause"} else []
-    return side if len(side) < _majority(history) else []
+    return side if len(side) < _majority(history, span) else []
 
 
 def minority_falls_silent(history: History) -> Cases:

@@ -1,55 +1,122 @@
-"""Promises about the stream of verdicts."""
-from ..history import SAMPLE_S, Attempt, History
-from .cases import Cases, grouped, own_stall
-from .notices import DEADLINE_S, band_kw, can_be_warned, powers_kw, reached, samples_of, targets
+"""Promises about the stream of verdicts, as it is once repeats are dropped."""
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+
+from ..history import SAMPLE_S, Attempt, History, Notice
+from .cases import CUTS, KILLS, WARNINGS, Cases, faults, grouped, own_stall, replicas, without_repeats
+from .notices import DEADLINE_S, SPREAD_S, band_kw, can_be_warned, powers_kw, reached, samples_of, targets
 from .power import outside_corridor, targets_by_pool
 
 # A target that was only touched may rightly be called short by meters that lag.
-HELD_S = 1
+HELD_S = 0.5
+# From the deadline to the last word on a target that awaits meters. The docs say 8 s, or 9 if the coordinator is lost.
+LAST_WORD_S = 9
+SIZE_FACTOR = 2
+# A notice that is older than this came from a stream that was catching up.
+FRESH_S = 1
 
 
 def _has_the_stream(history: History, target: Attempt) -> bool:
     return not any(span.fault == "earlier_release" and target.due < span.end for span in history.spans)
 
 
+def _said(history: History, kind: str) -> Iterator[tuple[Notice, Attempt, list[Attempt]]]:
+    """Each such verdict with its target, and all the targets of its pool."""
+    by_pool = targets_by_pool(history)
+    by_epoch = {(each.pool, each.epoch): each for taken in by_pool.values() for each in taken}
+    for verdict in without_repeats(history.verdicts):
+        if verdict.kind == kind and (target := by_epoch.get((verdict.pool, verdict.epoch))):
+            yield verdict, target, by_pool[verdict.pool]
+
+
+def _moment(verdict: Notice) -> float:
+    """When it was said. It may have waited for a stream to open, and its node's clock may be an hour off."""
+    return verdict.raised if 0 < verdict.received - verdict.raised < 600 else verdict.received
+
+
+def _keeps_corridor(history: History, taken: list[Attempt], start: float, end: float) -> list[bool]:
+    return [not outside_corridor(history, taken, *each[1:]) for each in samples_of(history, taken[0].pool, start, end)]
+
+
 def every_target_has_one(history: History) -> Cases:
-    heard = grouped(history.verdicts, lambda each: (each.pool, each.epoch))
+    """Late, if all who had it were lost."""
+    heard = grouped(without_repeats(history.verdicts), lambda each: (each.pool, each.seq))
     for target in targets(history):
-        if can_be_warned(history, target) and _has_the_stream(history, target):
-            verdicts = sorted(heard.get((target.pool, target.epoch), []), key=lambda each: each.received)
-            yield (any(each.seq == target.seq and each.received <= target.due + DEADLINE_S for each in verdicts),
-                   (target, verdicts[:1], own_stall(history, target.due, target.due + DEADLINE_S)))
+        if _has_the_stream(history, target):
+            first = heard.get((target.pool, target.seq), [])[:1]
+            deadline = target.due + DEADLINE_S
+            yield (any(each.received <= deadline or not can_be_warned(history, target) for each in first),
+                   (target, first, own_stall(history, target.due, deadline)))
 
 
 def good_news_is_true(history: History) -> Cases:
-    """A met target was reached. A restored pool was in the span of its recent targets within the last deadline."""
-    taken = targets(history)
-    by_epoch = {(each.pool, each.epoch): each for each in taken}
-    heard = grouped(history.verdicts, lambda each: (each.pool, each.epoch, each.kind))
-    for (pool, epoch, kind), copies in heard.items():
-        target = by_epoch.get((pool, epoch))
-        if target and kind == "met":
-            powers = powers_kw(history, pool, target.due, target.due + DEADLINE_S)
-            yield reached(history, target), (target, copies[0], [round(kw, 1) for kw in powers])
-        elif target and kind == "restored":
-            for verdict in copies:
-                recent = [target, *(each for each in taken
-                                    if each.pool == pool and -3 * DEADLINE_S < each.due - verdict.received < 0)]
-                bounds_kw = [each.sum_kw + sign * band_kw(history, pool, each.target_kw)
-                             for each in recent for sign in (-1, 1)]
-                powers = powers_kw(history, pool, min(verdict.raised, verdict.received) - DEADLINE_S, verdict.received)
-                yield max(powers) >= min(bounds_kw) and min(powers) <= max(bounds_kw), (target, verdict, powers)
+    """A met target had been reached by then. A restored pool was in its corridor within the last deadline."""
+    for verdict, target, _ in _said(history, "met"):
+        powers = powers_kw(history, target.pool, target.due, target.due + DEADLINE_S)
+        yield reached(history, target, verdict.received + SAMPLE_S), (target, verdict, [round(kw, 1) for kw in powers])
+    for verdict, target, taken in _said(history, "restored"):
+        start = _moment(verdict) - DEADLINE_S
+        yield (any(_keeps_corridor(history, taken, start, verdict.received)),
+               (target, verdict, [round(kw) for kw in powers_kw(history, target.pool, start, verdict.received)]))
 
 
 def shortfalls_are_true(history: History) -> Cases:
     """`short` says that a target will not be met, or is no longer. Doubt is `unconfirmed`."""
-    heard = grouped((each for each in history.verdicts if each.kind == "short"), lambda each: (each.pool, each.epoch))
-    for pool, taken in targets_by_pool(history).items():
-        for target in taken:
-            if first := min(heard.get((pool, target.epoch), []), key=lambda each: each.received, default=None):
-                samples = samples_of(history, pool, first.received - DEADLINE_S, first.received)
-                band = band_kw(history, pool, target.target_kw)
-                held_s = SAMPLE_S * sum(each.at >= target.due and abs(each.true_kw - target.sum_kw) <= band
-                                        for each in samples)
-                yield (held_s < HELD_S or any(outside_corridor(history, taken, *each[1:]) for each in samples),
-                       (target, first, f"in its band for {held_s:.1f} s"))
+    for verdict, target, taken in _said(history, "short"):
+        band, deadline = band_kw(history, target.pool, target.target_kw), target.due + DEADLINE_S
+        held_s = SAMPLE_S * sum(abs(kw - target.sum_kw) <= band
+                                for kw in powers_kw(history, target.pool, target.due, deadline))
+        end = max(_moment(verdict), deadline)
+        is_verdict = not verdict.repeat or _moment(verdict) <= deadline
+        yield (is_verdict and held_s < HELD_S or not all(_keeps_corridor(history, taken, end - DEADLINE_S, end)),
+               (target, verdict, f"in its band for {held_s:.1f} s", faults(history, target.due - DEADLINE_S, end)))
+
+
+def shortfalls_have_their_size(history: History) -> Cases:
+    """By what power lacked in the last deadline, or in the target's own if this is its verdict."""
+    for verdict, target, _ in _said(history, "short"):
+        deadline, band = target.due + DEADLINE_S, band_kw(history, target.pool, target.target_kw)
+        ends = [max(_moment(verdict), deadline), *[deadline] * (not verdict.repeat)]
+        lacks = [[target.sum_kw - kw for kw in powers_kw(history, target.pool, end - DEADLINE_S, end)] for end in ends]
+        low, high = sorted([verdict.kw / SIZE_FACTOR, verdict.kw * SIZE_FACTOR])
+        yield (verdict.kw != 0 and any(low <= max(each) + band and high >= min(each) - band for each in lacks if each),
+               (target, verdict, "power lacked", [(round(min(each)), round(max(each))) for each in lacks if each]))
+
+
+def waiting_for_meters_ends(history: History) -> Cases:
+    """The mark is no alarm, so a last word must follow: in time, unless most replicas were in a fault."""
+    heard = grouped(without_repeats(history.verdicts), lambda each: (each.pool, each.seq))
+    for target in targets(history):
+        verdicts, end = heard.get((target.pool, target.seq), []), target.due + DEADLINE_S + LAST_WORD_S
+        if any(each.awaiting_meters and not each.repeat for each in verdicts):
+            words = [each for each in verdicts if each.kind in {"met", *WARNINGS} and not each.awaiting_meters]
+            hit = {node for span in faults(history, target.due, end) if span.fault in KILLS | {"pause"}
+                   for node in span.nodes}
+            excused = 2 * len(hit) > replicas(history, target.due)
+            yield (any(each.received <= end or excused for each in words),
+                   (target, verdicts, faults(history, target.due, end), own_stall(history, target.due, end)))
+
+
+def epochs_are_those_of_their_seq(history: History) -> Cases:
+    """Only a node that has been kept from the log may warn under an epoch that goes to another target."""
+    seqs = {(each.pool, each.epoch): each.seq for each in history.revisions}
+    for verdict in history.verdicts:
+        if verdict.epoch:
+            near = faults(history, _moment(verdict) - 2 * DEADLINE_S, verdict.received)
+            lonely = any(span.fault in KILLS | CUTS | {"pause"} and (verdict.node in span.nodes or len(span.nodes) > 1)
+                         for span in near)
+            yield (seqs.get((verdict.pool, verdict.epoch)) == verdict.seq
+                   or lonely and verdict.kind == "unconfirmed" and verdict.seq is not None), (verdict, near)
+
+
+def dropping_repeats_loses_no_warning(history: History) -> Cases:
+    """One that is dropped is of the same target as its twin, and a warning that is left came within a deadline."""
+    left = without_repeats(history.verdicts)
+    twins = {(each.pool, each.epoch, each.kind, each.repeat): each for each in left}
+    warnings = grouped((each for each in left if each.kind in WARNINGS), lambda each: each.pool)
+    times = {pool: [each.received for each in notices] for pool, notices in warnings.items()}
+    for each in history.verdicts:
+        if each.kind in WARNINGS and abs(each.received - each.raised) < FRESH_S:
+            twin, near = twins[each.pool, each.epoch, each.kind, each.repeat], times[each.pool]
+            yield (twin.seq == each.seq and (not each.repeat or bisect_right(near, each.received + SPREAD_S)
+                                             > bisect_left(near, each.received - DEADLINE_S))), (each, "twin", twin)

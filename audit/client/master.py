@@ -19,6 +19,7 @@ ACTIVATION, CONFIRMATION, CAUSE_BITS, NEGATIVE_BIT, TEST_BIT = 6, 7, 0x3F, 0x40,
 SEQUENCE_MODULUS = 1 << 15
 SOLD_KW = 1000
 SPACING_S = 2.01
+CLOSE_BEHIND_S = [0, 0.01, 0.2, 0.7]
 
 
 class Link:
@@ -42,31 +43,35 @@ class Master:
     def __init__(self, stations: list[str], tls: ssl.SSLContext, common_address: int, history: History) -> None:
         self.stations, self.tls, self.common_address, self.history = stations, tls, common_address, history
         self.started: dict[int, Link] = {}
+        self.dead = False
 
     def drive(self, over: threading.Event) -> None:
         asyncio.run(self._drive(over))
 
     async def _drive(self, over: threading.Event) -> None:
         async with asyncio.TaskGroup() as tasks:
-            keepers = [tasks.create_task(self._keep_link(node)) for node in range(len(self.stations))]
+            keepers = [tasks.create_task(self.keep_link(node)) for node in range(len(self.stations))]
             for kw in itertools.takewhile(lambda _: not over.is_set(), itertools.count(1)):
-                self._send(kw, ACTIVATION, True)
+                self.send(kw, ACTIVATION, True)
                 if random.random() < 0.1:
-                    self._send(kw + 0.5, ACTIVATION | TEST_BIT, False)
-                    self._send(kw + 10 * SOLD_KW, ACTIVATION, False)
+                    self.send(kw + 0.5, ACTIVATION | TEST_BIT, False)
+                    self.send(kw + 10 * SOLD_KW, ACTIVATION, False)
+                if random.random() < 0.2:
+                    await asyncio.sleep(random.choice(CLOSE_BEHIND_S))
+                    self.send(kw + 0.25, ACTIVATION, True)
                 await asyncio.sleep(SPACING_S)
             for keeper in keepers:
                 keeper.cancel()
 
-    def _send(self, kw: float, cause: int, valid: bool) -> None:
-        if self.started:
-            node, link = random.choice(list(self.started.items()))
+    def send(self, kw: float, cause: int, valid: bool, through: int | None = None) -> None:
+        if links := [each for each in self.started.items() if through in (None, each[0])]:
+            node, link = random.choice(links)
             self.history.setpoints.append(Setpoint(kw, valid, node, now()))
             link.send(SETPOINT.pack(SETPOINT_TYPE, 1, cause, 0, self.common_address, SETPOINT_OBJECT, kw, 0))
 
-    async def _keep_link(self, node: int) -> None:
+    async def keep_link(self, node: int) -> None:
         host, port = self.stations[node].rsplit(":", 1)
-        while True:
+        while not self.dead:
             with suppress(*LINK_ERRORS):
                 reader, writer = await asyncio.wait_for(asyncio.open_connection(host, port, ssl=self.tls), PATIENCE_S)
                 try:
@@ -81,7 +86,9 @@ class Master:
         while True:
             async with asyncio.timeout(PATIENCE_S):
                 frame = await reader.readexactly((await reader.readexactly(2))[1])
-            if frame[0] == STARTDT_CONFIRMED:
+            if self.dead:
+                await asyncio.Event().wait()
+            elif frame[0] == STARTDT_CONFIRMED:
                 self.started[node] = link
             elif frame[0] == TEST_FRAME:
                 link.control(TEST_FRAME_CONFIRMED)

@@ -123,7 +123,8 @@ class Operators:
         said = reply.json() if reply.status > 0 else {}
         answer = said.get("answer", "refused" if reply.status == NOT_SENT else "unknown")
         self.history.attempts.append(Attempt(*target, sent, now(), node, answer, said.get("epoch", 0), reply.status,
-                                             "" if reply.status == 200 else reply.body.decode()))
+                                             "" if reply.status == 200 else reply.body.decode(),
+                                             outdated=said.get("outdated", False)))
         if reply.status in (200, 409):
             settled.set()
 
@@ -148,7 +149,8 @@ class Operators:
                         last_id = event_id
                         raised = datetime.fromisoformat(said["raised"]).timestamp()
                         heard.append(Notice(listener, node, event_id, said["pool"], said["epoch"], said["kind"], raised,
-                                            now(), said.get("seq"), said["kw"], said.get("repeat", 0)))
+                                            now(), said.get("seq"), said["kw"], said.get("repeat", 0),
+                                            said.get("awaiting_meters", False), said.get("cause", "")))
             except TimeoutError:
                 self._end_silence(node, beat)
             except WEB_ERRORS:

@@ -3,12 +3,15 @@ import hashlib
 import random
 import shutil
 import threading
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from ..history import History, LoggedNotice, Proof, Reading, Revision, Row, fields, now
+from ..history import Chore, History, LoggedNotice, Proof, Reading, Revision, Row, RowReading, fields, now, stamp
 from ..launcher import Launcher
 from .web import Directory, Reply, await_true
+
+RECENT_S = 20
 
 
 class Digest(NamedTuple):
@@ -22,6 +25,11 @@ def digest(reply: Reply, columns: int | None = None) -> Digest:
         return Digest(0, str(reply))
     rows = [line.split(b",")[:columns] for line in reply.body.splitlines()]
     return Digest(len(rows[0]), hashlib.sha256(b"\n".join(map(b",".join, rows))).hexdigest()[:16])
+
+
+def _utc(at: float) -> str:
+    """With no plus sign, which a query would take for a space."""
+    return stamp(at).replace("+00:00", "Z")
 
 
 class Records:
@@ -41,6 +49,15 @@ class Records:
                 epochs = sorted({int(row["epoch"]) for row in reply.table()})
                 self.history.readings.append(Reading(pool, node, asked, epochs))
 
+    def keep_reading_rows(self, over: threading.Event) -> None:
+        while not over.wait(2):
+            pool, (node, address) = random.choice(self.pools), random.choice(list(self.nodes.http.items()))
+            since = int(asked := now()) - RECENT_S
+            reply = self.nodes.admin.get(address, f"/v1/pools/{pool}/settlement.csv?from={_utc(since)}", 5)
+            if reply.status == 200:
+                self.history.row_readings.append(RowReading(pool, node, asked, since, {
+                    f"{row['unit']} {row['epoch']} {row['revision']}": row["outcome"] for row in reply.table()}))
+
     def keep_sealing(self, over: threading.Event) -> None:
         while not over.wait(3):
             self._checkpoint(random.choice(self.pools), self.nodes.any())
@@ -51,13 +68,16 @@ class Records:
         self._export(pool, random.choice(["csv", "parquet"]))
 
     def command(self, *arguments: object) -> int:
-        return self.tidewell.run(*arguments, "--node", self.nodes.any(), "--tls", self.pki / "admin")
+        start = now()
+        code = self.tidewell.run(*arguments, "--node", self.nodes.any(), "--tls", self.pki / "admin")
+        self.history.chores.append(Chore(str(arguments[0]), start, now(), code))
+        return code
 
     def fetch(self, pool: str, seen: History) -> None:
         for revision in self.revisions(pool):
             (seen.revisions if revision.shard < 0 else seen.shard_revisions).append(revision)
         seen.rows += self.rows(pool)
-        seen.logged_notices += [LoggedNotice(pool, int(row["epoch"]), row["kind"])
+        seen.logged_notices += [LoggedNotice(pool, int(row["epoch"]), row["kind"], int(row.get("repeat") or 0))
                                 for row in self.nodes.get(f"/v1/pools/{pool}/notices.csv").table()]
 
     def revisions(self, pool: str) -> list[Revision]:
@@ -72,7 +92,7 @@ class Records:
                     int(row["setpoint_w"]), int(row["hold_ms"]),
                     int(row["delivered_w"]) if row["delivered_w"] else None,
                     int(row["in_force_ms"]) if row["in_force_ms"] else None,
-                    row["outcome"], int(row["proposed_us"]) / 1e6, row["owner"])
+                    row["outcome"], int(row["proposed_us"]) / 1e6, row["owner"], row["impossible"])
                 for row in self.nodes.get(f"/v1/pools/{pool}/settlement.csv").table()]
 
     def proof(self, pool: str, unit: str) -> Proof:
@@ -80,6 +100,24 @@ class Records:
         first = next(path for path, owner in self.checkpoints.items() if owner == pool)
         document = self.nodes.get(f"/v1/pools/{pool}/proof.json?unit={unit}&seal=true").body.decode()
         return Proof(pool, unit, document, fields(first.read_text())["key"])
+
+    def compare_views(self, pool: str) -> None:
+        """Of a pool at rest."""
+        def view(query: str, selects: Callable[[dict[str, str]], bool]) -> None:
+            got = sorted(tuple(row.values()) for row in self.nodes.get(f"/v1/pools/{pool}/{query}").table())
+            wanted = sorted(tuple(row.values()) for row in whole if selects(row))
+            self.history.probe("views", f"{query} of {pool}: its rows, and those that differ", (len(wanted), []),
+                               (len(got), sorted({*got} ^ {*wanted})[:2]))
+
+        whole = self.nodes.get(f"/v1/pools/{pool}/settlement.csv").table()
+        view("unreported.csv", lambda row: row["outcome"] == "unheard")
+        odd = [row for row in whole if row["outcome"] != "applied"]
+        for each in random.sample(whole, 2) + random.sample(odd, min(2, len(odd))):
+            at = int(each["proposed_us"]) // 10 ** 6
+            view(f"settlement.csv?epoch={each['epoch']}", lambda row: row["epoch"] == each["epoch"])
+            view(f"settlement.csv?unit={each['unit']}", lambda row: row["unit"] == each["unit"])
+            view(f"settlement.csv?from={_utc(at - 3)}&to={_utc(at + 1)}",
+                 lambda row: at - 3 <= int(row["proposed_us"]) // 10 ** 6 <= at)
 
     def compare_nodes(self) -> None:
         for pool in self.pools:

@@ -1,6 +1,7 @@
 """Node processes on loopback, with TLS, that reach each other only through the relays."""
 import json
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -13,6 +14,8 @@ HOST = "127.0.0.1"
 PORTS_IN_BLOCK = 40
 EXIT_S = 60
 PORT_KINDS = ["peer_port", "http_port", "mqtt_port"]
+ERROR = re.compile(r" ERROR |^(java|tidewell|io)\.\S*(Exception|Error)")
+CAUSED = re.compile("is damaged at|File too large")
 
 
 def free_ports() -> tuple[socket.socket, range]:
@@ -80,6 +83,12 @@ class Cluster:
     def ended_by_themselves(self) -> dict[int, int]:
         """Gives each one's exit code."""
         return {node: code for node, process in list(self.processes.items()) if (code := process.poll()) is not None}
+
+    def logged_errors(self) -> list[str]:
+        """But for those that name the damage or the full disk that the audit caused."""
+        return [f"{log.name}: {line}" for log in sorted(self.tidewell.out.glob("node[0-9]*.log"))
+                for line in log.read_text(errors="replace").splitlines()
+                if ERROR.search(line) and not CAUSED.search(line)]
 
     def kill_all(self) -> None:
         self.kill(list(self.processes))

@@ -7,6 +7,7 @@ from functools import partial
 from ..history import Span, now
 from ..run import Run, say
 from .cluster import Cluster
+from .relays import Link
 
 # What a relay has already passed on may still be on its way this long after a cut.
 IN_FLIGHT_S = 0.05
@@ -51,6 +52,13 @@ class Harm:
         links = [(near, far) for near in side for far in self.cluster.ports if far not in side]
         links += [] if one_way else [(far, near) for near, far in links]
         with self.span("one_way_partition" if one_way else "partition", [side, rest] if even else [side], cut):
+            yield
+        self.cluster.relays.cut(links, False)
+
+    @contextmanager
+    def links_cut(self, links: list[Link]) -> Iterator[None]:
+        ends = sorted({node for link in links for node in link})
+        with self.span("link_cut", [ends], partial(self.cluster.relays.cut, links, True)):
             yield
         self.cluster.relays.cut(links, False)
 

@@ -1,4 +1,4 @@
-"""What can happen to the disk of a node that runs. Neither fault needs root."""
+"""What can happen to the disk of a node that runs. No fault needs root."""
 import resource
 import shutil
 import subprocess
@@ -19,10 +19,12 @@ class LiveDisks:
             subprocess.run(["cc", "-shared", "-fPIC", f"-DSLOW_US={SLOW_SYNC_S * 1e6:.0f}", "-o", library,
                             Path(__file__).with_name("slow_sync.c")], check=True)
             for node in cluster.ports:
-                cluster.environments[node] = {"LD_PRELOAD": str(library), "AUDIT_SLOW_FLAG": str(self._flag(node))}
+                cluster.environments[node] = {"LD_PRELOAD": str(library),
+                                              "AUDIT_SLOW_FLAG": str(self._flag(node, "slow")),
+                                              "AUDIT_HUNG_FLAG": str(self._flag(node, "hung"))}
 
-    def slow(self, nodes: list[int], slow: bool) -> None:
-        for flag in map(self._flag, nodes):
+    def slow(self, nodes: list[int], slow: bool, how: str = "slow") -> None:
+        for flag in (self._flag(node, how) for node in nodes):
             if slow:
                 flag.touch()
             else:
@@ -34,5 +36,5 @@ class LiveDisks:
         for node in nodes:
             resource.prlimit(self.cluster.processes[node].pid, resource.RLIMIT_FSIZE, (1 if full else hard, hard))
 
-    def _flag(self, node: int) -> Path:
-        return self.cluster.data(node).with_suffix(".slow")
+    def _flag(self, node: int, how: str) -> Path:
+        return self.cluster.data(node).with_suffix(f".{how}")

@@ -103,6 +103,8 @@ def _probe_record(run: Run, pool: Pool, lost: float) -> None:
     stored |= {(pool.name, row["unit"], *(int(row[name]) for name in Delivery._fields[2:6]))
                for row in run.nodes.get(f"/v1/pools/{pool.name}/unmatched.csv").table()}
     made: set[tuple[Any, ...]] = {each[:6] for each in run.history.deliveries if each.pool == pool.name}
+    reported = {each[:6] for each in run.history.open_records}
     owed = {each for each in made if before.get(each[1], (0, 0)) < each[2:4] <= after.get(each[1], (0, 0))}
-    run.history.probe("restore", f"records of {pool.name} that no such unit made", [], sorted(stored - made)[:3])
+    run.history.probe("restore", f"records of {pool.name} that no such unit made", [],
+                      sorted(stored - made - reported)[:3])
     run.history.probe("restore", f"of {len(owed)} receipted since, those missing", [], sorted(owed - stored)[:3])

@@ -28,8 +28,8 @@ def _victims(harm: Harm, majority: bool) -> list[int]:
     return nodes[minority:] if majority else nodes[:minority]
 
 
-def dispatches(run: Run, since: float) -> bool:
-    return {each.pool for each in accepted(run.history) if each.due > since} >= {*run.fleet.pools}
+def dispatches(run: Run, since: float, pools: list[str] | None = None) -> bool:
+    return {each.pool for each in accepted(run.history) if each.due > since} >= {*(pools or run.fleet.pools)}
 
 
 def _status(run: Run, node: int, path: str) -> int:
@@ -46,6 +46,19 @@ def slow_disks(harm: Harm, disks: LiveDisks) -> None:
         with harm.span("slow_disk", [nodes], partial(disks.slow, nodes, True)):
             time.sleep(BAD_DISK_S)
         disks.slow(nodes, False)
+        time.sleep(CALM_S)
+
+
+def hung_disks(harm: Harm, disks: LiveDisks) -> None:
+    run, probe = harm.run, partial(harm.run.history.probe, "full")
+    for majority in [False, True] if disks.can_be_slow else []:
+        nodes = _victims(harm, majority)
+        with harm.span("hung_disk", [nodes], partial(disks.slow, nodes, True, "hung")):
+            time.sleep(BAD_DISK_S)
+            for node in harm.cluster.founders if majority else nodes:
+                probe(f"with the disks of {nodes} hung, /v1/ready on node {node}", 503, _status(run, node, "/v1/ready"))
+        disks.slow(nodes, False, "hung")
+        probe("targets are accepted soon after", True, await_true(partial(dispatches, run, now()), SOON_S))
         time.sleep(CALM_S)
 
 
@@ -73,7 +86,7 @@ def lose_a_machine(harm: Harm) -> None:
     """
     nodes = harm.coordinator_first()
     dead, restarted = nodes[0], nodes[1:1 + (len(nodes) - 1) // 2]
-    with harm.span("kill", [[dead]], partial(_die_together, harm, dead, restarted)):
+    with harm.span("kill", [[dead]], partial(die_together, harm, dead, restarted)):
         with harm.killed("kill", restarted):
             stopped = now()
         _vouch(harm.run, restarted, stopped)
@@ -85,7 +98,7 @@ def lose_a_machine(harm: Harm) -> None:
     harm.run.await_ready()
 
 
-def _die_together(harm: Harm, dead: int, others: list[int]) -> None:
+def die_together(harm: Harm, dead: int, others: list[int]) -> None:
     """The others stand still first. Given a moment, they would take the dead one off their roster."""
     harm.cluster.pause(others, True)
     harm.cluster.kill([dead])

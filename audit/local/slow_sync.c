@@ -1,4 +1,5 @@
-/* Preloaded into a node: while the file AUDIT_SLOW_FLAG exists, each sync returns SLOW_US late. */
+/* Preloaded into a node: while the file AUDIT_SLOW_FLAG exists, each sync returns SLOW_US late.
+   While AUDIT_HUNG_FLAG exists, none returns. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdlib.h>
@@ -11,6 +12,9 @@ static int slowly(long call, int file) {
     struct timespec left = {SLOW_US / 1000000, SLOW_US % 1000000 * 1000L};
     if (access(getenv("AUDIT_SLOW_FLAG"), F_OK) == 0) {
         while (nanosleep(&left, &left) != 0) {}
+    }
+    while (access(getenv("AUDIT_HUNG_FLAG"), F_OK) == 0) {
+        usleep(20000);
     }
     errno = error;
     return result;

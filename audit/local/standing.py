@@ -5,16 +5,19 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 
+from ..checks.cases import without_repeats
 from ..checks.notices import DEADLINE_S, band_kw, powers_kw
 from ..client.operators import Target
 from ..client.web import await_true
-from ..history import Notice, now
+from ..history import KEEP_S, Notice, now
 from ..run import say
 from .harm import Harm
+from .runbook import die_together
 
 SETTLED_S = 7
 LAPSE_S = 10
 HOLD_S = 10
+LONELY_S = 25
 # A unit that failed is tried again slowly.
 RECOVERY_S = 60
 # A notice's size lags a little, and counts silent units with a margin.
@@ -32,7 +35,7 @@ class Standing:
     def target(self, share: float) -> Iterator[Target]:
         """No other is sent until the block ends."""
         self.run.await_ready()
-        self.run.nodes.post("/v1/pools", f"pool,keep_target_ms\n{self.pool.name},300000\n")
+        self.run.keep_targets(self.pool.name, 300)
         with self.run.operators.diversion(self.pool.name) as targets:
             targets.get()
             target = targets.get()._replace(kw=round(self.pool.sold_kw * share, 3))
@@ -40,7 +43,7 @@ class Standing:
             self.run.operators.send(target)
             time.sleep(SETTLED_S)
             yield target
-        self.run.nodes.post("/v1/pools", f"pool,keep_target_ms\n{self.pool.name},10000\n")
+        self.run.keep_targets(self.pool.name, KEEP_S)
 
     def lose_units(self) -> None:
         with self.target(0.8) as target:
@@ -71,6 +74,31 @@ class Standing:
             self._probe_repeats(target, start, "all nodes have restarted")
             self._probe_conditions("all nodes have restarted", {"short"})
 
+    def trip_after_lonely_warnings(self) -> None:
+        """A follower that is cut off warns again and again, and is restarted before the log hears of it."""
+        with self.target(0.6) as target:
+            follower = self.harm.coordinator_first()[1:2]
+            with self.harm.cut_off(follower):
+                time.sleep(LONELY_S)
+                with self.harm.killed("kill", follower):
+                    pass
+            self.run.await_ready()
+            time.sleep(2 * LAPSE_S)
+            with self.harm.span("trip", [[]], partial(self._trip, LAPSE_S)):
+                start = now()
+                time.sleep(LAPSE_S)
+            self._probe_repeats(target, start, "every unit trips after a lonely follower has warned")
+
+    def leave_replicas_waiting(self) -> None:
+        """All nodes go down, and all but one come back and wait for it."""
+        last, *others = self.harm.cluster.founders
+        with self.target(0.6):
+            with self.harm.span("kill", [[last]], partial(die_together, self.harm, last, others)):
+                with self.harm.killed("kill", others):
+                    pass
+                time.sleep(HOLD_S + 2 * LAPSE_S)
+            self.harm.cluster.start(last)
+
     @contextmanager
     def _lapse(self, target: Target, why: str) -> Iterator[None]:
         say(why)
@@ -94,7 +122,7 @@ class Standing:
         return all(abs(kw - target.kw) < band for kw in powers_kw(self.history, target.pool, now() - 1, now()))
 
     def _heard(self, target: Target, since: float, kinds: set[str]) -> list[Notice]:
-        return [each for each in self.history.verdicts
+        return [each for each in without_repeats(self.history.verdicts)
                 if (each.pool, each.seq) == target[:2] and each.received > since and each.kind in kinds]
 
     def _probe_repeats(self, target: Target, start: float, why: str) -> None:
