@@ -131,6 +131,8 @@ PROMISES = [
     Promise("3n", "Dropping repeats loses no warning",
             verdicts.dropping_repeats_loses_no_warning, _changed("verdicts", epoch=1, repeat=1)),
     Promise("3o", "No operator_silent is false", notices.silence_is_true, _changed("verdicts", kind="operator_silent")),
+    Promise("3p", "A first allocation, with what is held, is what units were told, within the band",
+            settlement.allocations_are_what_units_were_told, _changed("revisions", allocated_kw=1e6)),
     Promise("4a", "Every command is in the record once", settlement.commands_are_recorded, _without("rows")),
     Promise("4b", "Every delivery is in the record once, with its values",
             settlement.deliveries_are_recorded, _changed("rows", in_force_ms=1)),

@@ -1,11 +1,14 @@
 """Promises about the settlement record."""
+from collections import defaultdict
 from math import inf
 
-from ..history import BLIP_W, History, owner_of
+from ..history import BLIP_W, History, Row, owner_of
 from .cases import Cases, address, grouped, stored_records
+from .notices import band_kw
 
 # The docs give no bound. A wrong clock in the audit is an hour off.
 STAMP_S = 1
+LONGEST_WINDOW_S = 3
 
 
 def commands_are_recorded(history: History) -> Cases:
@@ -104,3 +107,30 @@ def receipts_are_for_records(history: History) -> Cases:
     closed = {address(delivery): delivery.closed for delivery in stored_records(history)}
     for receipt in history.receipts:
         yield closed.get(address(receipt), inf) <= receipt.received, receipt
+
+
+def allocations_are_what_units_were_told(history: History) -> Cases:
+    """
+    In each revision 0 that has commands, of a pool with one log. A unit that may not have been under its last command
+    counts for anything that it was lately told.
+    """
+    rows = grouped(history.rows, lambda row: (row.pool, row.epoch, row.revision))
+    for pool in {each.name for each in history.pools} - {each.pool for each in history.shard_revisions}:
+        told: dict[str, list[Row]] = defaultdict(list)
+        for revision in sorted(each for each in history.revisions if each.pool == pool):
+            for row in rows.get(revision[:3], []):
+                told[row.unit].append(row)
+            if revision.revision or revision[:3] not in rows:
+                continue
+            spans_w = [_span_w(each, revision.proposed) for each in told.values()]
+            band = band_kw(history, pool, revision.target_kw)
+            low_kw, high_kw = (sum(pick(each) for each in spans_w) / 1000 for pick in (min, max))
+            yield (low_kw - band <= revision.allocated_kw + revision.held_kw <= high_kw + band,
+                   (revision, "units were told", low_kw, "to", high_kw))
+
+
+def _span_w(told: list[Row], at: float) -> list[int]:
+    last = told[-1]
+    if last.in_force_ms is not None and at <= last.proposed + min(last.in_force_ms, last.hold_ms) / 1000:
+        return [last.setpoint_w]
+    return [0, *(row.setpoint_w for row in told[-8:] if at < row.proposed + row.hold_ms / 1000 + LONGEST_WINDOW_S)]

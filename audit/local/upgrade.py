@@ -104,11 +104,17 @@ class Upgrade:
                          f"statement --pool {pool} --day {self.day} --out {out}/statements",
                          f"checkpoint --pool {pool} --out {out}/kept.txt",
                          f"prove --pool {pool} --unit {unit} --day {self.day} --out {out}/proof.json"]:
-                run.history.probe("upgrade", f"the {name} launcher's `{line}` exits with", 0, launcher.run(
-                    *line.split(), "--node", run.nodes.any(), "--tls", run.pki / "admin"))
+                code = launcher.run(*line.split(), "--node", run.nodes.any(), "--tls", run.pki / "admin")
+                if launcher is self.tidewell or not self._lacks_a_format(line.split()[0], code):
+                    run.history.probe("upgrade", f"the {name} launcher's `{line}` exits with", 0, code)
             verifier = self.earlier.program.parent / "examples/verify/verify-proof.mjs"
             run.history.probe("upgrade", "the earlier verifier of that proof exits with", 0, subprocess.run(
                 ["node", verifier, out / "proof.json", out / "kept.txt"], capture_output=True).returncode)
+
+    def _lacks_a_format(self, command: str, code: int) -> bool:
+        """The commands that read segments themselves cannot know a later format, and must say so."""
+        return (command in ("backup", "export") and code == 2
+                and "which needs a newer release" in (self.tidewell.out / f"{command}.log").read_text())
 
     def _use_documented_requests(self, run: Run) -> None:
         """The earlier docs' lines for curl."""
