@@ -20,8 +20,10 @@ public record Aggregate(Side up, Side down, long heldWatts, List<Long> forecastW
      *     empty together
      * @param availableWatts usable power, and what the others deliver while their holds last
      * @param absentWatts what the others could deliver, if they were within reach
+     * @param doubtedWatts what any of them state beyond that, but are not asked for: above a ceiling, or behind a suspect
+     *     meter or charge
      */
-    public record Side(long usableWatts, long lastingWatts, long availableWatts, long absentWatts) {
-        public static final Side NONE = new Side(0, 0, 0, 0);
+    public record Side(long usableWatts, long lastingWatts, long availableWatts, long absentWatts, long doubtedWatts) {
+        public static final Side NONE = new Side(0, 0, 0, 0, 0);
     }
 }

@@ -31,7 +31,8 @@ public final class Aggregates {
                 .setUsableW(side.usableWatts())
                 .setLastingW(side.lastingWatts())
                 .setAvailableW(side.availableWatts())
-                .setAbsentW(side.absentWatts());
+                .setAbsentW(side.absentWatts())
+                .setDoubtedW(side.doubtedWatts());
     }
 
     /** The forecast begins so much later than it did when it was made. */
@@ -47,7 +48,8 @@ public final class Aggregates {
     }
 
     private static Aggregate.Side read(Sums.Side side) {
-        return new Aggregate.Side(side.getUsableW(), side.getLastingW(), side.getAvailableW(), side.getAbsentW());
+        return new Aggregate.Side(
+                side.getUsableW(), side.getLastingW(), side.getAvailableW(), side.getAbsentW(), side.getDoubtedW());
     }
 
     /** On the shard's clock. */
@@ -76,7 +78,8 @@ public final class Aggregates {
                 one.usableWatts() + other.usableWatts(),
                 one.lastingWatts() + other.lastingWatts(),
                 one.availableWatts() + other.availableWatts(),
-                one.absentWatts() + other.absentWatts());
+                one.absentWatts() + other.absentWatts(),
+                one.doubtedWatts() + other.doubtedWatts());
     }
 
     private static long at(List<Long> forecast, int step) {

@@ -236,7 +236,7 @@ final class ShardView {
     }
 
     private long utmostWatts(int sign) {
-        return side(sign).getAvailableW() + side(sign).getAbsentW();
+        return side(sign).getAvailableW() + side(sign).getAbsentW() + side(sign).getDoubtedW();
     }
 
     /** What is left of a shard that is lost. */
@@ -246,8 +246,8 @@ final class ShardView {
                 .mapToObj(step -> runDownWatts(nowMillis + step * Aggregate.FORECAST_STEP_MILLIS))
                 .toList();
         return new Aggregate(
-                new Aggregate.Side(0, 0, Math.max(0, heldWatts), utmostWatts(1)),
-                new Aggregate.Side(0, 0, Math.max(0, -heldWatts), utmostWatts(-1)),
+                new Aggregate.Side(0, 0, Math.max(0, heldWatts), utmostWatts(1), 0),
+                new Aggregate.Side(0, 0, Math.max(0, -heldWatts), utmostWatts(-1), 0),
                 heldWatts,
                 forecast,
                 0);

@@ -114,7 +114,9 @@ final class RowWriter {
 
     private void writeLink(TrackedUnit unit) {
         UnitLink link = unit.link;
-        int flags = (link.isDeaf() ? UnitTable.DEAF : 0) | (link.isClosed() ? UnitTable.CLOSED : 0);
+        int flags = (link.isDeaf() ? UnitTable.DEAF : 0)
+                | (link.isClosed() ? UnitTable.CLOSED : 0)
+                | (unit.isDoubted() ? UnitTable.DOUBTED : 0);
         int held = unit.commands.lastAppliedBefore(
                 link.cutSeconds(Silences.beganAloneSeconds(link.heardSeconds(), link.periodSeconds())));
         table.putTraits(unit.slot, flags, Tier.classOf(unit), unit.response.tauClass());

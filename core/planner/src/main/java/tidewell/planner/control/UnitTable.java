@@ -69,6 +69,10 @@ public final class UnitTable {
 
     public static final int DEAF = 1;
     static final int CLOSED = 2;
+
+    /** It states more power than may be asked of it. */
+    static final int DOUBTED = 4;
+
     private static final int LAG_SHIFT = 3;
     private static final int TAU_SHIFT = 6;
 
