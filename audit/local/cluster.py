@@ -37,8 +37,8 @@ def free_ports() -> tuple[socket.socket, range]:
 class Cluster:
     """The founders, and one spare node that joins later."""
 
-    def __init__(self, tidewell: Launcher, pki: Path, founders: int, replicas: int) -> None:
-        self.tidewell = tidewell
+    def __init__(self, tidewell: Launcher, pki: Path, founders: int, replicas: int, sites: int = 0) -> None:
+        self.tidewell, self.sites = tidewell, sites
         self.founders = list(range(founders))
         self.spare, self.replicas = founders, replicas
         self.port_holder, block = free_ports()
@@ -57,7 +57,14 @@ class Cluster:
                 f"nodes: {json.dumps([self.entry(each) for each in self.founders])}\nroutes: {{{routes}}}\n{joins}")
 
     def entry(self, node: int) -> dict[str, object]:
-        return {"id": node, "host": HOST, **self.ports[node]}
+        site = {"site": f"site{node % self.sites}"} if self.sites else {}
+        return {"id": node, "host": HOST, **self.ports[node], **site}
+
+    def configure(self, line: str) -> None:
+        """Before the nodes start."""
+        for node in self.ports:
+            with (self.tidewell.out / f"node{node}.yaml").open("a") as config:
+                config.write(f"{line}\n")
 
     def addresses(self, kind: str) -> list[str]:
         return [f"{HOST}:{self.ports[node][kind]}" for node in self.founders]

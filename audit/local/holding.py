@@ -18,9 +18,7 @@ LAST_REPEAT_S = 4
 def configure(cluster: Cluster) -> None:
     """Before the nodes start."""
     (cluster.tidewell.out / "points.csv").write_text(f"pool,object_address,name,hold\n{POOL},1,setpoint,yes\n")
-    for node in cluster.ports:
-        with (cluster.tidewell.out / f"node{node}.yaml").open("a") as config:
-            config.write("iec104_points: points.csv\n")
+    cluster.configure("iec104_points: points.csv")
 
 
 def hold(harm: Harm) -> None:

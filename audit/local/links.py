@@ -1,4 +1,4 @@
-"""Faults that leave a majority at work: single cut links, hanging disks, and any fault while a pool winds down."""
+"""Faults that leave a majority at work: single cut links, hung disks, a maker's outage, and any in a wind-down."""
 import random
 import time
 from functools import partial
@@ -10,6 +10,7 @@ from ..run import say
 from . import runbook
 from .harm import Harm
 from .live_disks import LiveDisks
+from .standing import Standing
 
 LEAD_S = 15
 CUTS = 6
@@ -23,6 +24,7 @@ def play(disks: LiveDisks, seed: int, harm: Harm) -> None:
     _cut_from_the_coordinator(harm)
     _cut_by_chance(harm, chance)
     runbook.hung_disks(harm, disks)
+    Standing(harm).lose_a_maker()
     _disturb_wind_downs(harm, chance)
 
 

@@ -3,17 +3,20 @@ import time
 from contextlib import ExitStack
 from functools import partial
 
+from ..client.records import digest
 from ..client.web import await_true
 from ..history import now
 from ..run import PATIENCE_S, say
 from . import disks, runbook
 from .harm import Harm
 from .standing import Standing
+from .wall_clocks import HOUR_S, WallClocks
 
 LEAD_S = 10
 # A dead process is off the roster after a second.
 OFF_ROSTER_S = 4
 WORD_S = 12
+LEAP_S = 10 * 24 * HOUR_S
 
 
 def play(harm: Harm) -> None:
@@ -26,6 +29,22 @@ def play(harm: Harm) -> None:
     time.sleep(LEAD_S)
     if len(harm.cluster.founders) == 3:
         _vouch_twice(harm)
+
+
+def leap_past_retention(harm: Harm, clocks: WallClocks) -> None:
+    """The coordinator's clock leaps, and it is restarted under that clock."""
+    run, node = harm.run, harm.coordinator_first()[0]
+    answers = dict(run.records.sealed_answers)
+    with harm.span("wrong_clock", [[node]], partial(clocks.set, node, LEAP_S)):
+        time.sleep(LEAD_S)
+        with harm.killed("kill", [node]):
+            pass
+        run.await_ready()
+        time.sleep(LEAD_S)
+        for path, answer in answers.items():
+            run.history.probe("retention", f"{path} on node {node}", answer,
+                              digest(run.nodes.insist(lambda _: run.nodes.admin.get(run.nodes.http[node], path))))
+    clocks.set(node, 0)
 
 
 def _vouch_twice(harm: Harm) -> None:

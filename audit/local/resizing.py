@@ -1,14 +1,16 @@
-"""Changes of `replicas` and of the fence while nodes are lost, and then a catalog with no majority."""
+"""Lost sites, changes of `replicas` and of the fence while nodes are lost, and a catalog with no majority."""
 import random
 import time
 from functools import partial
 
+from ..client.master import SOLD_KW
 from ..client.web import await_true
 from ..history import Resize, now
 from ..run import say
 from .harm import Harm
 from .runbook import dispatches
 
+SITES = 3
 LEAD_S = 10
 RESIZE_S = 120
 SOON_S = 30
@@ -17,9 +19,24 @@ SOON_S = 30
 def play(seed: int, harm: Harm) -> None:
     chance = random.Random(f"resizing {seed}")
     time.sleep(LEAD_S)
+    _lose_sites(harm)
     for replicas in 5, 2, 1, 3:
         _resize(harm, chance, replicas)
     _lose_the_catalog(harm)
+
+
+def _lose_sites(harm: Harm) -> None:
+    run, probe = harm.run, partial(harm.run.history.probe, "sites")
+    for site, fault in enumerate(harm.ways_to_lose()[:SITES]):
+        run.await_ready()
+        with fault(harm.cluster.founders[site::SITES]):
+            probe(f"without site {site}, all pools take targets", True,
+                  await_true(partial(dispatches, run, now()), LEAD_S))
+            asked = run.nodes.http[(site + 1) % SITES]
+            probe(f"without site {site}, a change of the fleet gets", 200, run.nodes.insist(
+                lambda _: run.nodes.admin.post(asked, "/v1/pools", f"pool,sold_kw\n{run.station_pool},{SOLD_KW}\n"),
+                LEAD_S).status)
+    run.await_ready()
 
 
 def _resize(harm: Harm, chance: random.Random, replicas: int) -> None:

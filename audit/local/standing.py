@@ -1,13 +1,14 @@
 """Targets that stand for long, on the audit's first pool, while its units or nodes fail."""
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 
 from ..checks.cases import without_repeats
 from ..checks.notices import DEADLINE_S, band_kw, powers_kw
 from ..client.operators import Target
+from ..client.unit import Unit
 from ..client.web import await_true
 from ..history import KEEP_S, Notice, now
 from ..run import say
@@ -73,6 +74,30 @@ class Standing:
             time.sleep(HOLD_S)
             self._probe_repeats(target, start, "all nodes have restarted")
             self._probe_conditions("all nodes have restarted", {"short"})
+
+    def lose_a_maker(self) -> None:
+        """Its cloud loses its link, then its units, and then they trip. Substitutes must not overshoot."""
+        def lose_units() -> None:
+            for unit in units:
+                cloud.up[unit.name].stall(LAPSE_S)
+                cloud.down[unit.name].stall(LAPSE_S)
+
+        cloud = next(each for each in self.run.fleet.gateways if each.cloud)
+        units = [unit for unit in self.units if unit in cloud.units.values()]
+        ways: dict[str, Callable[[], None]] = {"its link": partial(setattr, cloud, "offline", True),
+                                               "its units": lose_units,
+                                               "its power": partial(self._trip, LAPSE_S, units)}
+        with self.target(0.7) as target:
+            for what, begin in ways.items():
+                time.sleep(SETTLED_S)
+                with self.harm.span("maker_outage", [[]], begin):
+                    start = now()
+                    time.sleep(LAPSE_S)
+                cloud.offline = False
+                time.sleep(DEADLINE_S)
+                peak_kw = max(powers_kw(self.history, target.pool, start, now()))
+                self.history.probe("outage", f"when a maker loses {what}, {peak_kw:.0f} kW is in the band of {target}",
+                                   True, peak_kw <= target.kw + band_kw(self.history, target.pool, target.kw))
 
     def trip_after_lonely_warnings(self) -> None:
         """A follower that is cut off warns again and again, and is restarted before the log hears of it."""
@@ -147,6 +172,6 @@ class Standing:
         for unit in self.units:
             unit.weaken(share, admitted)
 
-    def _trip(self, off_s: float) -> None:
-        for unit in self.units:
+    def _trip(self, off_s: float, units: list[Unit] | None = None) -> None:
+        for unit in units or self.units:
             unit.reboot(now(), off_s)
