@@ -73,7 +73,7 @@ class Standing:
             start = now()
             time.sleep(HOLD_S)
             self._probe_repeats(target, start, "all nodes have restarted")
-            self._probe_conditions("all nodes have restarted", {"short"})
+            self._probe_conditions("all nodes have restarted", {"short", "unconfirmed"})
 
     def lose_a_maker(self) -> None:
         """Its cloud loses its link, then its units, and then they trip. Substitutes must not overshoot."""
