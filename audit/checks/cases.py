@@ -16,7 +16,7 @@ Check = Callable[[History], Cases]
 
 KILLS = {"kill", "empty_disk", "old_disk", "torn_write", "flipped_byte", "power_loss"}
 # What keeps a node from its pool's log.
-CUTS = {"partition", "one_way_partition", "link_cut", "full_disk", "hung_disk"}
+CUTS = {"partition", "one_way_partition", "link_cut", "full_disk", "hung_disk", "given_up"}
 WARNINGS = {"short", "unconfirmed"}
 
 
@@ -44,6 +44,11 @@ def without_repeats(notices: Iterable[Notice]) -> list[Notice]:
     return list(firsts.values())
 
 
+def said_at(notice: Notice) -> float:
+    """It may have waited for a stream to open, and its node's clock may be an hour off."""
+    return notice.raised if 0 < notice.received - notice.raised < 1800 else notice.received
+
+
 def faults(history: History, start: float, end: float) -> list[Span]:
     """Those of nodes that may have held at some moment of this time."""
     return [span for span in history.spans if span.nodes and span.earliest < end and start < span.end]
@@ -65,8 +70,14 @@ def stored_records(history: History) -> list[Delivery]:
     return [*history.deliveries, *cut_short.values()]
 
 
-def kept_s(history: History, pool: str, at: float) -> float:
-    return next((each.keep_s for each in reversed(history.keeps) if each.pool == pool and each.confirmed <= at), KEEP_S)
+def kept_until(history: History, target: Attempt) -> float:
+    """When it runs out, by `keep_target_ms` as that changes. One that has run out stays out."""
+    until = target.due + KEEP_S
+    for keep in history.keeps:
+        if keep.pool == target.pool and keep.confirmed < until:
+            until = target.due + keep.keep_s if keep.confirmed < target.due else max(
+                keep.confirmed, target.due + keep.keep_s)
+    return until
 
 
 def address(item: Command | Delivery | Receipt | Row) -> tuple[str, str, int, int]:

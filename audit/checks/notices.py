@@ -4,8 +4,8 @@ from itertools import pairwise
 from math import inf
 
 from ..history import KEEP_S, RAMP_DOWN_S, Attempt, History, Notice, Revision, Sample, Span
-from .cases import (CUTS, KILLS, WARNINGS, Cases, accepted, faults, firsts_of_targets, grouped, kept_s, own_stall,
-                    replicas, same_kw, stopped, without_repeats)
+from .cases import (CUTS, KILLS, WARNINGS, Cases, accepted, faults, firsts_of_targets, grouped, kept_until, own_stall,
+                    replicas, said_at, same_kw, stopped, without_repeats)
 
 DEADLINE_S = 4
 LAST_CALL_S = 0.35
@@ -142,9 +142,9 @@ def streams_have_a_heartbeat(history: History) -> Cases:
 def _could_be_logged(history: History, notice: Notice) -> bool:
     """Its node was neither cut off nor stopped from the raising until the pool had shown that it took entries."""
     shown = min((each.answered for each in accepted(history)
-                 if each.pool == notice.pool and each.due > notice.received + LOGGING_S), default=notice.received)
+                 if each.pool == notice.pool and each.due > said_at(notice) + LOGGING_S), default=said_at(notice))
     return not any(notice.node in span.nodes and span.fault in KILLS | CUTS | {"pause", "rolling_restart"}
-                   for span in faults(history, min(notice.raised, notice.received), shown))
+                   for span in faults(history, said_at(notice), shown))
 
 
 def notices_are_recorded(history: History) -> Cases:
@@ -172,11 +172,9 @@ def silence_is_true(history: History) -> Cases:
     taken = accepted(history)
     for notice in history.verdicts:
         if notice.kind == "operator_silent":
-            said = min(notice.raised, notice.received) if abs(notice.raised - notice.received) < 60 else notice.received
+            said = said_at(notice)
             fresh = [each for each in taken if each.pool == notice.pool and not each.outdated
-                     and each.answered < said - SPREAD_S
-                     and each.due > notice.received + SPREAD_S - min(kept_s(history, each.pool, at)
-                                                                     for at in (each.due, notice.received + 1))]
+                     and each.answered < said - SPREAD_S and kept_until(history, each) > said + SPREAD_S]
             yield not fresh, (notice, "though this was accepted:", fresh[-1:])
 
 

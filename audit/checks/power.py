@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from itertools import groupby, pairwise
 from math import inf
 
-from ..history import KEEP_S, RAMP_DOWN_S, Attempt, History
-from .cases import KILLS, WARNINGS, Cases, faults, grouped, kept_s, own_stall, replicas, without_repeats
+from ..history import RAMP_DOWN_S, Attempt, History
+from .cases import KILLS, WARNINGS, Cases, faults, grouped, kept_until, own_stall, replicas, without_repeats
 from .notices import DEADLINE_S, band_kw, powers_kw, targets
 
 MAX_STRAY_SHARE = 0.01
@@ -70,7 +70,8 @@ def _winds_down(history: History, last: Attempt, start: float, end: float) -> bo
 def lapses_are_told(history: History) -> Cases:
     for pool, taken in targets_by_pool(history).items():
         for start, end in _lapses(history, taken):
-            near = {each.epoch for each in _in_force(taken, start - DEADLINE_S, start + DEADLINE_S)}
+            # A node that is behind warns under epoch 0.
+            near = {0, *(each.epoch for each in _in_force(taken, start - DEADLINE_S, start + DEADLINE_S))}
             told = [each for each in without_repeats(history.notices)
                     if each.pool == pool and each.epoch in near and each.received >= start - DEADLINE_S]
             in_time = any(each.received <= start + DEADLINE_S for each in told)
@@ -94,11 +95,10 @@ def lapses_are_told_again(history: History) -> Cases:
     for pool, taken in targets_by_pool(history).items():
         for start, end in _lapses(history, taken):
             last = _in_force(taken, end, end)[-1]
-            ends = [each.due + min(kept_s(history, pool, at) for at in (each.due, later))
-                    for each in _in_force(taken, start, end)
-                    for later in [min((one.due for one in taken if one.due > each.due), default=inf)]
-                    if not each.scheduled_kw and later > each.due + KEEP_S]
-            end = min([end, *ends])
+            during = _in_force(taken, start, end)
+            end = min([end, *(kept_until(history, each)
+                              for each, later in zip(during, [*(each.due for each in during[1:]), inf])
+                              if not each.scheduled_kw and kept_until(history, each) < later)])
             told = [each for each in warnings if each.pool == pool and start < each.received < end]
             for earlier, later in pairwise([start, *(each.received for each in told), end]):
                 if start > upgraded and (later - earlier <= DEADLINE_S
@@ -115,7 +115,7 @@ def silent_spells(history: History, pool: str) -> Iterator[tuple[Attempt, float]
     """Each target that ran out and was ramped down, with the due time of the next."""
     taken = sorted((each for each in targets(history) if each.pool == pool), key=lambda each: each.epoch)
     for last, until in zip(taken, [*(each.due for each in taken[1:]), inf]):
-        if until > last.due + kept_s(history, pool, last.due) + RAMP_DOWN_S + DEADLINE_S:
+        if until > kept_until(history, last) + RAMP_DOWN_S + DEADLINE_S:
             yield last, until
 
 

@@ -48,6 +48,15 @@ def _commands_linger(history: History) -> History:
     return replace(history, commands=again)
 
 
+def _minorities_lead(history: History) -> History:
+    def proposer(each: Revision) -> int:
+        return next((span.nodes[0] for span in history.spans
+                     if "partition" in span.fault and span.start < each.proposed < span.end), each.node)
+
+    return replace(_changed("attempts", answer="accepted")(history),
+                   revisions=[each._replace(node=proposer(each)) for each in history.revisions])
+
+
 def _heartbeats_skip(history: History) -> History:
     return replace(history, silences=[each._replace(end=each.end + 1) for each in history.silences])
 
@@ -154,7 +163,7 @@ PROMISES = [
     Promise("times", "The record's times are true, whatever one node's clock says",
             settlement.times_are_true, _an_hour_later),
     Promise("5a", "A minority accepts nothing and sends nothing",
-            targets.minority_accepts_nothing, _changed("attempts", answer="accepted")),
+            targets.minority_accepts_nothing, _minorities_lead),
     Promise("5b", "No command leaves a node over 1 s after it lost its majority",
             targets.minority_falls_silent, _commands_linger),
     _probed("5c", "A shard stops within 3 s of losing its pool's majority"),

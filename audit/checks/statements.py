@@ -7,7 +7,7 @@ from math import inf
 from statistics import fmean
 
 from ..history import BLIP_W, RAMP_DOWN_S, History, Pool, Revision, Sample
-from .cases import Cases, address, grouped, kept_s, stored_records
+from .cases import Cases, address, grouped, kept_until, stored_records
 from .notices import DEADLINE_S, samples_of, targets
 from .power import outside_corridor, silent_spells, targets_by_pool
 from .schedule import dispatched
@@ -76,7 +76,7 @@ def _within_one_day(history: History) -> list[Pool]:
 
 def _true_steps(history: History, pool: str) -> Iterator[tuple[bool, float]]:
     """Each step's energy less the schedule, and whether a schedule ran alone then, by the audit's own targets."""
-    alone = [(last.due + kept_s(history, pool, last.due) + RAMP_DOWN_S + DEADLINE_S, until)
+    alone = [(kept_until(history, last) + RAMP_DOWN_S + DEADLINE_S, until)
              for last, until in silent_spells(history, pool)
              if any(each.pool == pool and each.scheduled_kw and last.due < each.proposed < until
                     for each in history.revisions)]
@@ -103,7 +103,7 @@ def _requests(history: History, pool: str) -> Iterator[tuple[float, float, float
     """Each target's power, start and end."""
     taken = sorted((each for each in targets(history) if each.pool == pool), key=lambda each: each.epoch)
     for each, until in zip(taken, [*(each.due for each in taken[1:]), inf]):
-        yield each.target_kw, each.due, max(each.due, min(until, each.due + kept_s(history, pool, each.due)))
+        yield each.target_kw, each.due, max(each.due, min(until, kept_until(history, each)))
 
 
 def requested_energy_is_true(history: History) -> Cases:

@@ -4,8 +4,8 @@ from itertools import pairwise
 from math import inf
 
 from ..history import NO_ANSWER, NOT_SENT, SLOW_SYNC_S, History, Span
-from .cases import (KILLS, Cases, accepted, faults, firsts_of_targets, grouped, kept_s, own_stall, replicas, same_kw,
-                    stopped)
+from .cases import (KILLS, Cases, accepted, faults, firsts_of_targets, grouped, kept_until, own_stall, replicas,
+                    same_kw, stopped)
 
 ANSWERS = {200: "accepted", 409: "refused", 422: "refused", 503: "refused", 504: "unknown"}
 # A node's proposal times are on its own clock.
@@ -61,12 +61,12 @@ def carried_epochs_keep_the_target(history: History) -> Cases:
 
 def outdated_is_true(history: History) -> Cases:
     """It is said if a later target had been accepted, and only if one was sent or this one may have run out."""
-    for pool, attempts in grouped(history.attempts, lambda each: each.pool).items():
+    for attempts in grouped(history.attempts, lambda each: each.pool).values():
         for each in attempts:
             if each.answer == "accepted":
                 later = [other for other in attempts if other.seq > each.seq and other.sent < each.answered]
                 replaced = any(other.answer == "accepted" and other.answered < each.sent for other in later)
-                old = each.answered - each.due > kept_s(history, pool, each.due) - 1
+                old = each.answered > kept_until(history, each) - 1
                 blackout = any(len(span.nodes) > 1 for span in faults(history, each.due, each.answered))
                 yield (bool(later) or old or blackout if each.outdated else not replaced), each
 

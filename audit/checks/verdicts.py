@@ -3,7 +3,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 
 from ..history import SAMPLE_S, Attempt, History, Notice
-from .cases import CUTS, KILLS, WARNINGS, Cases, faults, grouped, own_stall, replicas, without_repeats
+from .cases import CUTS, KILLS, WARNINGS, Cases, faults, grouped, own_stall, replicas, said_at, without_repeats
 from .notices import DEADLINE_S, SPREAD_S, band_kw, can_be_warned, powers_kw, reached, samples_of, targets
 from .power import outside_corridor, targets_by_pool
 
@@ -29,11 +29,6 @@ def _said(history: History, kind: str) -> Iterator[tuple[Notice, Attempt, list[A
             yield verdict, target, by_pool[verdict.pool]
 
 
-def _moment(verdict: Notice) -> float:
-    """When it was said. It may have waited for a stream to open, and its node's clock may be an hour off."""
-    return verdict.raised if 0 < verdict.received - verdict.raised < 600 else verdict.received
-
-
 def _keeps_corridor(history: History, taken: list[Attempt], start: float, end: float) -> list[bool]:
     return [not outside_corridor(history, taken, *each[1:]) for each in samples_of(history, taken[0].pool, start, end)]
 
@@ -55,7 +50,7 @@ def good_news_is_true(history: History) -> Cases:
         powers = powers_kw(history, target.pool, target.due, target.due + DEADLINE_S)
         yield reached(history, target, verdict.received + SAMPLE_S), (target, verdict, [round(kw, 1) for kw in powers])
     for verdict, target, taken in _said(history, "restored"):
-        start = _moment(verdict) - DEADLINE_S
+        start = said_at(verdict) - DEADLINE_S
         yield (any(_keeps_corridor(history, taken, start, verdict.received)),
                (target, verdict, [round(kw) for kw in powers_kw(history, target.pool, start, verdict.received)]))
 
@@ -66,8 +61,8 @@ def shortfalls_are_true(history: History) -> Cases:
         band, deadline = band_kw(history, target.pool, target.target_kw), target.due + DEADLINE_S
         held_s = SAMPLE_S * sum(abs(kw - target.sum_kw) <= band
                                 for kw in powers_kw(history, target.pool, target.due, deadline))
-        end = max(_moment(verdict), deadline)
-        is_verdict = not verdict.repeat or _moment(verdict) <= deadline
+        end = max(said_at(verdict), deadline)
+        is_verdict = not verdict.repeat or said_at(verdict) <= deadline
         yield (is_verdict and held_s < HELD_S or not all(_keeps_corridor(history, taken, end - DEADLINE_S, end)),
                (target, verdict, f"in its band for {held_s:.1f} s", faults(history, target.due - DEADLINE_S, end)))
 
@@ -76,7 +71,7 @@ def shortfalls_have_their_size(history: History) -> Cases:
     """By what power lacked in the last deadline, or in the target's own if this is its verdict."""
     for verdict, target, _ in _said(history, "short"):
         deadline, band = target.due + DEADLINE_S, band_kw(history, target.pool, target.target_kw)
-        ends = [max(_moment(verdict), deadline), *[deadline] * (not verdict.repeat)]
+        ends = [max(said_at(verdict), deadline), *[deadline] * (not verdict.repeat)]
         lacks = [[target.sum_kw - kw for kw in powers_kw(history, target.pool, end - DEADLINE_S, end)] for end in ends]
         low, high = sorted([verdict.kw / SIZE_FACTOR, verdict.kw * SIZE_FACTOR])
         yield (verdict.kw != 0 and any(low <= max(each) + band and high >= min(each) - band for each in lacks if each),
@@ -102,7 +97,7 @@ def epochs_are_those_of_their_seq(history: History) -> Cases:
     seqs = {(each.pool, each.epoch): each.seq for each in history.revisions}
     for verdict in history.verdicts:
         if verdict.epoch:
-            near = faults(history, _moment(verdict) - 2 * DEADLINE_S, verdict.received)
+            near = faults(history, said_at(verdict) - 2 * DEADLINE_S, verdict.received)
             lonely = any(span.fault in KILLS | CUTS | {"pause"} and (verdict.node in span.nodes or len(span.nodes) > 1)
                          for span in near)
             yield (seqs.get((verdict.pool, verdict.epoch)) == verdict.seq

@@ -15,7 +15,7 @@ PORTS_IN_BLOCK = 40
 EXIT_S = 60
 PORT_KINDS = ["peer_port", "http_port", "mqtt_port"]
 ERROR = re.compile(r" ERROR |^(java|tidewell|io)\.\S*(Exception|Error)")
-CAUSED = re.compile("is damaged at|File too large")
+CAUSED = re.compile("is damaged at|File too large|which a person gave up")
 
 
 def free_ports() -> tuple[socket.socket, range]:
@@ -92,7 +92,7 @@ class Cluster:
         return {node: code for node, process in list(self.processes.items()) if (code := process.poll()) is not None}
 
     def logged_errors(self) -> list[str]:
-        """But for those that name the damage or the full disk that the audit caused."""
+        """But for those that name what the audit did."""
         return [f"{log.name}: {line}" for log in sorted(self.tidewell.out.glob("node[0-9]*.log"))
                 for line in log.read_text(errors="replace").splitlines()
                 if ERROR.search(line) and not CAUSED.search(line)]

@@ -5,7 +5,7 @@ from functools import partial
 
 from ..client.records import digest
 from ..client.web import await_true
-from ..history import now
+from ..history import Span, now
 from ..run import PATIENCE_S, say
 from . import disks, runbook
 from .harm import Harm
@@ -58,7 +58,7 @@ def _vouch_twice(harm: Harm) -> None:
         with harm.killed("kill", [second]):
             pass
     _say_the_word(harm, second)
-    if not await_true(partial(runbook.dispatches, run, now()), WORD_S):
+    if given_up := not await_true(partial(runbook.dispatches, run, now()), WORD_S):
         say(f"giving node {first} up")
         probe("vouch --gone without --yes changes nothing, and fails", True, _vouch(harm, second, "--gone", first) != 0)
         probe("vouch --gone --yes exits with", 0, _vouch(harm, second, "--gone", first, "--yes"))
@@ -69,10 +69,13 @@ def _vouch_twice(harm: Harm) -> None:
             disks.empty_disk(cluster.data(third), run.fleet.chance)
             first_down.close()
             cluster.start(first)
+            returned = now()
         _say_the_word(harm, first)
         time.sleep(WORD_S)
     cluster.start(second)
-    if not await_true(run.nodes.all_ready, 2 * WORD_S):
+    if given_up:
+        probe("all nodes are ready, with one that was given up", False, await_true(run.nodes.all_ready, WORD_S))
+        run.history.spans.append(Span("given_up", [first], returned, returned, now()))
         say(f"emptying node {first}, which was given up")
         with harm.killed("empty_disk", [first]):
             disks.empty_disk(cluster.data(first), run.fleet.chance)
