@@ -5,7 +5,7 @@ from itertools import groupby, pairwise
 from math import inf
 
 from ..history import RAMP_DOWN_S, Attempt, History
-from .cases import KILLS, WARNINGS, Cases, faults, grouped, kept_until, own_stall, replicas, without_repeats
+from .cases import KILLS, WARNINGS, Cases, faults, grouped, kept_until, own_stall, replicas, said_at, without_repeats
 from .notices import DEADLINE_S, band_kw, powers_kw, targets
 
 MAX_STRAY_SHARE = 0.01
@@ -109,6 +109,17 @@ def lapses_are_told_again(history: History) -> Cases:
             if start > upgraded and end - start > ALARM_S and _heard_throughout(history, start, start + ALARM_S):
                 yield (any(not each.awaiting_meters and each.received <= start + ALARM_S for each in told),
                        (last, "no alarm from", start, told[:3]))
+
+
+def alarms_are_not_taken_back(history: History) -> Cases:
+    """Once a lapse has had its alarm, no repeat says that the meters are expected to show all well, while it lasts."""
+    repeats = [each for each in without_repeats(history.verdicts) if each.kind in WARNINGS and each.repeat]
+    for pool, taken in targets_by_pool(history).items():
+        for start, end in _lapses(history, taken):
+            told = [each for each in repeats if each.pool == pool and start < said_at(each) < end - DEADLINE_S]
+            for earlier, later in pairwise(told):
+                if earlier.seq == later.seq and not earlier.awaiting_meters and said_at(later) > start + DEADLINE_S:
+                    yield not later.awaiting_meters, ("off its target from", start, "to", end, earlier, later)
 
 
 def silent_spells(history: History, pool: str) -> Iterator[tuple[Attempt, float]]:

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 from ..history import History, Revision
 from . import fence, notices, power, proofs, schedule, settlement, statements, targets, verdicts
-from .cases import Cases, Check
+from .cases import Cases, Check, without_repeats
 
 Doctor = Callable[[History], History]
 
@@ -55,6 +55,13 @@ def _minorities_lead(history: History) -> History:
 
     return replace(_changed("attempts", answer="accepted")(history),
                    revisions=[each._replace(node=proposer(each)) for each in history.revisions])
+
+
+def _every_second_is_marked(history: History) -> History:
+    verdicts = sorted(without_repeats(history.verdicts), key=lambda each: (each.pool, each.received))
+    return replace(history, verdicts=[
+        each._replace(kind="unconfirmed", repeat=2 * place + marked + 1, awaiting_meters=bool(marked))
+        for place, each in enumerate(verdicts) for marked in (0, 1)])
 
 
 def _heartbeats_skip(history: History) -> History:
@@ -142,6 +149,8 @@ PROMISES = [
     Promise("3o", "No operator_silent is false", notices.silence_is_true, _changed("verdicts", kind="operator_silent")),
     Promise("3p", "A first allocation, with what is held, is what units were told, within the band",
             settlement.allocations_are_what_units_were_told, _changed("revisions", allocated_kw=1e6)),
+    Promise("3q", "An alarm is not followed by a mere wait for meters, while power stays off its target",
+            power.alarms_are_not_taken_back, _every_second_is_marked),
     Promise("4a", "Every command is in the record once", settlement.commands_are_recorded, _without("rows")),
     Promise("4b", "Every delivery is in the record once, with its values",
             settlement.deliveries_are_recorded, _changed("rows", in_force_ms=1)),
