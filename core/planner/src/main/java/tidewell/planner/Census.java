@@ -2,8 +2,8 @@ package tidewell.planner;
 
 import java.util.Collection;
 import java.util.List;
+import tidewell.planner.control.Leeway;
 import tidewell.planner.estimate.Maker;
-import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.protocol.log.PoolSettings;
 
@@ -11,6 +11,9 @@ import tidewell.protocol.log.PoolSettings;
 final class Census {
     private static final double DROPOUT_CHANCE = 0.01;
     private static final double PROBATION_DROPOUT_CHANCE = 0.25;
+
+    /** The rest is left for steering. */
+    private static final double SELLABLE_SHARE = 0.97;
 
     private static final double QUARTER_HOUR_SECONDS = 900;
     private static final double COVER_SECONDS = Figures.COVER_MINUTES * 60;
@@ -20,12 +23,6 @@ final class Census {
     private final double nowSeconds;
     private final double listenedSeconds;
     private final double deadlineSeconds;
-
-    /**
-     * A unit is sold for what it reaches in this time. Where targets overlap, a signal builds up over several, and
-     * sleepers are woken ahead of it. See journal/reserve.md.
-     */
-    private final double sellableSeconds;
 
     private final int[] answering;
     private final int[] silent;
@@ -59,11 +56,9 @@ final class Census {
             double watts = unit.dependableWatts(sign);
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
-            Response response = unit.response;
-            boolean reverses = sign * (unit.watts() + unit.charge.baselineWatts()) < -3 * response.noiseWatts();
-            double waitSeconds = Math.max(unit.wakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
-            inTimeWatts += reachedWatts(unit, watts, deadlineSeconds - waitSeconds);
-            double sellableWatts = reachedWatts(unit, watts, sellableSeconds);
+            double reachedWatts = reachedWatts(unit, watts);
+            inTimeWatts += reachedWatts;
+            double sellableWatts = SELLABLE_SHARE * reachedWatts;
             joules += unitJoules;
             now.add(unit.maker.number, watts, dropoutChance);
             quarterHour.add(
@@ -73,13 +68,17 @@ final class Census {
                     unit.maker.number, Math.min(sellableWatts, unitJoules * (0.25 / HOUR_SECONDS)), dropoutChance);
         }
 
-        /** How far a unit gets from rest toward this power, so long after its command leaves. */
-        private static double reachedWatts(TrackedUnit unit, double watts, double afterSeconds) {
-            Response response = unit.response;
-            double movingSeconds = afterSeconds - unit.link.latencySeconds() - response.deadSeconds();
-            return watts > 0 && movingSeconds > 0
-                    ? Response.approach(0, watts, movingSeconds, response.tauSeconds(), response.rampWattsPerSecond())
-                    : 0;
+        /** How far a unit gets from rest toward this power by the deadline. Plans leave out one that must wait long. */
+        private double reachedWatts(TrackedUnit unit, double watts) {
+            boolean reverses = sign * (unit.watts() + unit.charge.baselineWatts()) < 3 * unit.response.noiseWatts();
+            double stallSeconds = Math.max(unit.wakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
+            if (Leeway.isLong(stallSeconds) || unit.maySleepUnseen(nowSeconds)) {
+                return 0;
+            }
+            double waitSeconds = Math.max(0, unit.commands.changeFromSeconds() - nowSeconds)
+                    + unit.link.latencySeconds()
+                    + stallSeconds;
+            return unit.response.reachedWatts(watts, deadlineSeconds - waitSeconds);
         }
 
         Figures.Direction figures(double targetWatts) {
@@ -103,7 +102,6 @@ final class Census {
             double listenedSeconds,
             PoolSettings settings) {
         deadlineSeconds = settings.getDeadlineMs() / 1e3;
-        sellableSeconds = deadlineSeconds + Math.max(0, deadlineSeconds - settings.getPeriodMs() / 1e3);
         this.makers = makers;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;

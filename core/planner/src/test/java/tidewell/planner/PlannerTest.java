@@ -54,6 +54,34 @@ class PlannerTest {
         return planner.plan(START_MILLIS + 10);
     }
 
+    /** For a minute up to the start, every unit follows steps both ways within a second, and is then at rest. */
+    private void showQuickResponses() {
+        int[] steps = {4_000, 0, -4_000, 0};
+        for (int step = 0; step < 20; step++) {
+            int watts = steps[step % steps.length];
+            int beforeWatts = step == 0 ? 0 : steps[(step - 1) % steps.length];
+            long fromMillis = START_MILLIS - 60_500 + step * 3_000L;
+            var setpoints = Setpoints.newBuilder();
+            IntStream.range(0, UNITS)
+                    .forEach(slot -> setpoints.addSlots(slot).addWatts(watts).addHoldMs(4_000));
+            planner.commanded(Stamp.of(1, step), setpoints.build(), fromMillis);
+            for (int millis = 500; millis <= 3_000; millis += 500) {
+                double left = Math.exp(-(millis - 450) / 300.0);
+                for (int slot = 0; slot < UNITS; slot++) {
+                    Report.Builder report = idle(slot)
+                            .setClockMs(step * 3_000L + millis)
+                            .setEpoch(1)
+                            .setRevision(step)
+                            .setSetpointW(watts)
+                            .setAppliedAgeMs(millis - 50)
+                            .setHoldLeftMs(4_050 - millis)
+                            .setDeliveredW((int) Math.round(watts + left * (beforeWatts - watts)));
+                    planner.heard(report.build(), fromMillis + millis);
+                }
+            }
+        }
+    }
+
     @Test
     void theFirstRevisionSumsToTheTargetWithinItsBand() {
         Plan plan = planFor(80_000);
@@ -150,11 +178,11 @@ class PlannerTest {
 
     @Test
     void aShortDeadlineLeavesLessThatCanBeFollowed() {
-        planFor(0);
-        Figures.Direction usual = planner.figures(START_MILLIS + 20).up();
+        showQuickResponses();
+        Figures.Direction usual = planner.figures(START_MILLIS - 400).up();
         planner.enrol(
                 Pools.defaults("p", SOLD_WATTS).toBuilder().setDeadlineMs(1_000).build(), List.of());
-        Figures.Direction hurried = planner.figures(START_MILLIS + 20).up();
+        Figures.Direction hurried = planner.figures(START_MILLIS - 400).up();
 
         assertThat(usual.inTimeWatts()).isBetween(usual.usableWatts() * 9 / 10, usual.usableWatts());
         assertThat(hurried.inTimeWatts()).isLessThan(usual.usableWatts() / 2);
@@ -162,16 +190,28 @@ class PlannerTest {
     }
 
     @Test
-    void figuresTellWhatCanSafelyBeSold() {
-        planFor(160_000);
+    void unitsThatHaveNeverHadPowerMayBeAsleep() {
+        planFor(0);
 
         Figures.Direction up = planner.figures(START_MILLIS + 20).up();
+
+        assertThat(up.usableWatts()).isEqualTo(200_000);
+        assertThat(List.of(up.inTimeWatts(), up.sellableQuarterHourWatts())).containsOnly(0L);
+    }
+
+    @Test
+    void figuresTellWhatCanSafelyBeSold() {
+        showQuickResponses();
+        planner.aim(2, new Aim(160_000, 0), START_MILLIS - 400);
+
+        Figures.Direction up = planner.figures(START_MILLIS - 400).up();
 
         assertThat(up.usableWatts()).isEqualTo(200_000);
         assertThat(up.reserveWatts()).isEqualTo(40_000);
         assertThat(up.firmWatts()).isCloseTo(140_080, within(10L));
         assertThat(up.lastingWatts()).isEqualTo(up.firmWatts());
-        assertThat(up.sellableQuarterHourWatts()).isBetween(up.firmWatts() - 10, up.firmWatts());
+        assertThat(up.sellableQuarterHourWatts())
+                .isCloseTo(up.firmWatts() * up.inTimeWatts() * 97 / 100 / up.usableWatts(), within(10L));
         // Each unit can give 4.75 kWh, so a little under 1.2 kW for four hours.
         assertThat(up.sellableFourHoursWatts()).isCloseTo(33_270, within(30L));
     }

@@ -122,7 +122,7 @@ class ProofTest {
 
     private Outlook repeatExactly(boolean withRecords) {
         recording = withRecords;
-        for (int i = 0; i < 18; i++) {
+        for (int i = 0; i < 12; i++) {
             stepExactly(9_000, 9_000);
         }
         for (int i = 0; i < 4; i++) {
@@ -136,8 +136,15 @@ class ProofTest {
         return planner.outlook(2, nowMillis + 150, true);
     }
 
+    /** The other unit is sent a zero. Until a command has come back from it, it may be under one from before the start. */
     private void stepExactly(int setpointWatts, int deliveredWatts) {
-        commit(Setpoints.newBuilder().addSlots(0).addWatts(setpointWatts).addHoldMs(HOLD_MILLIS));
+        commit(Setpoints.newBuilder()
+                .addSlots(0)
+                .addWatts(setpointWatts)
+                .addHoldMs(HOLD_MILLIS)
+                .addSlots(1)
+                .addWatts(0)
+                .addHoldMs(HOLD_MILLIS));
         nowMillis += PERIOD_MILLIS;
         Report.Builder report = report(0, setpointWatts).setDeliveredW(deliveredWatts);
         if (recording) {

@@ -10,12 +10,17 @@ import static tidewell.planner.control.Tuning.WAKING_WATTS;
  * Which setpoints one unit's hardware allows now. It may be asleep, face a long rest at zero, have changed too lately
  * for its maker's limit, or do nothing under a minimum power.
  */
-final class Leeway {
+public final class Leeway {
 
     private final UnitTable table;
 
     Leeway(UnitTable table) {
         this.table = table;
+    }
+
+    /** Whether a unit that stays at zero for so long is only readied, and given no load to speak of. */
+    public static boolean isLong(double stallSeconds) {
+        return stallSeconds > LONGEST_WAIT_SECONDS;
     }
 
     /** The usable power that a unit can give without a long wait. */
@@ -29,13 +34,13 @@ final class Leeway {
 
     boolean isReady(int slot, int sign) {
         return !isWaiting(slot)
-                && (table.value(slot, UnitTable.REST_SECONDS) <= LONGEST_WAIT_SECONDS
+                && (!isLong(table.value(slot, UnitTable.REST_SECONDS))
                         || sign * totalWatts(slot, table.value(slot, UnitTable.GOAL_WATTS)) >= 0);
     }
 
     /** It is asleep, or on its way out of a sleep or a rest. */
     boolean isWaiting(int slot) {
-        return table.value(slot, UnitTable.WAKE_SECONDS) > LONGEST_WAIT_SECONDS;
+        return isLong(table.value(slot, UnitTable.WAKE_SECONDS));
     }
 
     /** It has a large load that would come at a time that nobody knows well. */

@@ -6,13 +6,20 @@ import static tidewell.planner.control.Tuning.READY_SHARE_OF_TARGET;
 
 /**
  * Wakes units ahead of need, and takes them through their rest at zero, with a load too small to matter. It does so
- * only while the units that are ready could not carry all that is sold, with some to spare. One serves one revision.
+ * only while the units that are ready could not carry all that is sold, with some to spare. The same load
+ * shows whether idle units sleep at all. One serves one revision.
  */
 final class Readying {
+    /** This share of nameplate is well beyond a meter's noise. */
+    private static final double TRYING_SHARE = 0.025;
+
+    /** Cover can do without this share of the power, which spares its units a trial. */
+    private static final double BEARABLE_UNTRIED_SHARE = 0.15;
 
     private final UnitTable table;
     private final Leeway leeway;
     private final int sign;
+    private final double mostTryingWatts;
     private double lackingWatts;
     private double budgetWatts;
 
@@ -24,25 +31,38 @@ final class Readying {
                         READY_SHARE_OF_SOLD * soldWatts,
                         soldWatts > 0 ? READY_SHARE_OF_TARGET * Math.abs(target.watts) : 0)
                 - survey.readySoonWatts(sign);
+        mostTryingWatts = soldWatts > 0 && survey.untriedShare() > BEARABLE_UNTRIED_SHARE ? target.bandWatts / 2 : 0;
         budgetWatts = READYING_BANDS * target.bandWatts;
     }
 
     /** Returns how far that moves the tier's level. */
     double wake(Tier tier, Draft draft) {
         double movedWatts = 0;
-        for (int row = 0; row < tier.count && lackingWatts > 0 && budgetWatts > 0; row++) {
+        for (int row = 0; row < tier.count && budgetWatts > 0; row++) {
             int slot = tier.slots[row];
-            double watts = leeway.readyingWatts(slot, sign);
-            if (!leeway.isReady(slot, sign)
+            boolean readies = lackingWatts > 0 && !leeway.isReady(slot, sign);
+            double watts = readies ? leeway.readyingWatts(slot, sign) : tryingWatts(slot);
+            if (watts != 0
                     && tier.is(row, Tier.IN_BUDGET)
                     && !tier.is(row, Tier.LOCKED)
                     && table.value(slot, UnitTable.SETPOINT_WATTS) == 0
                     && 2 * Math.abs(watts) < leeway.usableWatts(slot, sign)) {
                 movedWatts += draft.change(row, watts);
-                lackingWatts -= leeway.usableWatts(slot, sign);
+                lackingWatts -= readies ? leeway.usableWatts(slot, sign) : 0;
                 budgetWatts -= Math.abs(watts);
             }
         }
         return movedWatts;
+    }
+
+    /** A load that the unit's meter can show, or 0 if it needs no trial or that would be too much of the band. */
+    private double tryingWatts(int slot) {
+        if (!table.is(slot, UnitTable.UNTRIED)) {
+            return 0;
+        }
+        double watts = Math.max(
+                Math.abs(leeway.readyingWatts(slot, sign)),
+                TRYING_SHARE * table.value(slot, UnitTable.NAMEPLATE_WATTS));
+        return watts < mostTryingWatts ? sign * watts : 0;
     }
 }

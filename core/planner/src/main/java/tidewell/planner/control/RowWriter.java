@@ -116,7 +116,8 @@ final class RowWriter {
         UnitLink link = unit.link;
         int flags = (link.isDeaf() ? UnitTable.DEAF : 0)
                 | (link.isClosed() ? UnitTable.CLOSED : 0)
-                | (unit.isDoubted() ? UnitTable.DOUBTED : 0);
+                | (unit.isDoubted() ? UnitTable.DOUBTED : 0)
+                | (unit.isWorthTrying(link.reportSeconds()) ? UnitTable.UNTRIED : 0);
         int held = unit.commands.lastAppliedBefore(
                 link.cutSeconds(Silences.beganAloneSeconds(link.heardSeconds(), link.periodSeconds())));
         table.putTraits(unit.slot, flags, Tier.classOf(unit), unit.response.tauClass());

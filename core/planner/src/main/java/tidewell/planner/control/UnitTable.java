@@ -73,8 +73,11 @@ public final class UnitTable {
     /** It states more power than may be asked of it. */
     static final int DOUBTED = 4;
 
-    private static final int LAG_SHIFT = 3;
-    private static final int TAU_SHIFT = 6;
+    /** It is idle, and a small load would show whether its like sleep. */
+    static final int UNTRIED = 8;
+
+    private static final int LAG_SHIFT = 4;
+    private static final int TAU_SHIFT = 7;
 
     /** Until this time the row tells where power is going. After it, the survey goes back to the unit. */
     static final int ENOUGH_UNTIL = 0;

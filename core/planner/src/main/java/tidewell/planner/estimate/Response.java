@@ -21,6 +21,9 @@ public final class Response {
     static final double MOST_GAIN = 1.3;
     private static final double LEAST_GAIN = 0.3;
 
+    /** The power that is offered in time is that of a unit which is slower than its best guess by so many deviations. */
+    private static final double WARY_DEVIATIONS = 1.3;
+
     private static final int DEAD = 0;
     private static final int LOG_TAU = 1;
 
@@ -150,10 +153,27 @@ public final class Response {
     private double followOff(Trajectory trajectory, double deviations) {
         return trajectory.follow(
                 deadSeconds + deviations * timingDoubtSeconds(),
-                tauSeconds * Math.exp(deviations * deviation(LOG_TAU)),
-                rampWattsPerSecond * Math.exp(-deviations * Math.hypot(deviation(LOG_RAMP), deviation(LOG_TAU))),
+                tauSeconds(deviations),
+                rampWattsPerSecond(deviations),
                 gain - SLOW_DEVIATIONS * deviation(GAIN),
                 kind.damping());
+    }
+
+    /** How far it gets from rest toward a goal, so long after a command is applied, if it is slower than it has shown. */
+    public double reachedWatts(double goalWatts, double seconds) {
+        double movingSeconds = seconds - deadSeconds - WARY_DEVIATIONS * deviation(DEAD);
+        return goalWatts > 0 && movingSeconds > 0
+                ? approach(
+                        0, goalWatts, movingSeconds, tauSeconds(WARY_DEVIATIONS), rampWattsPerSecond(WARY_DEVIATIONS))
+                : 0;
+    }
+
+    private double tauSeconds(double deviations) {
+        return tauSeconds * Math.exp(deviations * deviation(LOG_TAU));
+    }
+
+    private double rampWattsPerSecond(double deviations) {
+        return rampWattsPerSecond * Math.exp(-deviations * Math.hypot(deviation(LOG_RAMP), deviation(LOG_TAU)));
     }
 
     /** How long power takes to pass zero on its way to a goal. */

@@ -309,6 +309,9 @@ final class Stalls {
         double pausedWatts = response.follow(trajectory);
         double nearWatts = 3 * response.noiseWatts() + Math.abs(pausedWatts + baselineWatts) / 4;
         if (side * (watts - pausedWatts) > nearWatts && side * (watts + baselineWatts) > 1.5 * nearWatts) {
+            if (pause == Pause.WAKING && originSeconds > SLEEP_SECONDS && pausedSeconds < LATEST_START_SECONDS) {
+                kind.startedFromIdle();
+            }
             length().isBelow(pausedSeconds > LONGEST_PAUSE_SECONDS ? 0 : pausedSeconds);
             takeValues();
             overSeconds = onScheduleSeconds;
@@ -353,6 +356,16 @@ final class Stalls {
     double delaySeconds(double atSeconds) {
         double untilSeconds = untilSeconds();
         return untilSeconds > atSeconds ? untilSeconds - atSeconds : isAsleep(atSeconds) ? wakeSeconds : 0;
+    }
+
+    /** It has been idle, and its like have shown neither that they sleep nor that they do not. */
+    boolean maySleepUnseen(double atSeconds) {
+        return wakeSeconds == 0 && isAsleep(atSeconds) && !kind.startsFromIdle();
+    }
+
+    /** A planner that is younger than a sleep does not know for how long the unit has been idle. */
+    boolean isWorthTrying(double atSeconds) {
+        return atSeconds > SLEEP_SECONDS && maySleepUnseen(atSeconds);
     }
 
     /** Whether the pause that a reading for this time of the schedule has shown is too long to be one. */
