@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidewell.planner.estimate.Response;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
@@ -54,7 +55,7 @@ class PlannerTest {
         return planner.plan(START_MILLIS + 10);
     }
 
-    /** For a minute up to the start, every unit follows steps both ways within a second, and is then at rest. */
+    /** For a minute up to the start, every unit follows steps both ways within two seconds, and is then at rest. */
     private void showQuickResponses() {
         int[] steps = {4_000, 0, -4_000, 0};
         for (int step = 0; step < 20; step++) {
@@ -66,7 +67,7 @@ class PlannerTest {
                     .forEach(slot -> setpoints.addSlots(slot).addWatts(watts).addHoldMs(4_000));
             planner.commanded(Stamp.of(1, step), setpoints.build(), fromMillis);
             for (int millis = 500; millis <= 3_000; millis += 500) {
-                double left = Math.exp(-(millis - 450) / 300.0);
+                double deliveredWatts = Response.approach(beforeWatts, watts, (millis - 450) / 1e3, 0.35, 4_500);
                 for (int slot = 0; slot < UNITS; slot++) {
                     Report.Builder report = idle(slot)
                             .setClockMs(step * 3_000L + millis)
@@ -75,7 +76,7 @@ class PlannerTest {
                             .setSetpointW(watts)
                             .setAppliedAgeMs(millis - 50)
                             .setHoldLeftMs(4_050 - millis)
-                            .setDeliveredW((int) Math.round(watts + left * (beforeWatts - watts)));
+                            .setDeliveredW((int) Math.round(deliveredWatts));
                     planner.heard(report.build(), fromMillis + millis);
                 }
             }

@@ -65,9 +65,7 @@ class FalseReportsTest {
         if (random.nextInt(5) == 0) {
             message.clearField(field);
         } else if (field.isRepeated()) {
-            Message.Builder part = message.newBuilderForField(field);
-            part.getDescriptorForType().getFields().forEach(inner -> scramble(part, inner, random));
-            message.addRepeatedField(field, part.build());
+            message.addRepeatedField(field, scrambled(message.newBuilderForField(field), random));
         } else {
             message.setField(
                     field,
@@ -75,9 +73,15 @@ class FalseReportsTest {
                         case INT -> (Object) (int) value;
                         case LONG -> (Object) value;
                         case BOOLEAN -> (Object) (value > 0);
+                        case MESSAGE -> (Object) scrambled(message.newBuilderForField(field), random);
                         default -> throw new IllegalStateException("teach this test the type of " + field);
                     });
         }
+    }
+
+    private static Message scrambled(Message.Builder part, SplittableRandom random) {
+        part.getDescriptorForType().getFields().forEach(inner -> scramble(part, inner, random));
+        return part.build();
     }
 
     private void assertThePoolIsUnharmed(Hearing run) {
