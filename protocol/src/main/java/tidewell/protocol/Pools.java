@@ -4,12 +4,12 @@ import tidewell.protocol.log.PoolSettings;
 
 /** The default settings of a pool, and what follows from its settings. */
 public final class Pools {
-    /** After a ramp has reached zero, quick units may go on cancelling what is left of slow ones for this long. */
-    private static final int SETTLING_MILLIS = 7_000;
+    /** After a ramp has reached zero, units may go on cancelling each other's load for this long. */
+    private static final int SETTLING_MILLIS = 30_000;
 
     private Pools() {}
 
-    /** The age of a silent operator's last target at which every setpoint is zero. */
+    /** The age of a silent operator's last target by which every setpoint is zero. */
     public static long releasedAfterMillis(PoolSettings pool) {
         return woundDownAfterMillis(pool) + SETTLING_MILLIS;
     }

@@ -58,6 +58,7 @@ final class ShardView {
     private long heardMillis = NEVER;
     private Sums sums = Sums.getDefaultInstance();
     private long summedMillis = NEVER;
+    private long loadedUntilMillis = NEVER;
     private Optional<ShardStatus> status = Optional.empty();
     private long grantedMillis;
     private int lastGrantMillis;
@@ -110,6 +111,9 @@ final class ShardView {
         downWeight = follow(keptLoad * downWeight, next.getDown().getLastingW(), gapMillis);
         sums = next;
         summedMillis = heardMillis;
+        if (next.getRunDownWCount() > 0) {
+            loadedUntilMillis = heardMillis + (long) next.getRunDownWCount() * RunDown.STEP_MILLIS;
+        }
     }
 
     /** The part of its load that it still has after a silence. If it was lost, the others have taken the rest. */
@@ -192,6 +196,10 @@ final class ShardView {
     /** What its units will still deliver then, if it has sent nothing since its last news. */
     long runDownWatts(long atMillis) {
         return Math.round(RunDown.wattsAfter(sums.getRunDownWList(), atMillis - summedMillis));
+    }
+
+    boolean isLoaded(long nowMillis) {
+        return nowMillis < loadedUntilMillis;
     }
 
     /** As much of a share as its units can give. */

@@ -65,12 +65,20 @@ final class Sharing {
             roomWatts += Math.max(0, -overWatts);
         }
         long unplacedWatts = targetWatts - sum(shares);
-        if (shards.isEmpty()
-                || Math.abs(unplacedWatts) + Math.min(excessWatts, roomWatts) <= NEGLIGIBLE_BANDS * bandWatts) {
+        double misplacedWatts =
+                Math.min(excessWatts, roomWatts) + Math.min(loadWatts(shards, 1), loadWatts(shards, -1));
+        if (shards.isEmpty() || Math.abs(unplacedWatts) + misplacedWatts <= NEGLIGIBLE_BANDS * bandWatts) {
             return false;
         }
         drawUp(epoch, targetWatts, nowMillis);
         return true;
+    }
+
+    /** A shard that is back may have a load one way, which the others were given one the other way to cancel. */
+    private double loadWatts(List<ShardView> shards, int sign) {
+        return shards.stream()
+                .mapToDouble(view -> Math.max(0, sign * wattsOf(view)))
+                .sum();
     }
 
     /**

@@ -27,9 +27,7 @@ final class Readying {
         table = survey.table;
         leeway = new Leeway(table);
         sign = target.watts >= 0 ? 1 : -1;
-        lackingWatts = Math.max(
-                        READY_SHARE_OF_SOLD * soldWatts,
-                        soldWatts > 0 ? READY_SHARE_OF_TARGET * Math.abs(target.watts) : 0)
+        lackingWatts = Math.max(READY_SHARE_OF_SOLD * soldWatts, READY_SHARE_OF_TARGET * Math.abs(target.watts))
                 - survey.readySoonWatts(sign);
         mostTryingWatts = soldWatts > 0 && survey.untriedShare() > BEARABLE_UNTRIED_SHARE ? target.bandWatts / 2 : 0;
         budgetWatts = READYING_BANDS * target.bandWatts;

@@ -81,6 +81,12 @@ final class Tier {
         double usableWatts;
         double preferredWatts;
 
+        /** The sum of the goals that lie this way, of the units that are not waiting to wake or to reverse. */
+        double loadedWatts;
+
+        /** What the last round of a wind-down could not take off those. It outlasts a survey. */
+        double unshedWatts;
+
         /** How much further the units that may be moved can go. */
         double roomWatts;
 
@@ -88,7 +94,7 @@ final class Tier {
         private double[] makerWatts = {};
 
         void clear() {
-            usableWatts = preferredWatts = roomWatts = 0;
+            usableWatts = preferredWatts = loadedWatts = roomWatts = 0;
             Arrays.fill(makerWatts, 0);
         }
 
@@ -141,6 +147,7 @@ final class Tier {
         double upWatts = leeway.reachWatts(slot, 1);
         double downWatts = leeway.reachWatts(slot, -1);
         levelWatts += goalWatts;
+        side(goalWatts > 0 ? 1 : -1).loadedWatts += leeway.isWaiting(slot) ? 0 : Math.abs(goalWatts);
         meteredWatts += table.value(slot, UnitTable.METERED_WATTS);
         int maker = (int) table.value(slot, UnitTable.MAKER);
         up.add(maker, upWatts, Math.min(upWatts, table.value(slot, UnitTable.UP_PREFERRED_WATTS)));
@@ -170,6 +177,11 @@ final class Tier {
 
     Side side(int sign) {
         return sign > 0 ? up : down;
+    }
+
+    /** The part of its level that lower setpoints would take off. */
+    double loadWatts() {
+        return up.loadedWatts - down.loadedWatts;
     }
 
     /** The whole range, both ways, of the units that may be moved. */

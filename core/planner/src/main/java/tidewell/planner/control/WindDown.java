@@ -1,107 +1,147 @@
 package tidewell.planner.control;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * Lowers a pool whose operator has fallen silent. No deadline is left to meet, so tiers move toward zero, in an order
- * that keeps power between the last target and zero. Load is added only to catch power that would stray from there.
+ * One round of lowering a pool whose operator has fallen silent. No deadline is left to meet, so every load moves toward zero,
+ * and load is added only to catch power that would stray from between the last target and zero.
+ * Loads that cancel each other come off slowly, since their errors do not cancel, and the units are released once
+ * those are gone.
  */
 final class WindDown {
     /** By about this step of the forecast, quick units have answered. */
     private static final int ANSWER_STEP = 10;
 
-    /** A tier is quick if it lags no more than this many times the quickest. */
-    private static final double QUICK_LAGS = 2;
-
     /** Power is caught if it would pass zero, or the last target, by this share of the band, between these steps of the forecast. */
     private static final double STRAY_BANDS = 0.3;
 
     private static final int FIRST_CAUGHT_STEP = 7;
-    private static final int LAST_CAUGHT_STEP = 15;
+    private static final int LAST_CAUGHT_STEP = 11;
 
     /** A tier that has hardly begun to move by then is not overdriven to make up for it. */
     private static final double LEAST_ANSWER = 0.5;
 
-    /** Loads that still cancel each other are tapered together over this time, since no two units stop alike. */
+    /** Loads that cancel each other come off by this share of the sold power in a round. */
+    private static final double PACE_SHARE = 0.005;
+
+    /** They slow down as power strays, and wait once it does so by this share of the sold power. */
+    private static final double HALTING_SHARE = 0.0075;
+
+    /** The units are released once power would then stray by less than this share of the sold power. */
+    private static final double RELEASED_SHARE = 0.004;
+
+    /** Nothing is in a hurry, so ringing is allowed for twice as amply as on the way to a target. */
+    private static final double RINGING_MARGIN = 2 * Tuning.OVERSHOOT_MARGIN;
+
+    /** What is still loaded when time runs out is tapered over this long, since no two units stop alike. */
     private static final double TAPER_SECONDS = 3;
 
     /** A load that is added later than this could not be tapered again. */
-    static final double LAST_CATCH_SECONDS = 1;
+    private static final double LAST_CATCH_SECONDS = 1;
 
-    private WindDown() {}
+    /** The pace is raised if the last of those loads would otherwise be left with less time than this. */
+    private static final double TAIL_SECONDS = 8;
 
-    /** The share of its load that every unit keeps in one round, with this long left until all must be at zero. */
-    static double keptShare(double leftSeconds) {
-        return leftSeconds > TAPER_SECONDS
-                ? 1
-                : Math.max(0, leftSeconds) / (Math.max(0, leftSeconds) + Holds.ROUND_SECONDS);
+    private final List<Tier> tiers;
+    private final double[] forecastWatts;
+    private final Targets targets;
+    private final boolean catches;
+
+    private final boolean tapers;
+
+    /** Of the loads that cancel each other, or of all in a taper. */
+    private final double evenShare;
+
+    private final double opposedWatts;
+
+    /** How far each tier has been moved in this round. */
+    private final double[] movedWatts;
+
+    /**
+     * @param tiers in the order in which they are moved, which ends with the one that has most pull
+     * @param leftSeconds until the leader rests, after which holds would run out in any order
+     */
+    WindDown(List<Tier> tiers, double[] forecastWatts, Targets targets, double soldWatts, double leftSeconds) {
+        this.tiers = tiers;
+        this.forecastWatts = forecastWatts;
+        this.targets = targets;
+        movedWatts = new double[tiers.size()];
+        opposedWatts = Math.min(loadedWatts(1), loadedWatts(-1));
+        double pacedShare = Math.min(1, PACE_SHARE * soldWatts / Math.max(1, opposedWatts));
+        double strayShare = Math.abs(backWatts(movedWatts, FIRST_CAUGHT_STEP, 0)) / soldWatts;
+        boolean released = targets.newest().watts == 0 && pacedShare == 1 && staysIfReleased(soldWatts);
+        catches = !released && leftSeconds > LAST_CATCH_SECONDS;
+        tapers = released || leftSeconds <= TAPER_SECONDS;
+        evenShare = tapers
+                ? shareToEndIn(released ? 0 : leftSeconds + Holds.ROUND_SECONDS)
+                : Math.max(shareToEndIn(leftSeconds - TAIL_SECONDS), (1 - strayShare / HALTING_SHARE) * pacedShare);
     }
 
-    /** The load that each tier takes on after it has shed its share. Only the one with most pull takes any. */
-    static double[] catchingWatts(List<Tier> tiers, double[] shedShares, double[] forecastWatts, Targets targets) {
-        double[] watts = new double[tiers.size()];
-        Optional<Tier> catcher =
-                tiers.stream().filter(tier -> tier.swingWatts() > 0).max(Comparator.comparingDouble(Tier::pull));
-        if (catcher.isEmpty()) {
-            return watts;
+    private static double shareToEndIn(double seconds) {
+        return Holds.ROUND_SECONDS / Math.max(Holds.ROUND_SECONDS, seconds);
+    }
+
+    /** The share that comes off those of a tier's loads that lie in the direction of the sign. */
+    double shedShare(Tier tier, int sign) {
+        if (tapers) {
+            return evenShare;
         }
-        double slackWatts = STRAY_BANDS * targets.newest().bandWatts;
-        double lowWatts = Math.min(0, targets.firstWatts()) - slackWatts;
-        double highWatts = Math.max(0, targets.firstWatts()) + slackWatts;
+        Targets.Target aim = targets.newest();
+        double beyondWatts = Math.min(sign * forecastWatts[ANSWER_STEP], sign * forecastWatts[Forecast.STEPS])
+                - Math.max(0, sign * aim.watts);
+        double watts = evenShare * opposedWatts + Math.max(0, beyondWatts);
+        double loadedWatts = loadedWatts(sign);
+        boolean last = aim.watts == 0 && loadedWatts - watts < aim.bandWatts;
+        return Math.min(mostShare(tier), last ? 1 : watts / Math.max(1, loadedWatts));
+    }
+
+    /** The load that a tier takes on, once shedding has moved it this far. Only the last takes any. */
+    double catchingWatts(Tier tier, double shedWatts) {
+        movedWatts[tiers.indexOf(tier)] = shedWatts;
+        if (!catches || tier != tiers.getLast() || tier.swingWatts() == 0) {
+            return 0;
+        }
         double neededWatts = 0;
         for (int step = FIRST_CAUGHT_STEP; step <= LAST_CAUGHT_STEP; step++) {
-            double seconds = step * Forecast.STEP_SECONDS;
-            double powerWatts = forecastWatts[step] - shedWatts(tiers, shedShares, seconds);
-            double backWatts = (Math.clamp(powerWatts, lowWatts, highWatts) - powerWatts)
-                    / Math.max(LEAST_ANSWER, catcher.get().shareAfter(seconds));
-            neededWatts = Math.abs(backWatts) > Math.abs(neededWatts) ? backWatts : neededWatts;
+            double askedWatts = backWatts(movedWatts, step, STRAY_BANDS * targets.newest().bandWatts)
+                    / Math.max(LEAST_ANSWER, tier.shareAfter(step * Forecast.STEP_SECONDS));
+            neededWatts = Math.abs(askedWatts) > Math.abs(neededWatts) ? askedWatts : neededWatts;
         }
-        watts[tiers.indexOf(catcher.get())] = neededWatts;
-        return watts;
+        return neededWatts;
     }
 
-    private static double shedWatts(List<Tier> tiers, double[] shedShares, double afterSeconds) {
-        double watts = 0;
-        for (int i = 0; i < shedShares.length; i++) {
+    private double loadedWatts(int sign) {
+        return tiers.stream().mapToDouble(tier -> tier.side(sign).loadedWatts).sum();
+    }
+
+    private boolean staysIfReleased(double soldWatts) {
+        double[] moves = tiers.stream().mapToDouble(tier -> -tier.loadWatts()).toArray();
+        double slackWatts = RELEASED_SHARE * soldWatts
+                - tiers.stream().mapToDouble(WindDown::swingPastWatts).sum();
+        return slackWatts > 0
+                && IntStream.rangeClosed(FIRST_CAUGHT_STEP, Forecast.STEPS)
+                        .allMatch(step -> backWatts(moves, step, slackWatts) == 0);
+    }
+
+    /** What would bring power back to between the last target and zero at a step, if the tiers made these moves. */
+    private double backWatts(double[] moves, int step, double slackWatts) {
+        double watts = forecastWatts[step];
+        for (int i = 0; i < moves.length; i++) {
             Tier tier = tiers.get(i);
-            watts += tier.swingWatts() > 0 ? shedShares[i] * tier.levelWatts * tier.shareAfter(afterSeconds) : 0;
+            watts += tier.swingWatts() > 0 ? moves[i] * tier.shareAfter(step * Forecast.STEP_SECONDS) : 0;
         }
-        return watts;
+        double lowWatts = Math.min(0, targets.firstWatts()) - slackWatts;
+        double highWatts = Math.max(0, targets.firstWatts()) + slackWatts;
+        return Math.clamp(watts, lowWatts, highWatts) - watts;
     }
 
-    /** The share of its load that each tier sheds now. The sign is that of the last target. */
-    static double[] shedShares(
-            List<Tier> tiers, double[] forecastWatts, Targets.Target aim, int sign, double leftSeconds) {
-        // Loads that cancel each other come off evenly until the taper, since their errors do not cancel.
-        double opposed = Holds.ROUND_SECONDS / Math.max(Holds.ROUND_SECONDS, leftSeconds - TAPER_SECONDS);
-        double quickSeconds = QUICK_LAGS
-                * tiers.stream()
-                        .filter(tier -> tier.swingWatts() > 0)
-                        .mapToDouble(Tier::lagSeconds)
-                        .min()
-                        .orElse(0);
-        double carriedWatts = 0;
-        double cancellingWatts = 0;
-        for (Tier tier : tiers) {
-            carriedWatts += Math.max(0, sign * tier.levelWatts);
-            cancellingWatts += tier.lagSeconds() <= quickSeconds ? Math.max(0, -sign * tier.levelWatts) : 0;
-        }
-        double soonWatts = sign * (forecastWatts[ANSWER_STEP] - aim.watts);
-        double settledWatts = sign * (forecastWatts[Forecast.STEPS] - aim.watts);
-        double carried = share(Math.min(soonWatts, settledWatts) + opposed * cancellingWatts, carriedWatts, aim);
-        // Quick units that cancel the load of slow ones may stop only as that load fades.
-        double cancelling = share(-soonWatts, cancellingWatts, aim);
-        return tiers.stream()
-                .mapToDouble(tier ->
-                        sign * tier.levelWatts > 0 ? carried : tier.lagSeconds() <= quickSeconds ? cancelling : opposed)
-                .toArray();
+    /** Units that ring would swing past zero from a last large step. */
+    private static double mostShare(Tier tier) {
+        return tier.loadWatts() == 0 ? 1 : 1 / (1 + swingPastWatts(tier) / Math.abs(tier.loadWatts()));
     }
 
-    private static double share(double watts, double ofWatts, Targets.Target aim) {
-        return aim.watts == 0 && ofWatts - Math.max(0, watts) < aim.bandWatts
-                ? 1
-                : Math.clamp(watts / Math.max(1, ofWatts), 0, 1);
+    private static double swingPastWatts(Tier tier) {
+        return tier.swingWatts() > 0 ? RINGING_MARGIN * tier.overshootWatts(Math.abs(tier.loadWatts())) : 0;
     }
 }
