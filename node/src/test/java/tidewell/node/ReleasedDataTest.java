@@ -10,9 +10,12 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +40,11 @@ import tidewell.settlement.cli.VerifyCommand;
 @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0-final", "0.4.0-shards"})
 class ReleasedDataTest {
     private static final int LAST_SEQ = 100;
+
+    /** A row, with its {@code raised_us}. No other number in it has so many digits. */
+    private static final Pattern NOTICE = Pattern.compile("(?m)^.*,(\\d{16}),.*\n");
+
+    private final Instant started = Instant.now();
 
     @Parameter
     String release = "";
@@ -108,7 +116,8 @@ class ReleasedDataTest {
     }
 
     private void expectAnswer(TestCluster cluster, String table, String noted) throws Exception {
-        String body = cluster.get(0, "/v1/pools/p01/" + table).body();
+        String whole = cluster.get(0, "/v1/pools/p01/" + table).body();
+        String body = table.equals("notices.csv") ? withoutNewNotices(whole) : whole;
         // Columns are only ever added at the end, and none that was added holds a comma.
         List<String> columns = List.of(body.lines().findFirst().orElseThrow().split(",", -1));
         int added = columns.size() - 1 - columns.indexOf(lastReleasedColumn(table));
@@ -116,8 +125,18 @@ class ReleasedDataTest {
         String digest =
                 HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(answer));
         assertThat(Files.readAllLines(folder.resolve("answers.sha256")))
-                .as(body)
+                .as(whole)
                 .contains(digest + "  " + noted);
+    }
+
+    /** A node that is slow to find its coordinator warns of that, and the warning joins the record. */
+    private String withoutNewNotices(String table) {
+        long fromMicros = ChronoUnit.MICROS.between(Instant.EPOCH, started);
+        long toMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        return NOTICE.matcher(table).replaceAll(row -> {
+            long raisedMicros = Long.parseLong(row.group(1));
+            return raisedMicros >= fromMicros && raisedMicros <= toMicros ? "" : "$0";
+        });
     }
 
     private String lastReleasedColumn(String table) {
