@@ -10,4 +10,4 @@
 
 **Cost.** The mark comes within a second of a log's first epoch, and only while the catalog has a majority. Without the catalog, a pool in the middle of a split is saved only if its record names no unit that the backup lacks.
 
-**Still open.** A shard that is restored alone may be behind what its pool's chain vouches for. Sealed answers, exports and backups of that pool then fail until it has overtaken that. A fix needs the pool's notes of its shards to go back, which the chain's format forbids. It was not attempted. `BackupTest.aPoolIsBackedUpThoughOneShardWentBackToAnOlderBackup` is expected to fail.
+A shard that is restored alone had a fault of its own: [R6b](R6b-shard-restored-alone.md).

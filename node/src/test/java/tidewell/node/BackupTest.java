@@ -12,15 +12,16 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tidewell.catalog.wire.UnitRow;
 import tidewell.input.Folders;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.cli.BackupCommand;
+import tidewell.settlement.cli.ExportCommand;
 import tidewell.settlement.cli.QueryCommand;
 import tidewell.settlement.cli.RestoreCommand;
 import tidewell.settlement.cli.VerifyCommand;
 import tidewell.settlement.proof.Checkpoint;
-import tidewell.testkit.ExpectedToFail;
 
 /** A backup brings back everything, and neither it nor a restore harms what is there. */
 @Timeout(120)
@@ -40,6 +41,7 @@ class BackupTest extends BackupFixture {
         apply("pools", "pool,sold_kw,shards\nlock,10,3\n");
         apply("schedule", "pool,from,until,up_kw,down_kw,scheduled_kw\na," + span + ",20,10,\nb," + span + ",,,-30\n");
         apply("units", "unit,standing\na-1,retired\na-2,suspended\n");
+        apply("units", "unit,maker\na-4,volta\n");
         apply("units", "unit,owner\nb-1,Seller\nb-2,Seller\n");
         apply("units", "unit,owner,owner_from\nb-1,Buyer," + tomorrow + "\nb-2,(none)," + tomorrow + "\n");
         List<String> before = listings();
@@ -48,6 +50,8 @@ class BackupTest extends BackupFixture {
         succeed(new RestoreCommand(), backup());
 
         assertThat(listings()).isEqualTo(before);
+        assertThat(UnitRow.parseFrom(fleet().getPools(0).getSlots(4)).getUnit().getFormerMakersList())
+                .containsExactly("acme");
         assertThatThrownBy(() -> apply("units", UNITS + units("a", 1, 2))).hasMessageContaining("is retired");
     }
 
@@ -148,17 +152,44 @@ class BackupTest extends BackupFixture {
         succeed(new VerifyCommand(), backup());
     }
 
-    /** It takes over 30 s, since the backup waits out a 503. */
     @Test
-    @ExpectedToFail("R6")
     void aPoolIsBackedUpThoughOneShardWentBackToAnOlderBackup() throws Exception {
         backUpAPoolWithShards();
         long saved = shardSegments();
+        Path early = checkpoint("early.txt");
         Eventually.holds("the shard is ahead of the backup", () -> target("s") > 0 && shardSegments() > saved + 1);
+        Path late = checkpoint("late.txt");
+        Path newer = folder.resolve("newer");
+        succeed(new BackupCommand(), newer);
         lose("s~0");
         run(new RestoreCommand(), backup());
 
+        assertThat(read("/v1/pools/s/proof.json?unit=s-0")).contains("shard s~0 " + saved);
         succeed(new BackupCommand(), backup());
+
+        succeed(new VerifyCommand(), backup(), "--checkpoint=" + early);
+        assertThat(fail(new VerifyCommand(), backup(), "--checkpoint=" + late)).contains("vouches for");
+        assertThat(fail(new BackupCommand(), newer)).contains("name a new folder");
+        succeed(new VerifyCommand(), newer, "--checkpoint=" + late);
+        succeed(new ExportCommand(), "--pool=s", "--out=" + folder.resolve("export"));
+        succeed(new VerifyCommand(), folder.resolve("export"));
+        target("s");
+        backUpLoseEverythingAndRestore();
+    }
+
+    @Test
+    void aPoolIsBackedUpThoughOneShardWasGivenUp() throws Exception {
+        backUpAPoolWithShards();
+        lose("s~0");
+
+        succeed(new RestoreCommand(), "--give-up=s");
+
+        succeed(new BackupCommand(), folder.resolve("new"));
+        succeed(new VerifyCommand(), folder.resolve("new"));
+    }
+
+    private Path checkpoint(String file) throws IOException {
+        return Files.writeString(folder.resolve(file), read("/v1/pools/s/checkpoint.txt"));
     }
 
     private long shardSegments() throws IOException {

@@ -18,6 +18,7 @@ import tidewell.input.InputException;
 import tidewell.protocol.Shards;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.Leap;
+import tidewell.settlement.Question;
 import tidewell.settlement.http.LogState;
 import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.Extent;
@@ -124,6 +125,10 @@ final class PoolRestore {
                 told.accept((double) segment / segments);
             }
             log.client().post(log.path("segments/" + segments + "/restore?leap=" + leap), Map.of(), JsonNode.class);
+        }
+        if (!waiting.isEmpty() && !waiting.contains(Shards.NONE)) {
+            // The pool's own chain may vouch for segments that are lost, until it notes its shards again.
+            remote.checkpoint(Question.EVERYTHING);
         }
         return "pool " + pool() + ": " + backup.entry().extent(pool()).segments() + " segments, "
                 + fleet.getSlotsCount() + " units";

@@ -62,7 +62,10 @@ final class LedgerCalls {
             sealAll(ledger);
         }
         try {
-            return view(ledger).summary();
+            LedgerView view = view(ledger);
+            return view.summary().toBuilder()
+                    .setRestored(!view.restoration().getLink().isEmpty())
+                    .build();
         } catch (DamageException damage) {
             throw HttpException.unavailable(damage.getMessage() + ": try again");
         }

@@ -23,6 +23,7 @@ import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.wire.ShardHead;
+import tidewell.settlement.wire.ShardHeads;
 import tidewell.settlement.wire.SigningKey;
 import tidewell.web.HttpException;
 
@@ -44,8 +45,9 @@ final class LiveRecord {
     static void bringUpToDate(Logs logs, PoolLedger ledger, boolean seal) throws IOException, InterruptedException {
         LedgerView asked = LedgerCalls.view(ledger);
         // A pool that has had no target must stay blank, so that a backup can be restored into it.
-        List<ShardHead> heads =
-                asked.isBlank() ? List.of() : Parallel.map(shardsOf(asked), shard -> head(logs, shard, seal));
+        ShardHeads heads = ShardNotes.request(
+                asked.tail().shardHeads(),
+                asked.isBlank() ? List.of() : Parallel.map(shardsOf(asked), shard -> head(logs, shard, seal)));
         LedgerCalls.insist(
                 ledger,
                 () -> {
@@ -55,7 +57,7 @@ final class LiveRecord {
                     }
                 },
                 view -> (!seal || view.hasSealed(asked))
-                        && ShardNotes.cover(view.tail().shardHeads(), heads));
+                        && ShardNotes.meet(view.tail().shardHeads(), heads));
     }
 
     private static ShardHead head(Logs logs, String shard, boolean seal) throws IOException, InterruptedException {
