@@ -12,5 +12,5 @@ Giving the unit a new slot instead would need no second mark, but takes it out f
 
 **Test.** `ChangeOfMakerTest`.
 
-**Cost.** About 30 bytes in the snapshot for each change, of which a unit keeps its last eight. A split or a restore does not carry them on: records that the former maker
-still holds then get no receipt, and are not stored. No finding names the unit, which is listed as silent.
+**Cost.** About 30 bytes in the snapshot for each change, of which a unit keeps its last eight. A split or a restore does not carry them on, which is [M6b](M6b-former-maker-after-a-split.md).
+No finding names the unit, which is listed as silent.

@@ -59,7 +59,7 @@ final class Transfers {
         Optional.ofNullable(retiredSlots
                         .computeIfAbsent(pool, _ -> lastRetiredSlots(draft.base(), pool))
                         .get(unit.getName()))
-                .ifPresent(unit::setFormerSlot);
+                .ifPresentOrElse(unit::setFormerSlot, unit::clearFormerMakers);
         draft.enrol(pool, unit.build());
     }
 

@@ -16,6 +16,7 @@ import tidewell.input.InputException;
 import tidewell.input.TextFiles;
 import tidewell.input.Words;
 import tidewell.protocol.Commanding;
+import tidewell.protocol.Makers;
 import tidewell.protocol.Owners;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.Unit.Standing;
@@ -262,8 +263,7 @@ final class UnitEditor {
     }
 
     private static Unit merged(Unit old, UnitEdit edit) {
-        return old.toBuilder()
-                .setMaker(edit.hasMaker() ? edit.getMaker() : old.getMaker())
+        return Makers.handOver(old, edit.hasMaker() ? edit.getMaker() : old.getMaker())
                 .setDirect(edit.hasDirect() ? edit.getDirect() : old.getDirect())
                 .setDischargeW(edit.hasDischargeW() ? edit.getDischargeW() : old.getDischargeW())
                 .setChargeW(edit.hasChargeW() ? edit.getChargeW() : old.getChargeW())

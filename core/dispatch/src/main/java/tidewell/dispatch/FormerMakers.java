@@ -1,25 +1,36 @@
 package tidewell.dispatch;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import tidewell.dispatch.wire.FormerMaker;
+import tidewell.protocol.Makers;
+import tidewell.protocol.Stamp;
 
 /**
  * The makers that units had before. Such a cloud may still hold records of its time, which its successor knows nothing
  * of. So each time has a mark of its own, and later records do not pass for a receipt of those.
+ *
+ * <p>A log knows those times only for its own commands. For earlier ones, from before a split, a restore or a new slot,
+ * each former maker has a mark under its name.
  */
 final class FormerMakers {
-    private static final int MAX_KEPT_FOR_A_UNIT = 8;
+    /** In place of a maker's name: the record's stamp tells which mark it moves. */
+    static final String BY_STAMP = "";
+
+    /** Whose mark it is. */
+    record Name(int slot, String maker) {}
 
     private final Map<Integer, List<FormerMaker>> bySlot = new TreeMap<>();
+    private final Map<Name, Long> storedByName = new LinkedHashMap<>();
 
     void add(FormerMaker former) {
         var earlier = bySlot.computeIfAbsent(former.getSlot(), _ -> new ArrayList<>(1));
         earlier.add(former);
-        if (earlier.size() > MAX_KEPT_FOR_A_UNIT) {
+        if (earlier.size() > Makers.MAX_FORMER) {
             earlier.removeFirst();
         }
     }
@@ -48,12 +59,32 @@ final class FormerMakers {
                                         .build()));
     }
 
+    long storedThrough(Name name) {
+        return storedByName.getOrDefault(name, Stamp.NONE);
+    }
+
+    void stored(Name name, long stamp) {
+        storedByName.merge(name, stamp, Math::max);
+    }
+
+    List<FormerMaker> namedMarks() {
+        return storedByName.entrySet().stream()
+                .map(mark -> FormerMaker.newBuilder()
+                        .setSlot(mark.getKey().slot())
+                        .setMaker(mark.getKey().maker())
+                        .setStoredThrough(mark.getValue())
+                        .build())
+                .toList();
+    }
+
     List<FormerMaker> all() {
         return bySlot.values().stream().flatMap(List::stream).toList();
     }
 
-    void restore(List<FormerMaker> all) {
+    void restore(List<FormerMaker> all, List<FormerMaker> namedMarks) {
         bySlot.clear();
         all.forEach(this::add);
+        storedByName.clear();
+        namedMarks.forEach(mark -> stored(new Name(mark.getSlot(), mark.getMaker()), mark.getStoredThrough()));
     }
 }

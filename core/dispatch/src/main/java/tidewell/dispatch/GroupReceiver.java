@@ -35,7 +35,10 @@ final class GroupReceiver {
                 }
             }
             case HERITAGE -> inheritance.take(message.getHeritage());
-            case RECEIPTS -> leadership.records().ifPresent(records -> records.stored(message.getReceipts()));
+            case RECEIPTS ->
+                leadership
+                        .records()
+                        .ifPresent(records -> records.stored(message.getReceipts(), message.getFormerMaker()));
             case KIND_NOT_SET -> {} // From a newer release.
         }
     }

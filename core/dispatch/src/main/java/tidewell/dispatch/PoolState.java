@@ -74,6 +74,7 @@ final class PoolState {
                     .setUntil(lastStamp())
                     .setStoredThrough(storedThrough[slot])
                     .build());
+            stored(slot, storedThrough[slot], roster.unit(slot).getMaker());
         }
     }
 
@@ -117,15 +118,21 @@ final class PoolState {
     }
 
     void apply(Deliveries deliveries) {
+        String maker = deliveries.getFormerMaker();
         for (int i = 0; i < deliveries.getSlotsCount(); i++) {
-            int slot = deliveries.getSlots(i);
-            storedThrough[slot] = Math.max(storedThrough[slot], deliveries.getStamps(i));
-            formerMakers.stored(slot, deliveries.getStamps(i));
+            stored(deliveries.getSlots(i), deliveries.getStamps(i), maker);
         }
         for (int i = 0; i < deliveries.getInheritedSlotsCount(); i++) {
-            int slot = deliveries.getInheritedSlots(i);
-            storedThrough[slot] = Math.max(storedThrough[slot], deliveries.getInheritedStamps(i));
-            formerMakers.stored(slot, deliveries.getInheritedStamps(i));
+            stored(deliveries.getInheritedSlots(i), deliveries.getInheritedStamps(i), maker);
+        }
+    }
+
+    private void stored(int slot, long stamp, String maker) {
+        if (maker.equals(FormerMakers.BY_STAMP)) {
+            storedThrough[slot] = Math.max(storedThrough[slot], stamp);
+            formerMakers.stored(slot, stamp);
+        } else {
+            formerMakers.stored(new FormerMakers.Name(slot, maker), stamp);
         }
     }
 
@@ -235,6 +242,20 @@ final class PoolState {
         return former.isPresent() ? former.get().getStoredThrough() : storedThrough[slot];
     }
 
+    /** The same under a former maker's name, or {@link FormerMakers#BY_STAMP}. */
+    long storedThrough(int slot, long stamp, String maker) {
+        return maker.equals(FormerMakers.BY_STAMP)
+                ? storedThrough(slot, stamp)
+                : formerMakers.storedThrough(new FormerMakers.Name(slot, maker));
+    }
+
+    /** A catalog of 0.4.0 names none, and only a log that saw the change then knows it. */
+    Stream<String> formerMakersOf(int slot) {
+        return Stream.concat(
+                roster.unit(slot).getFormerMakersList().stream(),
+                formerMakers.of(slot).stream().map(FormerMaker::getMaker));
+    }
+
     FormerMakers formerMakers() {
         return formerMakers;
     }
@@ -245,6 +266,7 @@ final class PoolState {
                 .setEnrolmentChunks(roster.chunks().size())
                 .setLast(last)
                 .addAllFormerMakers(formerMakers.all())
+                .addAllNamedMarks(formerMakers.namedMarks())
                 .addAllRecent(recentBySeq.values())
                 .addAllReenrolments(reenrolments.all())
                 .setLargestFenceMs(largestFenceMillis);
@@ -267,7 +289,7 @@ final class PoolState {
         int end = 1 + head.getEnrolmentChunks();
         chunks.subList(1, end).forEach(chunk -> enrol.accept(Messages.trusted(Enrolment.parser(), chunk)));
         last = markedIfRunOut(head.getLast().toBuilder());
-        formerMakers.restore(head.getFormerMakersList());
+        formerMakers.restore(head.getFormerMakersList(), head.getNamedMarksList());
         reenrolments.restore(head.getReenrolmentsList());
         recentBySeq.clear();
         head.getRecentList().forEach(this::remember);

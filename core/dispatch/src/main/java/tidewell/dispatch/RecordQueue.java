@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.wire.FormerMaker;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
@@ -30,6 +31,7 @@ final class RecordQueue {
 
     private final PoolState state;
     private final Map<Tenure, Long> queuedOfFormer = new HashMap<>();
+    private final Map<FormerMakers.Name, Long> queuedByName = new HashMap<>();
     private final Deque<Deliveries.Builder> entries = new ArrayDeque<>();
     private long[] queuedThrough = new long[0];
 
@@ -37,61 +39,87 @@ final class RecordQueue {
         this.state = state;
     }
 
-    /** The stamp of the unit's newest record that is stored or on its way. */
-    long mark(int slot) {
+    /**
+     * The stamp of the newest record that is stored or on its way, under the mark that a record with this stamp moves.
+     *
+     * @param maker a former one, or {@link FormerMakers#BY_STAMP}
+     */
+    long mark(int slot, long stamp, String maker) {
+        long stored = state.storedThrough(slot, stamp, maker);
+        if (!maker.equals(FormerMakers.BY_STAMP)) {
+            return Math.max(stored, queuedByName.getOrDefault(new FormerMakers.Name(slot, maker), Stamp.NONE));
+        }
         if (slot >= queuedThrough.length) {
             queuedThrough = Arrays.copyOf(queuedThrough, state.roster().size());
         }
-        return Math.max(queuedThrough[slot], state.storedThrough(slot));
-    }
-
-    /** The unit's records up to this stamp are stored in the log that this shard was split from, or under its former slot. */
-    void inherit(int slot, long stamp) {
-        if (stamp > mark(slot) && makeRoom()) {
-            entries.getLast().addInheritedSlots(slot).addInheritedStamps(stamp);
-            queuedThrough[slot] = stamp;
-        }
-    }
-
-    /** @param lastEpoch the unit's later commands are another log's */
-    void take(Report report, long lastEpoch) {
-        int slot = report.getSlot();
-        long newest = mark(slot);
+        long newest = Math.max(queuedThrough[slot], state.storedThrough(slot));
         for (FormerMaker former : state.formerMakers().of(slot)) {
             // What was on its way at the change is not stored twice.
             queuedOfFormer.putIfAbsent(new Tenure(former), newest <= former.getUntil() ? newest : Stamp.NONE);
         }
+        var former = state.formerMakers().at(slot, stamp);
+        return former.isEmpty()
+                ? newest
+                : Math.max(stored, queuedOfFormer.getOrDefault(new Tenure(former.get()), Stamp.NONE));
+    }
+
+    private void raiseMark(int slot, long stamp, String maker) {
+        if (maker.equals(FormerMakers.BY_STAMP)) {
+            state.formerMakers().at(slot, stamp).ifPresent(former -> queuedOfFormer.put(new Tenure(former), stamp));
+            queuedThrough[slot] = Math.max(queuedThrough[slot], stamp);
+        } else {
+            queuedByName.put(new FormerMakers.Name(slot, maker), stamp);
+        }
+    }
+
+    /** The unit's records up to this stamp are stored in the log that this shard was split from, or under its former slot. */
+    void inherit(int slot, long stamp, String maker) {
+        Deliveries.Builder entry = stamp > mark(slot, stamp, maker) ? withRoom(maker) : null;
+        if (entry != null) {
+            entry.addInheritedSlots(slot).addInheritedStamps(stamp);
+            raiseMark(slot, stamp, maker);
+        }
+    }
+
+    /** @param lastEpoch the unit's later commands are another log's */
+    void take(Report report, long lastEpoch, String maker) {
+        int slot = report.getSlot();
         for (DeliveryRecord record : report.getRecordsList()) {
             long stamp = Stamp.of(record.getEpoch(), record.getRevision());
-            var tenure = state.formerMakers().at(slot, stamp).map(Tenure::new);
-            long mark = tenure.isEmpty()
-                    ? newest
-                    : Math.max(state.storedThrough(slot, stamp), queuedOfFormer.getOrDefault(tenure.get(), Stamp.NONE));
+            long mark = mark(slot, stamp, maker);
             if (stamp <= mark) {
                 continue;
             }
             // A record of a command that was never issued would raise the mark over true ones.
-            if (stamp > state.lastStamp() || record.getEpoch() > lastEpoch || !makeRoom()) {
+            Deliveries.Builder entry =
+                    stamp > state.lastStamp() || record.getEpoch() > lastEpoch ? null : withRoom(maker);
+            if (entry == null) {
                 break;
             }
             // A log's first record of a unit proves nothing about earlier commands: the log may be a restored one.
-            entries.getLast()
-                    .addSlots(slot)
+            entry.addSlots(slot)
                     .addStamps(stamp)
                     .addDeliveredW(record.getDeliveredW())
                     .addInForceMs(record.getInForceMs())
                     .addFirstSinceBoot(record.getFirstSinceBoot() || mark == Stamp.NONE);
-            tenure.ifPresent(former -> queuedOfFormer.put(former, stamp));
-            newest = Math.max(newest, stamp);
+            raiseMark(slot, stamp, maker);
         }
-        queuedThrough[slot] = newest;
     }
 
-    private boolean makeRoom() {
-        if (!entries.isEmpty() && entries.getLast().getSlotsCount() < recordsPerEntry()) {
-            return true;
+    /** Null if the queue is full. */
+    private Deliveries.@Nullable Builder withRoom(String maker) {
+        for (Deliveries.Builder entry : entries.reversed()) {
+            if (entry.getFormerMaker().equals(maker) && entry.getSlotsCount() < recordsPerEntry()) {
+                return entry;
+            } else if (entry.getFormerMaker().equals(maker)) {
+                break;
+            }
         }
-        return entries.size() < MAX_QUEUED_ENTRIES && entries.add(Deliveries.newBuilder());
+        if (entries.size() == MAX_QUEUED_ENTRIES) {
+            return null;
+        }
+        entries.add(Deliveries.newBuilder().setFormerMaker(maker));
+        return entries.getLast();
     }
 
     /**

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.LateRecords;
@@ -32,13 +31,15 @@ final class RecordRouter {
     /** The unit in this slot has records of a former one, up to this stamp. */
     private record Debt(int slot, long throughStamp) {}
 
+    private record Route(int log, String maker) {}
+
     private final Parts parts;
     private final PoolState state;
     private final RecordQueue queue;
-    /** By log, and then by the pool's slot. */
-    private final Map<Integer, Map<Integer, Report>> late = new TreeMap<>();
+    /** By route, and then by the pool's slot. */
+    private final Map<Route, Map<Integer, Report>> late = new LinkedHashMap<>();
 
-    private final Map<Integer, Debt> debtByFormerSlot = new HashMap<>();
+    private final Map<FormerMakers.Name, Debt> debtByFormerSlot = new HashMap<>();
 
     RecordRouter(Parts parts, RecordQueue queue) {
         this.parts = parts;
@@ -46,68 +47,86 @@ final class RecordRouter {
         this.queue = queue;
     }
 
-    void take(Report report) {
+    /** @param maker a former one, whose mark by name these records move, or {@link FormerMakers#BY_STAMP} */
+    void take(Report report, String maker) {
         Shard own = Shards.slotsOf(state.settings());
         int poolSlot = Shards.poolSlot(own, report.getSlot());
-        if (poolSlot >= own.getInheritedSlots() || !hasRecordsOfParent(report)) {
-            takeHere(report);
+        if (poolSlot >= own.getInheritedSlots() || !hasRecordsOfParent(report, maker)) {
+            takeHere(report, maker);
         } else if (own.getStage() == Shard.Stage.OWNING) {
-            passOn(own.getParent(), poolSlot, report.getRecordsList());
+            passOn(new Route(own.getParent(), maker), poolSlot, report.getRecordsList());
         }
     }
 
-    private boolean hasRecordsOfParent(Report report) {
-        long mark = queue.mark(report.getSlot());
+    private boolean hasRecordsOfParent(Report report, String maker) {
         long afterEpoch = state.afterEpoch();
-        return Stamp.epoch(mark) <= afterEpoch
-                && report.getRecordsList().stream()
-                        .anyMatch(record -> record.getEpoch() <= afterEpoch && stampOf(record) > mark);
+        for (DeliveryRecord record : report.getRecordsList()) {
+            if (record.getEpoch() <= afterEpoch && isNew(record, report.getSlot(), maker)) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private void takeHere(Report report) {
+    private boolean isNew(DeliveryRecord record, int slot, String maker) {
+        return stampOf(record) > queue.mark(slot, stampOf(record), maker);
+    }
+
+    private void takeHere(Report report, String maker) {
         int slot = report.getSlot();
-        long lastEpoch = state.heirs().lastEpochOf(slot);
+        long restoredEpoch = parts.ledger().epochBase();
+        // The log knows which maker had each of its own commands, and it was not one that has to be named.
+        long lastEpoch = Math.min(
+                state.heirs().lastEpochOf(slot), maker.equals(FormerMakers.BY_STAMP) ? Long.MAX_VALUE : restoredEpoch);
         Reenrolment reenrolment = state.reenrolments().of(slot).orElse(null);
         if (reenrolment == null) {
-            queue.take(report, lastEpoch);
+            queue.take(report, lastEpoch, maker);
             return;
         }
         // Which slot had a command from before a restore is not known, so its record stays where it was handed in.
-        long restoredEpoch = parts.ledger().epochBase();
-        queue.take(report, Math.min(lastEpoch, restoredEpoch));
+        queue.take(report, Math.min(lastEpoch, restoredEpoch), maker);
         List<DeliveryRecord> former = report.getRecordsList().stream()
-                .filter(record -> stampOf(record) > queue.mark(slot))
+                .filter(record -> isNew(record, slot, maker))
                 .takeWhile(record ->
                         reenrolment.getFirstStamp() == Stamp.NONE || stampOf(record) < reenrolment.getFirstStamp())
                 .toList();
         if (former.isEmpty()) {
-            queue.take(report, lastEpoch);
+            queue.take(report, lastEpoch, maker);
         } else if (former.getFirst().getEpoch() > restoredEpoch) {
-            passBack(slot, reenrolment.getFormerPoolSlot(), former);
+            passBack(slot, new FormerMakers.Name(reenrolment.getFormerPoolSlot(), maker), former);
         }
     }
 
-    private void passBack(int slot, int formerPoolSlot, List<DeliveryRecord> records) {
-        debtByFormerSlot.put(formerPoolSlot, new Debt(slot, stampOf(records.getLast())));
+    private void passBack(int slot, FormerMakers.Name former, List<DeliveryRecord> records) {
+        debtByFormerSlot.put(former, new Debt(slot, stampOf(records.getLast())));
         Shard own = Shards.slotsOf(state.settings());
-        if (Shards.owns(own, formerPoolSlot)) {
-            int formerSlot = Shards.localSlot(own, formerPoolSlot);
-            take(Report.newBuilder().setSlot(formerSlot).addAllRecords(records).build());
-            storedUnderFormerSlot(formerPoolSlot, state.storedThrough(formerSlot));
+        if (Shards.owns(own, former.slot())) {
+            storedUnderFormerSlot(former, takeHanded(Shards.localSlot(own, former.slot()), records, former.maker()));
         } else {
-            passOn(OWNER, formerPoolSlot, records);
+            passOn(new Route(OWNER, former.maker()), former.slot(), records);
         }
     }
 
-    private void storedUnderFormerSlot(int formerPoolSlot, long stamp) {
-        Debt debt = debtByFormerSlot.get(formerPoolSlot);
+    /** Returns the stamp of their receipt. */
+    private long takeHanded(int slot, List<DeliveryRecord> records, String maker) {
+        var handed = HandedRecords.sort(
+                Report.newBuilder().setSlot(slot).addAllRecords(records).build(),
+                maker,
+                state,
+                parts.ledger().epochBase());
+        take(handed.next().getReport(), handed.next().getMaker());
+        return handed.storedThrough();
+    }
+
+    private void storedUnderFormerSlot(FormerMakers.Name former, long stamp) {
+        Debt debt = debtByFormerSlot.get(former);
         if (debt != null) {
-            queue.inherit(debt.slot(), Math.min(stamp, debt.throughStamp()));
+            queue.inherit(debt.slot(), Math.min(stamp, debt.throughStamp()), former.maker());
         }
     }
 
-    private void passOn(int log, int poolSlot, List<DeliveryRecord> records) {
-        Map<Integer, Report> reports = late.computeIfAbsent(log, _ -> new LinkedHashMap<>());
+    private void passOn(Route route, int poolSlot, List<DeliveryRecord> records) {
+        Map<Integer, Report> reports = late.computeIfAbsent(route, _ -> new LinkedHashMap<>());
         if (reports.size() < MAX_LATE_REPORTS_A_TICK) {
             reports.put(
                     poolSlot,
@@ -116,11 +135,12 @@ final class RecordRouter {
     }
 
     void tick() {
-        late.forEach((log, reports) -> {
+        late.forEach((route, reports) -> {
             var message = GroupMessage.newBuilder()
                     .setLateRecords(LateRecords.newBuilder()
                             .setShard(parts.groups().shard())
-                            .setParent(log)
+                            .setParent(route.log())
+                            .setFormerMaker(route.maker())
                             .setLeaderNode(parts.world().node())
                             .addAllReports(reports.values()));
             parts.groups().poolReplicas().forEach(replica -> parts.groups().send(replica.node(), Shards.NONE, message));
@@ -167,8 +187,7 @@ final class RecordRouter {
         for (Report report : records.getReportsList()) {
             int slot = Shards.localSlot(own, report.getSlot());
             if (state.roster().has(slot)) {
-                take(report.toBuilder().setSlot(slot).build());
-                long stored = state.storedThrough(slot);
+                long stored = takeHanded(slot, report.getRecordsList(), records.getFormerMaker());
                 receipts.addReceiptsBuilder()
                         .setSlot(report.getSlot())
                         .setEpoch(Stamp.epoch(stored))
@@ -179,19 +198,19 @@ final class RecordRouter {
                 .send(
                         records.getLeaderNode(),
                         records.getShard(),
-                        GroupMessage.newBuilder().setReceipts(receipts));
+                        GroupMessage.newBuilder().setReceipts(receipts).setFormerMaker(records.getFormerMaker()));
     }
 
     /** The other log's answer. */
-    void stored(Receipts receipts) {
+    void stored(Receipts receipts, String maker) {
         Shard own = Shards.slotsOf(state.settings());
         for (Receipt receipt : receipts.getReceiptsList()) {
             int slot = Shards.localSlot(own, receipt.getSlot());
             long stamp = Stamp.of(receipt.getEpoch(), receipt.getRevision());
             if (!Shards.owns(own, receipt.getSlot())) {
-                storedUnderFormerSlot(receipt.getSlot(), stamp);
+                storedUnderFormerSlot(new FormerMakers.Name(receipt.getSlot(), maker), stamp);
             } else if (state.roster().has(slot)) {
-                queue.inherit(slot, stamp);
+                queue.inherit(slot, stamp, maker);
             }
         }
     }

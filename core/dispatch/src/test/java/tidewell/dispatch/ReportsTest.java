@@ -84,7 +84,7 @@ class ReportsTest {
         var queue = new RecordQueue(state);
         var report = Report.newBuilder().addRecords(DeliveryRecord.newBuilder().setEpoch(1));
         IntStream.range(0, 100_000)
-                .forEach(slot -> queue.take(report.setSlot(slot).build(), Long.MAX_VALUE));
+                .forEach(slot -> queue.take(report.setSlot(slot).build(), Long.MAX_VALUE, FormerMakers.BY_STAMP));
 
         var sizes = new ArrayList<Integer>();
         IntStream.range(0, 3).forEach(_ -> queue.drainOne(entry -> sizes.add(entry.getSlotsCount())));

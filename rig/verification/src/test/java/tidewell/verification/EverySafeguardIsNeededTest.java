@@ -90,7 +90,7 @@ class EverySafeguardIsNeededTest {
                 inShards(
                         "passing records back",
                         "dispatch.RecordRouter",
-                        "!hasRecordsOfParent(report)",
+                        "!hasRecordsOfParent(report, maker)",
                         "true",
                         Check.RECORDED),
                 commitBeforeSend(Check.RECORDED),

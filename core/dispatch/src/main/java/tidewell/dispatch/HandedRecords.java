@@ -1,0 +1,40 @@
+package tidewell.dispatch;
+
+import tidewell.dispatch.wire.FormerMaker;
+import tidewell.dispatch.wire.FormerRecords;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+/**
+ * What a log makes of the records that a former maker or another log hands it.
+ *
+ * @param storedThrough the stamp of the last of those that are stored with all before them, which is their receipt
+ * @param next the records after those, as far as they move the same mark. The rest wait for their receipt
+ */
+record HandedRecords(long storedThrough, FormerRecords next) {
+    /** @param maker who had them, or {@link FormerMakers#BY_STAMP} */
+    static HandedRecords sort(Report report, String maker, PoolState state, long restoredEpoch) {
+        int slot = report.getSlot();
+        long storedThrough = Stamp.NONE;
+        var next = FormerRecords.newBuilder();
+        Report.Builder unstored = next.getReportBuilder().setSlot(slot);
+        for (DeliveryRecord record : report.getRecordsList()) {
+            long stamp = Stamp.of(record.getEpoch(), record.getRevision());
+            String makerThen = state.formerMakers()
+                    .at(slot, stamp)
+                    .map(FormerMaker::getMaker)
+                    .orElse(state.roster().unit(slot).getMaker());
+            String mark = makerThen.equals(maker) && record.getEpoch() > restoredEpoch ? FormerMakers.BY_STAMP : maker;
+            if (unstored.getRecordsCount() == 0 && stamp <= state.storedThrough(slot, stamp, mark)) {
+                storedThrough = stamp;
+            } else if (unstored.getRecordsCount() == 0 || mark.equals(next.getMaker())) {
+                next.setMaker(mark);
+                unstored.addRecords(record);
+            } else {
+                break;
+            }
+        }
+        return new HandedRecords(storedThrough, next.build());
+    }
+}

@@ -1,0 +1,286 @@
+package tidewell.verification.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.catalog.ShardTree;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.dispatch.Offer;
+import tidewell.dispatch.PoolReplica;
+import tidewell.dispatch.Surroundings;
+import tidewell.dispatch.UnitLink;
+import tidewell.planner.Planner;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Makers;
+import tidewell.protocol.Pools;
+import tidewell.protocol.Shards;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Admission;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Hello;
+import tidewell.protocol.unit.Reports;
+import tidewell.testkit.NoLedger;
+import tidewell.testkit.SteadyLog;
+import tidewell.testkit.VirtualTime;
+
+/** A unit goes from acme to volta, and acme's cloud hands in its records only after the unit has left that log or slot. */
+class RecordsOfAFormerMakerTest {
+    private static final List<Layout.Holder> HOLDERS = List.of(new Layout.Holder(0, "virtual:0"));
+
+    private record Stored(int log, int slot, long epoch) {}
+
+    private final VirtualTime time = new VirtualTime(0);
+    private final Map<Integer, PoolReplica> replicas = new TreeMap<>();
+    private final List<Unit> units = new ArrayList<>(
+            List.of(PoolWorld.unit(0).toBuilder().setName("u0").setMaker("acme").build()));
+    private final List<Stored> stored = new ArrayList<>();
+    private final Cloud acme = new Cloud("acme");
+    private final Cloud volta = new Cloud("volta");
+    private ShardTree tree = new ShardTree(PoolRow.newBuilder()
+            .setSettings(Pools.defaults("p01", 5_000))
+            .setSlots(1)
+            .build());
+    private long version;
+    private long seq;
+    private long epoch;
+    private long leap;
+
+    @BeforeEach
+    void commandTheUnit() {
+        start(Shards.NONE);
+        acme.held.addAll(List.of(target(), target()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theyReachTheLogThatWasSplit(int splits) {
+        giveTo("volta");
+        volta.held.add(target());
+        IntStream.range(0, splits).forEach(_ -> split());
+        long later = target();
+        volta.held.add(later);
+
+        volta.handIn();
+        acme.handIn();
+
+        assertThat(stored).containsExactly(inPool(3), new Stored(owner(), 0, later), inPool(1), inPool(2));
+    }
+
+    @Test
+    void theyDoSoTooIfTheMakerChangedAfterTheSplit() {
+        split();
+        long ofAcme = target();
+        acme.held.add(ofAcme);
+        giveTo("volta");
+        long ofVolta = target();
+        volta.held.add(ofVolta);
+
+        volta.handIn();
+        acme.handIn();
+
+        assertThat(stored).containsExactly(new Stored(0, 0, ofVolta), inPool(1), inPool(2), new Stored(0, 0, ofAcme));
+    }
+
+    @Test
+    void aRecordOfTheNewMakersCommandIsRefusedInEitherLog() {
+        giveTo("volta");
+        long before = target();
+        split();
+        long after = target();
+        acme.held.addAll(List.of(before, after));
+
+        acme.report();
+
+        assertThat(stored).containsExactly(inPool(1), inPool(2));
+        assertThat(acme.held).containsExactly(before, after);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyAreStoredAfterARestore(boolean split) {
+        giveTo("volta");
+        volta.held.add(target());
+        if (split) {
+            split();
+        }
+        restore();
+        long later = target();
+        volta.held.add(later);
+        acme.held.add(later);
+
+        volta.handIn();
+        acme.report();
+
+        assertThat(stored).containsExactly(inPool(3), new Stored(owner(), 0, later), inPool(1), inPool(2));
+        assertThat(acme.held).containsExactly(later);
+    }
+
+    @Test
+    void theyReachTheSlotThatTheUnitHadThen() {
+        Unit first = units.getFirst();
+        units.set(0, first.toBuilder().setStanding(Unit.Standing.RETIRED).build());
+        units.add(Makers.handOver(first, "volta").setSlot(1).setFormerSlot(0).build());
+        define();
+
+        acme.handIn();
+
+        assertThat(stored).containsExactly(inPool(1), inPool(2));
+    }
+
+    private static Stored inPool(long epoch) {
+        return new Stored(Shards.NONE, 0, epoch);
+    }
+
+    private int owner() {
+        return tree.ownerOf(0).map(Shard::getNumber).orElse(Shards.NONE);
+    }
+
+    private long target() {
+        replica(Shards.NONE).offer(new Offer(++seq, 3_000, 0), _ -> {});
+        time.pass(5_000);
+        return epoch;
+    }
+
+    private void giveTo(String maker) {
+        units.set(0, Makers.handOver(units.getFirst(), maker).build());
+        define();
+    }
+
+    private void split() {
+        int before = tree.shards().size();
+        tree = tree.split(2);
+        List<Shard> added = tree.shards().subList(before, tree.shards().size());
+        for (Shard shard : added) {
+            tree = tree.with(shard.toBuilder()
+                    .setStage(Shard.Stage.OWNING)
+                    .setAfterEpoch(epoch)
+                    .build());
+        }
+        added.forEach(shard -> start(shard.getNumber()));
+    }
+
+    /** The new logs know only what the catalog says. */
+    private void restore() {
+        List<Integer> logs = List.copyOf(replicas.keySet());
+        replicas.values().forEach(PoolReplica::stop);
+        replicas.clear();
+        leap = 1_000;
+        logs.forEach(this::start);
+    }
+
+    private void start(int log) {
+        var replica = new PoolReplica(
+                new Surroundings(0, ++version, time, time, (_, _) -> {}, _ -> {}),
+                Planner.create(),
+                new NoLedger(() -> leap),
+                log,
+                (_, to, message) -> time.schedule(
+                        () -> Optional.ofNullable(replicas.get(to))
+                                .ifPresent(peer -> peer.receiveFromGroup(0, message)),
+                        1));
+        replicas.put(log, replica);
+        replica.start(new SteadyLog(0, List.of(0), entry -> commit(log, replica, entry)));
+        define();
+    }
+
+    private PoolReplica replica(int log) {
+        return Objects.requireNonNull(replicas.get(log));
+    }
+
+    private void define() {
+        version++;
+        replicas.forEach((log, replica) -> {
+            PoolSettings settings = log == Shards.NONE
+                    ? tree.pool().getSettings()
+                    : tree.settingsOf(tree.shards().get(log));
+            replica.layout(tree.layoutOf(log, version, _ -> HOLDERS));
+            replica.define(version, settings, tree.unitsOf(settings, units));
+        });
+        time.pass(5_000);
+    }
+
+    private void commit(int log, PoolReplica replica, ByteString bytes) {
+        time.execute(() -> replica.appended(SteadyLog.TERM, bytes));
+        time.schedule(() -> replica.apply(SteadyLog.TERM, bytes), 5);
+        try {
+            var entry = Entry.parseFrom(bytes);
+            epoch = Math.max(epoch, entry.getAllocation().getEpoch());
+            var records = entry.getDeliveries();
+            for (int i = 0; i < records.getSlotsCount(); i++) {
+                stored.add(new Stored(log, records.getSlots(i), Stamp.epoch(records.getStamps(i))));
+            }
+        } catch (InvalidProtocolBufferException problem) {
+            throw new AssertionError(problem);
+        }
+    }
+
+    /** It has just started, and so asks for the unit's slot. */
+    private final class Cloud implements UnitLink {
+        final List<Long> held = new ArrayList<>();
+        private final String maker;
+        private int slot = -1;
+
+        Cloud(String maker) {
+            this.maker = maker;
+        }
+
+        void handIn() {
+            report();
+            assertThat(held).as("without a receipt").isEmpty();
+        }
+
+        void report() {
+            replica(owner()).hello(this, Hello.newBuilder().addUnits("u0").build());
+            assertThat(slot).as("the slot that it was told").isNotNegative();
+            for (int repeats = 0; repeats < 40; repeats++) {
+                var reports = Reports.newBuilder().setCloud(maker).setSlotsVersion(leap);
+                var report =
+                        reports.addReportsBuilder().setSlot(slot).setBootId(1).setClockMs(time.nowMillis());
+                held.forEach(each -> report.addRecordsBuilder().setEpoch(each));
+                replica(owner()).reports(this, reports.build().toByteString(), time.nowMillis());
+                time.pass(500);
+            }
+        }
+
+        @Override
+        public void send(Downlink message) {
+            message.getWelcome().getUnitsList().stream()
+                    .filter(Admission::hasSlot)
+                    .forEach(admission -> slot = admission.getSlot());
+            message.getReceipts()
+                    .getReceiptsList()
+                    .forEach(receipt -> held.removeIf(each -> each <= receipt.getEpoch()));
+        }
+
+        @Override
+        public boolean speaksFor(Unit unit) {
+            return unit.getMaker().equals(maker);
+        }
+
+        @Override
+        public boolean congested() {
+            return false;
+        }
+
+        @Override
+        public void reject(String reason) {
+            throw new AssertionError(reason);
+        }
+    }
+}
