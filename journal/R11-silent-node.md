@@ -4,8 +4,10 @@
 
 **Cause.** The timeout ended with the answer's head, and the JDK followed redirects unseen.
 
-**Fix.** While `NodeClient` waits it asks the answering node's `/v1/health`, and gives up after two misses or 4 minutes without a byte. It follows redirects itself, and names a replica that is down.
+**Fix.** While `NodeClient` waits it asks the answering node's `/v1/health`, and gives up after two misses or 150 s without a byte. It follows redirects itself, and names a replica that is down.
 
 **Test.** `NodeClientTest`.
 
-**Cost.** A scan that sends nothing for 4 minutes is given up.
+**What failed.** With 4 minutes, a relay that cut one connection and passed the checks still held the lock when the reproduction ended, after 200 s.
+
+**Cost.** A scan that sends nothing for 150 s is given up. It has 120 s for its first bytes.

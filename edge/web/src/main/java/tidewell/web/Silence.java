@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Silence {
     private static final int MISSES = 2;
 
-    /** In checks: a node that answers them, and nothing else, is behind a link that has lost this one connection. */
-    private static final int LONGEST_SILENCE = 48;
+    /**
+     * In checks: a node that answers them, and nothing else, is behind a link that has lost this one connection. It is a
+     * little longer than a scan may take to find its first rows.
+     */
+    private static final int LONGEST_SILENCE = 30;
 
     private final HttpClient http;
     private final Duration checkGap;

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,27 @@ class NodeClientTest {
         try (var server = WebServer.bind(ANY_PORT, null).serve(router);
                 var client = client(server.port())) {
             assertThat(client.get("/slow", JsonNode.class).path("rows").asInt()).isOne();
+        }
+    }
+
+    @Test
+    void oneDeadConnectionToANodeThatIsThereIsGivenUp() throws IOException {
+        var ended = new CountDownLatch(1);
+        var checks = new AtomicInteger();
+        var router = new Router()
+                .get("/v1/health", Access.ANYONE, _ -> Response.json(Map.of("check", checks.incrementAndGet())))
+                .get(
+                        "/rows",
+                        Access.ANYONE,
+                        _ -> Response.stream(Response.CSV, out -> {
+                            out.write(new byte[1 << 20]);
+                            ended.await();
+                        }));
+        try (var server = WebServer.bind(ANY_PORT, null).serve(router);
+                var client = new NodeClient(address(server.port()), null, Duration.ofMillis(100))) {
+            assertThatThrownBy(() -> client.open("/rows").readAllBytes()).hasMessageContaining("fell silent");
+            assertThat(checks).as("at 5 s each, well under 3 minutes").hasValueLessThan(34);
+            ended.countDown();
         }
     }
 
