@@ -2,6 +2,7 @@ package tidewell.settlement;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -46,6 +47,10 @@ final class Desk implements Logs, AutoCloseable {
     private final HttpClient client = NodeClient.httpClient(null);
     private final WebServer server;
     volatile boolean catalogIsUp = true;
+    volatile Runnable beforeAnswer = () -> {};
+
+    /** Added to each unit's row. */
+    volatile UnknownFieldSet onlyInCatalog = UnknownFieldSet.getDefaultInstance();
 
     Desk(Replicas replicas) throws IOException {
         this(replicas, null);
@@ -71,6 +76,7 @@ final class Desk implements Logs, AutoCloseable {
 
     @Override
     public Optional<PoolLedger> here(String log) {
+        beforeAnswer.run();
         return groups.stream().filter(group -> group.log.equals(log)).findAny().map(group -> group.ledger(2));
     }
 
@@ -102,8 +108,11 @@ final class Desk implements Logs, AutoCloseable {
         var tail = here(Replicas.POOL).orElseThrow().view().join().orElseThrow().tail();
         var pool = SavedPool.newBuilder().setSettings(tail.settings());
         tail.units()
-                .forEach(unit -> pool.addSlots(
-                        SavedSlot.newBuilder().setUnit(unit).build().toByteString()));
+                .forEach(unit -> pool.addSlots(SavedSlot.newBuilder()
+                        .setUnit(unit)
+                        .setUnknownFields(onlyInCatalog)
+                        .build()
+                        .toByteString()));
         return SavedFleet.newBuilder()
                 .setSavedUs(Replicas.START_MICROS)
                 .addPools(pool)

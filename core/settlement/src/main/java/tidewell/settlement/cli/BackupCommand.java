@@ -158,7 +158,10 @@ public final class BackupCommand extends ClusterCommand {
                         earlier -> earlier.toBuilder().setSettings(logged).build()))
                 .orElseThrow(() -> new InputException("it has no roster"));
         after.checkSlots(fleet);
-        backup.putFleet(fleet, before.entry().savedUs(), WITHOUT_CATALOG);
+        backup.putFleet(
+                saved.isPresent() ? FleetTables.overlay(fleet, saved.get()) : fleet,
+                before.entry().savedUs(),
+                WITHOUT_CATALOG);
     }
 
     private void saveFleet(SavedFleet fleet, List<JsonNode> pools, BackupFolder backup) {

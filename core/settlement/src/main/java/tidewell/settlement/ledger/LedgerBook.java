@@ -10,6 +10,7 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Entry;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.Revisions;
+import tidewell.settlement.segment.Segment;
 import tidewell.settlement.wire.Bookkeeping;
 import tidewell.settlement.wire.Cut;
 import tidewell.settlement.wire.LedgerState;
@@ -57,7 +58,12 @@ final class LedgerBook {
                     roster.termsEndedBy(entry.getEnrolment(), lastStamp)
                             .ifPresent(ended -> margins = margins.with(ended));
                 }
+                long base = tokenBase();
                 roster = roster.with(entry.getEnrolment());
+                // A replica of an earlier release would build other segments.
+                if (tokenBase() != base && commonFormat >= Segment.NEWEST_FORMAT) {
+                    entries.replaceAll(unsealed -> unsealed.keepingTokenBase(base));
+                }
             }
             case ALLOCATION -> {
                 lastStamp = Revisions.stamp(entry.getAllocation());

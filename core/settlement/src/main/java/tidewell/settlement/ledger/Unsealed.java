@@ -64,6 +64,12 @@ final class Unsealed {
         return seenMillis;
     }
 
+    Unsealed keepingTokenBase(long base) {
+        return isAllocation() && !place.hasTokenBase()
+                ? new Unsealed(place.toBuilder().setTokenBase(base).build(), bytes, seenMillis, gist)
+                : this;
+    }
+
     boolean isAllocation() {
         return place.hasProposedUs();
     }
