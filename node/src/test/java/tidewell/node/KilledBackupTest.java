@@ -2,19 +2,30 @@ package tidewell.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import picocli.CommandLine;
+import tidewell.catalog.wire.Transfer;
+import tidewell.catalog.wire.UnitRow;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.cli.BackupCommand;
 import tidewell.settlement.cli.RestoreCommand;
 import tidewell.settlement.cli.VerifyCommand;
@@ -38,23 +49,36 @@ class KilledBackupTest extends BackupFixture {
         }
     }
 
+    private interface Change {
+        void make() throws Exception;
+    }
+
     @Test
     void eachRestoreGivesWhatItsBackupSaw() throws Exception {
+        backUpAndRestore(this::change, this::listings);
+    }
+
+    @Test
+    void itDoesSoWhileUnitsMoveAndPoolsSplit() throws Exception {
+        backUpAndRestore(this::moveOrSplit, this::fleetOnceSettled);
+    }
+
+    private void backUpAndRestore(Change change, Callable<List<String>> fleet) throws Exception {
         apply("pools", "pool,sold_kw,shards\np0,100,1\np1,100,2\n");
         for (int round = 0; round < ROUNDS; round++) {
-            change();
+            change.make();
             succeed(new BackupCommand(), backup());
-            List<String> ended = everything();
+            List<String> ended = everything(fleet);
             String list = listed();
 
-            change();
+            change.make();
             killABackup();
             succeed(new VerifyCommand(), backup());
-            List<String> expected = listed().equals(list) ? ended : everything();
+            List<String> expected = listed().equals(list) ? ended : everything(fleet);
 
             loseEverything();
             succeed(new RestoreCommand(), backup());
-            assertThat(everything()).isEqualTo(expected);
+            assertThat(everything(fleet)).isEqualTo(expected);
         }
     }
 
@@ -80,6 +104,56 @@ class KilledBackupTest extends BackupFixture {
         }
         target("p0");
         target("p1");
+    }
+
+    private void moveOrSplit() throws Exception {
+        change();
+        var serving = new ArrayList<>(
+                unitsByName(unit -> unit.getStanding() != Unit.Standing.RETIRED).keySet());
+        Collections.shuffle(serving, random);
+        apply("units?move=true", "unit,pool\n%s,p0\n%s,p1\n".formatted(serving.get(0), serving.get(1)));
+        apply("units", "unit,maker\n" + serving.get(2) + ",maker" + enrolled);
+        if (random.nextBoolean()) {
+            apply("pools", random.nextBoolean() ? "pool,shards\np0,2" : "pool,shards\np1,4");
+        }
+    }
+
+    /** Each in the pool that it is in or on its way to. */
+    private SortedMap<String, Transfer> unitsByName(Predicate<Unit> wanted) throws IOException {
+        var units = new TreeMap<String, Transfer>();
+        for (SavedPool pool : fleet().getPoolsList()) {
+            for (ByteString slot : pool.getSlotsList()) {
+                var row = UnitRow.parseFrom(slot);
+                Unit unit = row.hasTransfer() ? row.getTransfer().getUnit() : row.getUnit();
+                if (!row.getSuperseded() && wanted.test(unit)) {
+                    units.put(
+                            unit.getName(),
+                            Transfer.newBuilder()
+                                    .setPool(
+                                            row.hasTransfer()
+                                                    ? row.getTransfer().getPool()
+                                                    : pool.getSettings().getName())
+                                    .setUnit(unit.toBuilder()
+                                            .clearSlot()
+                                            .clearFormerSlot()
+                                            .clearFormerMakers())
+                                    .build());
+                }
+            }
+        }
+        return units;
+    }
+
+    /** Without what a move or a split changes as it goes on. */
+    private List<String> fleetOnceSettled() throws IOException {
+        var all = new ArrayList<>(
+                List.of(read("/v1/schedule"), unitsByName(_ -> true).toString()));
+        for (SavedPool pool : fleet().getPoolsList()) {
+            var bare = pool.toBuilder().clearSlots();
+            bare.getSettingsBuilder().clearShards().clearLeap().clearRecordedLogs();
+            all.add(bare.build().toString());
+        }
+        return all;
     }
 
     /** At a random one of the steps that show in the folder. */
@@ -119,8 +193,8 @@ class KilledBackupTest extends BackupFixture {
     }
 
     /** The tables are as of the segments that the backup lists. */
-    private List<String> everything() throws IOException {
-        List<String> all = listings();
+    private List<String> everything(Callable<List<String>> fleet) throws Exception {
+        List<String> all = fleet.call();
         JsonNode pools = Json.MAPPER.readTree(backup().resolve("_backup.json")).path("pools");
         for (String pool : List.of("p0", "p1")) {
             String asOf = "?as_of="
