@@ -8,7 +8,7 @@ import tidewell.drill.support.EventLog;
 import tidewell.drill.support.Tasks;
 import tidewell.drill.support.WallClock;
 
-/** Restarts nodes that end by themselves, and logs each time as a {@code crash}, so that a history is still made. */
+/** Restarts nodes that end by themselves, and logs each time as a {@code crash}, so that a history is still made. Warns of a start that hangs. */
 public final class Supervisor implements AutoCloseable {
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final int MAX_RESTARTS = 5;
@@ -16,14 +16,17 @@ public final class Supervisor implements AutoCloseable {
     private final Tasks tasks = Tasks.dedicated("supervisor");
 
     public Supervisor(LocalCluster cluster, EventLog log, Consumer<String> warnings) {
-        cluster.nodes().forEach(node -> tasks.start(() -> supervise(node, log, warnings)));
+        cluster.nodes()
+                .forEach(node -> tasks.start(() ->
+                        supervise(node, new StartCheck(node, () -> cluster.answers(node.id())), log, warnings)));
     }
 
-    private static void supervise(LocalNode node, EventLog log, Consumer<String> warnings)
+    private static void supervise(LocalNode node, StartCheck start, EventLog log, Consumer<String> warnings)
             throws IOException, InterruptedException {
         for (int restarts = 0; restarts < MAX_RESTARTS; ) {
             Thread.sleep(PERIOD);
             node.measure();
+            start.look().ifPresent(warnings);
             Optional<String> crash = node.recover();
             if (crash.isPresent()) {
                 restarts++;

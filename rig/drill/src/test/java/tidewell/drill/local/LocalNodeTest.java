@@ -11,7 +11,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -159,6 +162,30 @@ class LocalNodeTest {
         assertBecomes(node.pid(), "T");
         assertThat(folder.resolve("running/pool/log")).hasContent("entries");
         assertThat(folder.resolve("paused/pool/log")).hasContent("entries");
+    }
+
+    @Test
+    void eachStartThatHangsIsWarnedOfOnceAndAPauseIsNone() throws Exception {
+        LocalNode node = node(children, folder, "exec sleep 600");
+        var answers = new AtomicBoolean(true);
+        var check = new StartCheck(node, answers::get);
+        assertThat(warnings(check)).isEmpty();
+        answers.set(false);
+        node.kill();
+        node.pause();
+        node.restart();
+        assertThat(warnings(check)).isEmpty();
+
+        node.resume();
+
+        assertThat(warnings(check)).singleElement().asString().contains("node 0", "has not answered");
+    }
+
+    private static List<String> warnings(StartCheck check) {
+        return Stream.generate(check::look)
+                .limit(3 * StartCheck.MOST_LOOKS)
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     @Test
