@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import tidewell.dispatch.wire.Lessons;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.planner.Planner;
+import tidewell.protocol.AnswerWait;
 
 /**
  * Keeps a follower supplied with what its leader has learned of the units' responses. A follower that skims, or has just
@@ -20,6 +21,8 @@ final class ResponseTransfer {
     private final Surroundings world;
     private final PoolState state;
     private final Planner planner;
+    private final AnswerWait wait = new AnswerWait(ASK_AGAIN_MILLIS);
+    private boolean asking;
     private int nextSlot;
     private long askMillis;
 
@@ -33,7 +36,8 @@ final class ResponseTransfer {
     /** Asks for the next units, if it is time to. */
     void ask(int coordinator, long nowMillis) {
         if (nowMillis >= askMillis && state.roster().defined()) {
-            askMillis = nowMillis + ASK_AGAIN_MILLIS;
+            askMillis = wait.asked(nowMillis);
+            asking = true;
             world.send(coordinator, PeerMessage.newBuilder().setLessonsFromSlot(nextSlot));
         }
     }
@@ -54,8 +58,13 @@ final class ResponseTransfer {
 
     /** Under another roster a slot may have another battery in it. */
     void learn(Lessons lessons) {
-        if (lessons.getFromSlot() != nextSlot
-                || lessons.getRosterVersion() != state.roster().version()
+        if (!asking || lessons.getFromSlot() != nextSlot) {
+            wait.answeredLate();
+            return;
+        }
+        asking = false;
+        wait.answered(world.nowMillis());
+        if (lessons.getRosterVersion() != state.roster().version()
                 || lessons.getToSlot() > state.roster().size()) {
             return;
         }

@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.wire.PeerMessage;
 
 class ResponseTransferTest {
     @Test
@@ -23,5 +24,35 @@ class ResponseTransferTest {
         assertThat(pupil.planner.known).containsExactly(3, 5);
         bench.run(ResponseTransfer.REST_MILLIS);
         assertThat(pupil.planner.known).containsExactly(7, 9);
+    }
+
+    @Test
+    void answersThatAreMerelySlowAreNotAskedForAgainAndAgain() {
+        var bench = new Bench();
+        bench.delayMillis = 400;
+        bench.run(2 * ResponseTransfer.REST_MILLIS);
+        bench.node(1).received.clear();
+
+        bench.run(ResponseTransfer.REST_MILLIS);
+
+        assertThat(lessonsSentTo(bench.node(1))).isOne();
+    }
+
+    /** They would be for a roster that it has yet to reach, and would take the link from its log. */
+    @Test
+    void aReplicaThatIsCatchingUpAsksForNone() {
+        var bench = new Bench();
+        var pupil = bench.restart(1);
+        pupil.caughtUp = false;
+
+        bench.run(3_000);
+
+        assertThat(lessonsSentTo(pupil)).isZero();
+    }
+
+    private static long lessonsSentTo(Bench.Node pupil) {
+        return pupil.received.stream()
+                .filter(bytes -> Messages.trusted(PeerMessage.parser(), bytes).hasLessons())
+                .count();
     }
 }

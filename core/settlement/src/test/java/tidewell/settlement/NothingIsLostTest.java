@@ -122,6 +122,22 @@ class NothingIsLostTest {
     }
 
     @Test
+    void aDiskIsFilledOverALinkOnWhichEachPieceTakesSeconds() throws IOException {
+        var replicas = new Replicas(root, SHORT);
+        var pool = new FlakyPool(replicas, 30, 1);
+        pool.run(150);
+        replicas.delayMillis = 1_100;
+
+        replicas.replaceDisk(1);
+        replicas.pass(120_000);
+
+        assertThat(replicas.piecesSent)
+                .isLessThan(2 * (int) replicas.view(0).head().number());
+        assertThat(replicas.ledger(1).whole()).isTrue();
+        expectRows(replicas, 1, Selection.ALL, pool, row -> true);
+    }
+
+    @Test
     void damageIsFoundAndMendedFromTheOneGoodCopy() throws IOException {
         var replicas = new Replicas(root, SHORT);
         var pool = new FlakyPool(replicas, 30, 1);

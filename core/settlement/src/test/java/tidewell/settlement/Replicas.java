@@ -46,6 +46,8 @@ final class Replicas {
     final VirtualTime time = new VirtualTime(START_MICROS);
     final Set<Integer> cutOff = new HashSet<>();
     double lossShare;
+    long delayMillis;
+    int piecesSent;
     /** As a coordinator of 0.3.0 did. */
     boolean cutsFormatOne;
     /** The nodes that say, as those of 0.4.0 do, that they can build nothing newer than format 2. */
@@ -175,8 +177,9 @@ final class Replicas {
         ByteString said = notUpgraded.contains(from) && message.byteAt(0) == LedgerMessage.FORMAT_FIELD_NUMBER << 3
                 ? LedgerMessage.newBuilder().setFormat(2).build().toByteString()
                 : message;
+        piecesSent += message.byteAt(0) >> 3 == LedgerMessage.PIECE_FIELD_NUMBER ? 1 : 0;
         if (!cutOff.contains(from) && !cutOff.contains(to) && random.nextDouble() >= lossShare) {
-            time.schedule(() -> ledger(to).receive(from, said), 1 + random.nextInt(20));
+            time.schedule(() -> ledger(to).receive(from, said), delayMillis + 1 + random.nextInt(20));
         }
     }
 }

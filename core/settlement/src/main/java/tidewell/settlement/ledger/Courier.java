@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.input.DraftFile;
+import tidewell.protocol.AnswerWait;
 import tidewell.protocol.Clock;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.SegmentFolder;
@@ -52,6 +53,8 @@ final class Courier {
     private final Shelf shelf;
     private final Clock clock;
     private final BiConsumer<Integer, LedgerMessage> send;
+
+    private final AnswerWait wait = new AnswerWait(ANSWER_MILLIS);
 
     private List<Integer> peers = List.of();
     private @Nullable Transfer transfer;
@@ -99,8 +102,10 @@ final class Courier {
                 || peer != current.peer
                 || piece.getNumber() != current.number
                 || piece.getOffset() != current.offset) {
+            wait.answeredLate();
             return;
         }
+        wait.answered(clock.nowMillis());
         if (piece.getData().isEmpty() || piece.getFileBytes() > MAX_FILE_BYTES) {
             giveUp();
             return;
@@ -156,7 +161,7 @@ final class Courier {
 
     private void ask(Transfer current) {
         current.asks++;
-        current.askAgainMillis = clock.nowMillis() + ANSWER_MILLIS;
+        current.askAgainMillis = wait.asked(clock.nowMillis());
         var want = Want.newBuilder().setNumber(current.number).setOffset(current.offset);
         send.accept(current.peer, LedgerMessage.newBuilder().setWant(want).build());
     }
