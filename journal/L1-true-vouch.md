@@ -16,4 +16,4 @@ The word is taken only on answers that are under a second old, and skips 1,000 t
 Keeping out every node that was silent at the word: it also barred former members with harmless logs.
 
 **Cost.** The deadlock takes a second, longer command, and the node that was given up must be emptied. If it held entries that are on no
-other disk, they are lost, as the command says. Messages and ballots have new fields, which 0.4.0 ignores.
+other disk, they are lost, as the command says. See [L1c](L1c-given-up-among-releases.md) for the formats.

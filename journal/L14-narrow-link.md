@@ -2,14 +2,18 @@
 
 **Showed.** 302 MB were sent for 26 MB at 0.4 MB/s, and the node was not ready after 421 s.
 
-**Cause.** A large request was made again after at most 8 s, and one of 4 MiB needs 10 s there.
+**Cause.** Counting the frames on the link showed three senders that repeat what is only slow.
+- The log: a heartbeat overtook a large request, and its answer was taken for that request's loss.
+- The lessons of each of twelve logs, 82 KB, were asked for again every 500 ms, even by a replica whose roster was too old to use them.
+- The units' pages were asked for again every 500 ms.
 
-**Partly fixed.** The allowance doubles up to 128 s, and starts again when the connection breaks. A node also asks for its pools' units ever more rarely, and not each half second.
+**Fix.** The question whether a request was lost now travels behind it (`Wire.sendBehind`, `Outlet`), so no timer has to guess. A replica asks for lessons only once it
+has caught up, and waits longer whenever one comes late (`AnswerWait`). So does the courier of segments, which gave up a first piece of 256 KB after 500 ms. Pages are asked for ever more rarely.
 
-**Tests.** `NarrowLinkTest`, `HostingTest`.
+The case that showed it is ready after 94 s. Its data alone takes 66 s.
 
-**Still open.** The case that showed it, 90,000 units on real nodes at 0.4 MB/s, was still not ready after 300 s and 420 MB. Connections that carry what looks like
-the dispatchers' estimates were full too. That was not traced, and has no test. The log's own copies could be ended by having a lane refuse a request whose last copy is unsent:
-`noEntryIsQueuedTwiceOnALinkThatLosesNothing` shows them.
+**Tests.** `NarrowLinkTest`, `PeersTest.aMessageThatIsSentBehind...`, `ResponseTransferTest`, `NothingIsLostTest.aDiskIsFilledOverALink...`, `HostingTest`.
 
-**Cost.** The first few copies are still sent while the allowance grows. On such a link, a request that is lost in silence waits as long as the allowance. After a long outage of the catalog, units may be fetched up to 16 s later. Below 32 kB/s copies pile up as before.
+**Tried.** An allowance that doubled up to 128 s. The first copies were still sent, a real loss waited as long, and the node was not ready after 300 s.
+
+**Cost.** A lost request of 15 to 64 KiB is made again after a second, where it was 200 ms. After a long outage of the catalog, units may be fetched up to 16 s later.

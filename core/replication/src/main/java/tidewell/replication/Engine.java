@@ -168,7 +168,6 @@ final class Engine implements RaftNodeExecutor, Transport {
     }
 
     void disconnected(int member) {
-        followers.disconnected(member);
         watchdog.disconnected(member);
     }
 

@@ -11,14 +11,13 @@ import tidewell.replication.format.LogItem;
 final class Envelopes {
     static final Empty EMPTY = Empty.getDefaultInstance();
 
-    private static final int VERSION = 1;
-
     private Envelopes() {}
 
     /** {@code stamps} adds what every message carries. */
     static ByteString encode(Envelope envelope, Consumer<Envelope.Builder> stamps) {
-        var head = envelope.toBuilder().setVersion(VERSION).clearEntries().clearSnapshotPiece();
+        var head = envelope.toBuilder().clearEntries().clearSnapshotPiece();
         stamps.accept(head);
+        head.setVersion(Formats.needed(head.getAncestorsList()));
         ByteString bytes = head.build().toByteString();
         for (LogItem entry : envelope.getEntriesList()) {
             bytes = bytes.concat(Ropes.field(Envelope.ENTRIES_FIELD_NUMBER, entry));
@@ -30,9 +29,9 @@ final class Envelopes {
 
     static Envelope decode(ByteString bytes) throws InvalidProtocolBufferException {
         Envelope envelope = Ropes.parse(Envelope.parser(), bytes);
-        if (envelope.getVersion() != VERSION || envelope.getKindCase() == Envelope.KindCase.KIND_NOT_SET) {
-            throw new InvalidProtocolBufferException(
-                    "it is in format %d, and this release reads format %d".formatted(envelope.getVersion(), VERSION));
+        if (!Formats.readable(envelope.getVersion()) || envelope.getKindCase() == Envelope.KindCase.KIND_NOT_SET) {
+            throw new InvalidProtocolBufferException("it is in format %d, and this release reads up to format %d"
+                    .formatted(envelope.getVersion(), Formats.NEWEST));
         }
         return envelope;
     }

@@ -1,18 +1,16 @@
 package tidewell.replication;
 
 import io.microraft.impl.state.FollowerState;
+import java.util.OptionalLong;
 import tidewell.replication.format.Envelope;
 import tidewell.replication.format.LogItem;
 
 /** What has passed between a leader and one follower in one term. MicroRaft keeps one request open at a time. */
 final class FollowerProgress {
-    /** A smaller request costs little to repeat, and is not overtaken by a later heartbeat. */
-    private static final int LARGE_BYTES = 64 << 10;
+    /** A wire may carry a request of this size by a slower way than heartbeats. */
+    private static final int LARGE_BYTES = 15 << 10;
 
-    private static final long LEAST_ALLOWANCE_MILLIS = 1_000;
-
-    /** A link of 32 kB/s carries the largest request in this time. Copies that come faster than they leave would fill it. */
-    private static final long MOST_ALLOWANCE_MILLIS = 128_000;
+    private static final long PROBE_GAP_MILLIS = 1_000;
 
     /** A heartbeat goes at the second tick after the last message that asked for an answer. */
     private static final int HEARTBEAT_TICKS = 2;
@@ -26,8 +24,7 @@ final class FollowerProgress {
     private long reachIndex;
     private long aheadIndex;
     private boolean inStep;
-    private long largeSentMillis = NEVER;
-    private long allowanceMillis = LEAST_ALLOWANCE_MILLIS;
+    private long probeDueMillis = NEVER;
     private long toldCommitIndex;
     private boolean toldOfRest;
     private long askedTick;
@@ -48,7 +45,7 @@ final class FollowerProgress {
         flow = request.getFlow();
         inStep = !request.hasSnapshot();
         reachIndex = request.getLogIndex() + request.getEntriesCount();
-        largeSentMillis = request.getSerializedSize() >= LARGE_BYTES ? time.runMillis() : NEVER;
+        probeDueMillis = request.getSerializedSize() >= LARGE_BYTES ? time.runMillis() + PROBE_GAP_MILLIS : NEVER;
         toldCommitIndex = 0;
     }
 
@@ -92,11 +89,8 @@ final class FollowerProgress {
             inStep = false;
         }
         unansweredSinceMillis = NEVER;
-        if (largeSentMillis != NEVER && reply.getFlow() == flow) {
-            if (time.runMillis() - largeSentMillis < allowanceMillis / 4) {
-                allowanceMillis = Math.max(LEAST_ALLOWANCE_MILLIS, allowanceMillis / 2);
-            }
-            largeSentMillis = NEVER;
+        if (probeDueMillis != NEVER && reply.getFlow() == flow) {
+            probeDueMillis = NEVER;
             // News of a commit may have overtaken the entries, and meant nothing then.
             toldCommitIndex = 0;
         }
@@ -104,23 +98,19 @@ final class FollowerProgress {
 
     /**
      * The answer to a heartbeat with the open request's flow number closes that request, so that it is made again if it
-     * was lost. A large one may be merely slow, and a copy would slow it further, so it has its allowance first.
+     * was lost. Such a heartbeat travels behind the request, which it must not do if that is large.
      */
     long heartbeatFlow() {
-        if (largeSentMillis != NEVER) {
-            if (time.runMillis() - largeSentMillis < allowanceMillis) {
-                return 0;
-            }
-            largeSentMillis = NEVER;
-            allowanceMillis = Math.min(MOST_ALLOWANCE_MILLIS, allowanceMillis * 2);
-        }
-        return flow;
+        return probeDueMillis == NEVER ? flow : 0;
     }
 
-    /** What was on its way is lost, so there is nothing to wait for. */
-    void disconnected() {
-        largeSentMillis = NEVER;
-        allowanceMillis = LEAST_ALLOWANCE_MILLIS;
+    /** A large request is asked after by a message of its own instead. This is its flow number, if one is due now. */
+    OptionalLong nextProbe() {
+        if (!open() || time.runMillis() < probeDueMillis) {
+            return OptionalLong.empty();
+        }
+        probeDueMillis = time.runMillis() + PROBE_GAP_MILLIS;
+        return OptionalLong.of(flow);
     }
 
     boolean heartbeatDue(long tickNumber) {

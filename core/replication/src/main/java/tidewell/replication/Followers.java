@@ -80,6 +80,9 @@ final class Followers {
                         ? emptyAppend(committedIndex).setFlow(progress.heartbeatFlow())
                         : emptyAppend(progress.follower.nextIndex() - 1);
                 send(peer, progress, heartbeat.build());
+                progress.nextProbe()
+                        .ifPresent(flow ->
+                                send(peer, progress, heartbeat.setFlow(flow).build()));
             } else if (committedIndex > progress.toldCommitIndex()) {
                 send(
                         peer,
@@ -131,13 +134,6 @@ final class Followers {
         progress.follower.matchIndex(Math.max(progress.follower.matchIndex(), countedIndex));
         progress.follower.nextIndex(Math.max(progress.follower.nextIndex(), reply.getLogIndex() + 1));
         return reply.toBuilder().setLogIndex(countedIndex).build();
-    }
-
-    void disconnected(int member) {
-        FollowerProgress progress = progressOf(new Peer(member));
-        if (progress != null) {
-            progress.disconnected();
-        }
     }
 
     /** Called in the step that appended a roster, before anything is counted under it. */

@@ -109,6 +109,9 @@ final class Lineage {
         boolean mayJoin = !earlier && (end.getIndex() == 0 || theirs.takes(group.self(), line.mark, end));
         if (mayJoin && theirs.mark != line.mark && (theirs.descendsFrom(line.mark) || Envelopes.isRequest(envelope))) {
             adopt(theirs);
+        } else if (theirs.mark == line.mark && line.ancestors.isEmpty() && !theirs.ancestors.isEmpty()) {
+            // It got the mark from, or while it ran, a release that keeps no ancestors.
+            adopt(theirs);
         }
         if (mayJoin || line.takes(from, theirs.mark, theirEnd) || (envelope.hasLogEnd() && theirEnd.getIndex() == 0)) {
             conflicts.remove(from);

@@ -64,7 +64,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     private final Group group;
     private final Disk disk;
-    private final Wire wire;
+    private final Outlet outlet;
     private final StepLoop steps;
     private final RaftTime time;
     private final RoundTrip roundTrip;
@@ -95,7 +95,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             throws IOException {
         this.group = group;
         this.disk = disk;
-        this.wire = wire;
+        outlet = new Outlet(wire);
         var header = Store.header(group.name, group.self);
         Recovery.Found found = Recovery.read(disk, header);
         damage = found.damage();
@@ -105,6 +105,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         roundTrip = new RoundTrip(clock);
         presence = new Presence(time);
         store = new Store(disk, header, found, clock, steps);
+        if (group.joined && found.stored().last().index() == 0) {
+            store.beginCopy();
+        }
         applier = new Applier(machine);
         lineage = new Lineage(group, store, found.ballot(), random);
         deadlock = new Deadlock(group.self, presence, lineage, time);
@@ -167,7 +170,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         newestLineup = Math.max(newestLineup, next.version());
         wanted = next.voters();
         heldBack |= next.learners().contains(group.self);
-        rollCall.expect(wanted);
+        rollCall.expect(next);
     }
 
     /**
@@ -274,7 +277,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (waitingFor().isEmpty()) {
             return rollCall.damagedAndAlone() && !lineage.superseded() ? Need.WORD_FOR_DAMAGE : Need.NOTHING;
         }
-        return rollCall.mustAsk() ? Need.WORD_FOR_DISK : Need.WORD_FOR_LOST_VOTERS;
+        if (!rollCall.mustAsk()) {
+            return Need.WORD_FOR_LOST_VOTERS;
+        }
+        // The node may have been a member before, and deleted that log. Its person cannot know what the disk lacks.
+        return group.joined && store.holdsUnfinishedCopy() ? Need.NOTHING : Need.WORD_FOR_DISK;
     }
 
     public List<Integer> voters() {
@@ -373,7 +380,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         newestLineup = Math.max(newestLineup, envelope.getLineupVersion());
         presence.heard(node);
         roundTrip.heard(node, envelope);
-        rollCall.heard(node);
+        rollCall.heard(node, envelope.getLineupVersion());
         deadlock.heard(node);
         Engine engine = rollCall.engine();
         Optional<StandIn> restsOnSender = standIn().filter(it -> it.back() == node);
@@ -483,7 +490,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 send(it.back(), envelope);
             }
         });
-        wire.send(node, Envelopes.encode(envelope, head -> {
+        outlet.send(node, envelope, Envelopes.encode(envelope, head -> {
             lineage.stamp(head, rollCall.logEnd());
             head.setLineupVersion(newestLineup);
             roundTrip.stamp(node, head);

@@ -136,7 +136,8 @@ final class Recovery {
         Frames.Scan scan = Frames.scan(bytes);
         FileHeader found =
                 scan.records().isEmpty() ? header : scan.records().getFirst().getHeader();
-        if (!found.equals(header)) {
+        if (!Formats.readable(found.getVersion())
+                || !found.toBuilder().setVersion(header.getVersion()).build().equals(header)) {
             throw new IOException("%s in %s holds %s, but this is %s. Use that node's own folder and release"
                     .formatted(file.name(), disk, describe(found), describe(header)));
         }

@@ -21,10 +21,8 @@ import tidewell.replication.format.LogItem;
  * durable in the order of the calls, with one sync for all that queued up during the last.
  */
 final class Store {
-    private static final int VERSION = 1;
-
     private final Clock clock;
-    private final ByteString header;
+    private final FileHeader header;
     private final DiskWorker worker;
     private final SnapshotWriter snapshots;
     private final Deque<Step> steps = new ArrayDeque<>();
@@ -71,9 +69,9 @@ final class Store {
 
     Store(Disk disk, FileHeader header, Recovery.Found found, Clock clock, Loop loop) {
         this.clock = clock;
-        this.header = DiskRecord.newBuilder().setHeader(header).build().toByteString();
+        this.header = header;
         worker = new DiskWorker(disk, loop);
-        snapshots = new SnapshotWriter(new DiskWorker(disk, loop), this.header);
+        snapshots = new SnapshotWriter(new DiskWorker(disk, loop), this::headerFor);
         generation = found.generation();
         ballot = found.ballot().toBuilder()
                 .setTerm(found.stored().term())
@@ -91,7 +89,7 @@ final class Store {
 
     static FileHeader header(String group, int node) {
         return FileHeader.newBuilder()
-                .setVersion(VERSION)
+                .setVersion(Formats.FIRST)
                 .setGroup(group)
                 .setNode(node)
                 .build();
@@ -102,13 +100,31 @@ final class Store {
     }
 
     void lineage(long mark, List<Ancestor> ancestors) {
-        write(ballot.toBuilder().setLineage(mark).clearAncestors().addAllAncestors(ancestors));
+        boolean sameFormat = Formats.needed(ancestors) == Formats.needed(ballot.getAncestorsList());
+        ballot = ballot.toBuilder()
+                .setLineage(mark)
+                .clearAncestors()
+                .addAllAncestors(ancestors)
+                .build();
+        if (sameFormat) {
+            write(ballot.toBuilder());
+        } else {
+            startGeneration();
+        }
     }
 
     void caughtUp() {
-        if (ballot.getLostEntries()) {
-            write(ballot.toBuilder().clearLostEntries());
+        if (ballot.getLostEntries() || ballot.getUnfinishedCopy()) {
+            write(ballot.toBuilder().clearLostEntries().clearUnfinishedCopy());
         }
+    }
+
+    void beginCopy() {
+        write(ballot.toBuilder().setUnfinishedCopy(true));
+    }
+
+    boolean holdsUnfinishedCopy() {
+        return ballot.getUnfinishedCopy();
     }
 
     private void write(Ballot.Builder next) {
@@ -189,9 +205,16 @@ final class Store {
     private long startGeneration() {
         generation++;
         steps.add(new Append(true));
-        add(header);
+        add(headerFor(ballot));
         write(ballot.toBuilder());
         return generation;
+    }
+
+    private ByteString headerFor(Ballot first) {
+        return DiskRecord.newBuilder()
+                .setHeader(header.toBuilder().setVersion(Formats.needed(first.getAncestorsList())))
+                .build()
+                .toByteString();
     }
 
     private void add(ByteString record) {

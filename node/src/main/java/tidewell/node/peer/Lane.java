@@ -25,8 +25,11 @@ enum Lane {
     }
 
     static Lane of(Message message) {
-        int bytes = message.payload().size();
-        return switch (message.part()) {
+        return of(message.part(), message.payload().size());
+    }
+
+    static Lane of(Part part, int bytes) {
+        return switch (part) {
             case RAFT -> bytes <= LARGEST_URGENT_BYTES ? URGENT : BULK;
             case CATALOG -> bytes <= LARGEST_URGENT_CATALOG_BYTES ? URGENT : BULK;
             case DISPATCH, CALL, REPLY -> bytes <= SMALL_BYTES ? URGENT : REPORTS;

@@ -1,5 +1,6 @@
 package tidewell.node.peer;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
@@ -119,19 +120,32 @@ public final class Peers {
     }
 
     public Wire wire(Part part, String group) {
-        return (node, payload) -> send(node, new Message(part, group, payload));
+        return new Wire() {
+            @Override
+            public void send(int node, ByteString payload) {
+                Peers.this.send(node, new Message(part, group, payload));
+            }
+
+            @Override
+            public void sendBehind(int node, ByteString payload, int earlierBytes) {
+                Peers.this.send(node, new Message(part, group, payload), Lane.of(part, earlierBytes));
+            }
+        };
     }
 
     public void send(int node, Message message) {
+        send(node, message, Lane.of(message));
+    }
+
+    private void send(int node, Message message, Lane lane) {
         if (message.payload().size() > Message.MAX_PAYLOAD_BYTES) {
             log.warn("dropped a " + message.part() + " message of " + message.group() + " that is too large, at "
                     + message.payload().size() + " bytes");
         } else if (node == self) {
             deliver(self, message);
         } else if (addresses.containsKey(node)) {
-            Message told = strangers.contains(node) ? Strangers.introduction(strangers.own()) : message;
-            lanes.computeIfAbsent(new Route(node, Lane.of(told)), route -> new Outbound(this, node, route.lane()))
-                    .send(told);
+            lanes.computeIfAbsent(new Route(node, lane), _ -> new Outbound(this, node, lane))
+                    .send(strangers.contains(node) ? Strangers.introduction(strangers.own()) : message);
         }
     }
 

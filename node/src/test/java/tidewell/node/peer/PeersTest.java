@@ -32,6 +32,7 @@ import tidewell.node.Eventually;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
+import tidewell.protocol.Wire;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;
@@ -117,6 +118,29 @@ class PeersTest {
                 new Message(Part.RAFT, "p1", ByteString.copyFrom(part).concat(ByteString.copyFrom(part, 7, 9_999)));
         a.peers.send(1, snapshot);
         assertThat(b.received.take().equals(snapshot)).isTrue();
+    }
+
+    @Test
+    void aMessageThatIsSentBehindALargeOneDoesNotPassIt() throws Exception {
+        var a = new End(0);
+        var b = new End(1);
+        a.locate(1, b.port);
+        a.reach(1, b);
+        var large = ByteString.copyFrom(new byte[32 << 20]);
+        var probe = ByteString.copyFromUtf8("probe");
+        Wire wire = a.peers.wire(Part.RAFT, "p1");
+
+        wire.send(1, large);
+        wire.sendBehind(1, probe, large.size());
+
+        var sizes = new ArrayList<Integer>();
+        while (sizes.size() < 2) {
+            Message next = b.received.take();
+            if (!next.equals(VOTE)) {
+                sizes.add(next.payload().size());
+            }
+        }
+        assertThat(sizes).containsExactly(large.size(), probe.size());
     }
 
     @Test

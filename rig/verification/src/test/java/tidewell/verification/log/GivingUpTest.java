@@ -2,11 +2,15 @@ package tidewell.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import tidewell.replication.ReplicaStatus.Need;
+import tidewell.replication.format.DiskRecord;
 
 /** A word for a disk speaks for no other node. Giving a voter up takes a word that names it. */
 class GivingUpTest {
@@ -123,6 +127,54 @@ class GivingUpTest {
         assertThat(stage.log(0).status().conflict().orElseThrow()).contains("gave up");
         stage.wipe(0);
         stage.assertWell();
+    }
+
+    /** Releases before 0.5.0 read format 1 only. They would hand the new mark to the voter that was given up. */
+    @Test
+    void messagesAndFilesChangeTheirFormatOnlyOnceAVoterIsGivenUp() {
+        var formats = new TreeSet<Integer>();
+        stage.cluster.filter(packet -> {
+            formats.add(Stage.open(packet).getVersion());
+            return true;
+        });
+        removeNodeTwo();
+        stage.cluster.kill(0);
+        stage.cluster.start(2);
+        stage.writeFor(3_000);
+        assertThat(formats).containsExactly(1);
+        assertThat(formatsOnDisk(1)).containsOnly(1);
+
+        assertThat(stage.log(1).vouch(List.of(0))).isTrue();
+        stage.commit(3);
+        formats.clear();
+        stage.commit(1);
+
+        assertThat(formats).containsExactly(2);
+        assertThat(formatsOnDisk(1)).contains(2);
+        assertThat(formatsOnDisk(2)).contains(2);
+        stage.commit(2 * Stage.SNAPSHOT_ENTRIES);
+        stage.restart(1, () -> {});
+        stage.wipe(0);
+        stage.assertWell();
+        assertThat(formatsOnDisk(1)).containsOnly(2);
+    }
+
+    private List<Integer> formatsOnDisk(int node) {
+        return stage.cluster.volume(node).image().values().stream()
+                .map(GivingUpTest::format)
+                .toList();
+    }
+
+    /** The header is the first record, after its length and two checksums. */
+    private static int format(ByteString file) {
+        int length = file.asReadOnlyByteBuffer().getInt();
+        try {
+            return DiskRecord.parseFrom(file.substring(3 * Integer.BYTES, 3 * Integer.BYTES + length))
+                    .getHeader()
+                    .getVersion();
+        } catch (InvalidProtocolBufferException unreadable) {
+            throw new AssertionError(unreadable);
+        }
     }
 
     private void removeNodeTwo() {

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.replication.RaftLog;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.Timeline;
 
@@ -36,7 +35,6 @@ class NarrowLinkTest {
     }
 
     @Test
-    @ExpectedToFail("L14")
     void noEntryIsQueuedTwiceOnALinkThatLosesNothing() {
         fallBehind();
         cluster.filter(this::isSmall);
@@ -74,12 +72,12 @@ class NarrowLinkTest {
 
     private boolean isSmall(Cluster.Packet packet) {
         int bytes = packet.bytes().size();
-        if (packet.to() != 2 || bytes < LARGE_BYTES) {
+        if (packet.to() != 2 || packet.wayBytes() < LARGE_BYTES) {
             return true;
         }
         queuedBytes += bytes;
         freeAtMillis = Math.max(freeAtMillis, time.nowMillis()) + bytes / BYTES_A_MILLISECOND;
-        time.after(freeAtMillis - time.nowMillis(), () -> cluster.deliver(packet));
+        time.at(freeAtMillis * 1_000, () -> cluster.deliver(packet));
         return false;
     }
 }

@@ -18,6 +18,11 @@ final class Stage {
     static final int SNAPSHOT_ENTRIES = 50;
     static final int SNAPSHOT_BYTES = 100_000;
 
+    private static final long SETTLING_MILLIS = 1_000;
+
+    /** A sole founder first listens for members that it may have forgotten. */
+    private static final long LISTENING_MILLIS = 2_000;
+
     final Timeline time;
     final Cluster<Scribe> cluster;
 
@@ -31,7 +36,7 @@ final class Stage {
         this.seed = seed;
         time = new Timeline(seed);
         cluster = LogWorld.cluster(time, replicas, new RaftLog.Limits(SNAPSHOT_ENTRIES, SNAPSHOT_BYTES));
-        await(cluster::settled, 3_000);
+        await(cluster::settled, SETTLING_MILLIS + (replicas == 1 ? LISTENING_MILLIS : 0));
         time.run(2_000);
     }
 

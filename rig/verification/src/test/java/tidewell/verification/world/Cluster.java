@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import tidewell.protocol.Wire;
 import tidewell.replication.RaftLog;
 
 /** Nodes that run the production log over virtual disks and a virtual network. */
@@ -38,7 +39,8 @@ public final class Cluster<T extends Tenant> {
     }
 
     /** A message of the log's. */
-    public record Packet(int from, int to, ByteString bytes) {}
+    /** @param wayBytes it takes the way of a message of this size */
+    public record Packet(int from, int to, ByteString bytes, int wayBytes) {}
 
     /** Nothing that {@code side} sends reaches the rest, nor the reverse unless it is one way. */
     public record Cut(Set<Integer> side, boolean oneWay, long sinceMicros) {
@@ -98,13 +100,27 @@ public final class Cluster<T extends Tenant> {
                 volume(node).mount(life),
                 life,
                 life,
-                (to, bytes) -> send(life, new Packet(node, to, bytes)),
+                wire(node, life),
                 witness,
                 timeline.random().split());
         log.listenBeforeFounding();
         log.reconcileMembers(wanted);
         tenant.start(log);
         running.put(node, new Replica<>(node, life, log, tenant, witness));
+    }
+
+    private Wire wire(int node, Life life) {
+        return new Wire() {
+            @Override
+            public void send(int to, ByteString bytes) {
+                sendBehind(to, bytes, bytes.size());
+            }
+
+            @Override
+            public void sendBehind(int to, ByteString bytes, int earlierBytes) {
+                Cluster.this.send(life, new Packet(node, to, bytes, earlierBytes));
+            }
+        };
     }
 
     /** Only the process dies. Its machine closes its connections and refuses new ones, until it starts again. */
