@@ -10,6 +10,12 @@ Keeping a dead member's vote until a second replica restarts does not work: by t
 
 **Test.** `GivingUpTest.aVoterThatRunsAndCannotWriteIsNamedAndCanBeGivenUp`.
 
-**Still open.** A catalog whose members have mostly lost their disks refuses all changes until the cluster is restored. Dispatch goes on. Other nodes hold the
-directory and their own pools' units, but not the transfers that wait, so a rebuild needs a protocol of its own. None was tried.
-`MembershipTest.aCatalogThatLostItsHistoryTakesChangesAgainFromWhatTheOtherNodesHold` shows it.
+**The catalog that was rolled back** refused changes for ever. Its leader now logs the lost versions again (`Rebuild`): the newest directory, and the pages that the pools' hosts
+keep as they came, waiting transfers included. It makes no new version, and waits until every node is heard, so no version gets two meanings. Tests: `RebuildTest`, and `MembershipTest.aCatalogThatLostItsHistory...`.
+
+**Still open.** Both cases need a restore, and both are beyond a minority of lost disks.
+- Every node of a pool has restarted too. The pool's own log has its units, but not the transfers that wait, and a shard's has them retired while it does not own them.
+  `RebuildTest.unitsThatOnlyTheirPoolsLogHoldsComeBack` shows it.
+- Every member's disk is empty, and some were added after the founding. Those never found a group, so there is no leader to rebuild it (read, not run).
+
+**Cost.** A host keeps each page twice, once encoded.

@@ -23,6 +23,8 @@ final class Draft {
     private final Map<String, PoolRow.Builder> pools = new TreeMap<>();
     private final Map<PageKey, List<ByteString>> openPages = new LinkedHashMap<>();
 
+    private Optional<Delta> regained = Optional.empty();
+
     Draft(Contents base) {
         this.base = base;
     }
@@ -99,6 +101,11 @@ final class Draft {
         }
     }
 
+    /** Makes it versions that were committed before and lost, in place of a new one. */
+    void regain(Delta lost) {
+        regained = Optional.of(lost);
+    }
+
     void discard() {
         nodes.clear();
         pools.clear();
@@ -113,7 +120,7 @@ final class Draft {
     /** Empty if nothing was changed. */
     Optional<Delta> delta() {
         if (nodes.isEmpty() && pools.isEmpty()) {
-            return Optional.empty();
+            return regained;
         }
         var delta = directoryDelta();
         openPages.forEach((key, rows) -> {

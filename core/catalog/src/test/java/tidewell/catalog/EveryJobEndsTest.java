@@ -192,7 +192,7 @@ class EveryJobEndsTest {
     }
 
     /** A node that died while it filled is left waiting for a person. */
-    private static boolean settled(Cluster cluster) {
+    static boolean settled(Cluster cluster) {
         return cluster.directory().poolRows().stream().allMatch(EveryJobEndsTest::settled)
                 && cluster.directory().nodeRows().stream().allMatch(node -> switch (node.getState()) {
                     case FILLING -> !cluster.node(node.getId()).running;

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.Unit;
-import tidewell.testkit.ExpectedToFail;
 
 class MembershipTest {
     @TempDir
@@ -171,7 +170,6 @@ class MembershipTest {
     }
 
     @Test
-    @ExpectedToFail("L13")
     void aCatalogThatLostItsHistoryTakesChangesAgainFromWhatTheOtherNodesHold() {
         var cluster = cluster(4);
         for (int member : List.of(0, 1, 2)) {

@@ -11,17 +11,30 @@ import tidewell.protocol.StateMachine;
 import tidewell.protocol.Wire;
 import tidewell.replication.Disk;
 import tidewell.replication.RaftLog;
+import tidewell.replication.ReplicaStatus;
 
 /** A pool's replica that is a real Raft log and nothing else. */
 final class PoolLog implements StateMachine {
     final List<ByteString> applied = new ArrayList<>();
 
+    private final int node;
+    private final History history;
     private final RaftLog log;
     private final RandomGenerator random;
     private Placement placement;
     private ByteString proposal = ByteString.EMPTY;
 
-    PoolLog(int node, Placement placement, Disk disk, Clock clock, Loop loop, Wire wire, RandomGenerator random) {
+    PoolLog(
+            int node,
+            Placement placement,
+            Disk disk,
+            Clock clock,
+            Loop loop,
+            Wire wire,
+            RandomGenerator random,
+            History history) {
+        this.node = node;
+        this.history = history;
         this.placement = placement;
         this.random = random;
         var group = new RaftLog.Group(placement.pool(), node, placement.founders(), placement.joined(node));
@@ -54,6 +67,14 @@ final class PoolLog implements StateMachine {
         log.close();
     }
 
+    void vouch() {
+        log.vouch();
+    }
+
+    ReplicaStatus status() {
+        return log.status();
+    }
+
     List<Integer> voters() {
         return log.voters();
     }
@@ -84,10 +105,13 @@ final class PoolLog implements StateMachine {
     }
 
     @Override
-    public void appended(long term, ByteString entry) {}
+    public void appended(long term, ByteString entry) {
+        history.appended(placement.pool(), node, entry);
+    }
 
     @Override
     public void apply(long term, ByteString entry) {
+        history.applied(placement.pool(), node, applied.size(), entry);
         applied.add(entry);
     }
 

@@ -1,0 +1,29 @@
+package tidewell.catalog;
+
+import com.google.protobuf.ByteString;
+import tidewell.catalog.wire.Envelope;
+import tidewell.protocol.Wire;
+
+/** Carries the messages of the catalog's Raft group among the catalog's others. */
+record LogWire(Wire shared) implements Wire {
+    /** The most that an envelope adds. */
+    private static final int WRAPPING_BYTES = 8;
+
+    @Override
+    public void send(int node, ByteString message) {
+        shared.send(node, wrap(message));
+    }
+
+    @Override
+    public void sendBehind(int node, ByteString message, int earlierBytes) {
+        shared.sendBehind(node, wrap(message), earlierBytes + WRAPPING_BYTES);
+    }
+
+    private static ByteString wrap(ByteString message) {
+        return Envelope.newBuilder()
+                .setFormat(Codec.FORMAT)
+                .setRaft(message)
+                .build()
+                .toByteString();
+    }
+}

@@ -1,0 +1,118 @@
+package tidewell.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.FoundUnit;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.UnitQuery;
+import tidewell.testkit.ExpectedToFail;
+
+/** Every member of the catalog's group loses its disk. Node 3 is no member, and holds a replica of every pool and shard. */
+class RebuildTest {
+    private static final List<Integer> MEMBERS = List.of(0, 1, 2);
+
+    private Cluster cluster;
+
+    @BeforeEach
+    void enrol(@TempDir Path root) {
+        cluster = new Cluster(root, 4, 1);
+        cluster.insist(0, Edits.pools(8000, 7000));
+        cluster.insist(0, Edits.replicas("p0", 4));
+        cluster.insist(0, Edits.replicas("p1", 4));
+        cluster.insist(0, Edits.fleet(3_000, 2));
+        cluster.insist(0, Edits.shards("p0", 2));
+        cluster.await(() -> EveryJobEndsTest.settled(cluster), 120_000);
+        cluster.insist(0, Edits.units(IntStream.range(3_000, 4_000).mapToObj(n -> Edits.unit("u" + n, "p0"))));
+        cluster.run(3_000);
+    }
+
+    @Test
+    void everyUnitComesBackInItsSlotAndATransferThatWaitedEnds() {
+        cluster.stalled.add("p1");
+        cluster.insist(0, Edits.units(Stream.of(Edits.unit("u1", "p0"))));
+        cluster.run(3_000);
+        List<FoundUnit> before = units();
+        assertThat(before).anyMatch(unit -> unit.getRow().hasTransfer()).hasSize(4_000);
+
+        loseTheMembersDisks();
+        cluster.run(30_000);
+
+        assertThat(units()).isEqualTo(before);
+        cluster.stalled.clear();
+        cluster.await(() -> cluster.directory().poolRow("p1").orElseThrow().getTransfers() == 0, 60_000);
+        assertThat(cluster.directory().poolRow("p0").orElseThrow().getUnits()).isEqualTo(2_501);
+    }
+
+    @Test
+    void itWaitsForANodeThatMayKnowMoreAndNamesIt() {
+        cluster.insist(0, Edits.add(4));
+        cluster.run(3_000);
+
+        loseTheMembersDisks();
+        cluster.run(30_000);
+
+        assertThat(change().getProblem()).contains("start nodes [4]");
+        cluster.start(4);
+        cluster.run(30_000);
+        assertThat(change().getStatus()).isEqualTo(Outcome.Status.DONE);
+    }
+
+    @Test
+    void aPoolWhoseUnitsNoNodeRemembersIsNamedAndNothingChanges() {
+        restartTheLastHost();
+
+        assertThat(change().getProblem()).contains("pool p0", "restore");
+    }
+
+    @Test
+    @ExpectedToFail("L13")
+    void unitsThatOnlyTheirPoolsLogHoldsComeBack() {
+        restartTheLastHost();
+
+        assertThat(change().getStatus()).isEqualTo(Outcome.Status.DONE);
+    }
+
+    private void restartTheLastHost() {
+        cluster.kill(3);
+        loseTheMembersDisks();
+        cluster.start(3);
+        cluster.run(30_000);
+    }
+
+    private void loseTheMembersDisks() {
+        MEMBERS.forEach(cluster::kill);
+        MEMBERS.forEach(cluster::wipe);
+        MEMBERS.forEach(cluster::start);
+    }
+
+    private Outcome change() {
+        return cluster.ask(0, Edits.pools(1, 2, 3));
+    }
+
+    private List<FoundUnit> units() {
+        var units = new ArrayList<FoundUnit>();
+        for (String pool : List.of("p0", "p1")) {
+            for (var page = unitsFrom(pool, 0);
+                    !page.isEmpty();
+                    page = unitsFrom(pool, page.getLast().getRow().getUnit().getSlot() + 1)) {
+                units.addAll(page);
+            }
+        }
+        return units;
+    }
+
+    private List<FoundUnit> unitsFrom(String pool, int slot) {
+        var query = UnitQuery.newBuilder().setPool(pool).setFromSlot(slot);
+        return cluster.insist(0, CatalogRequest.newBuilder().setListUnits(query))
+                .getUnitsList();
+    }
+}
