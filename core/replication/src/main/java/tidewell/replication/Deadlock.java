@@ -3,7 +3,6 @@ package tidewell.replication;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -53,7 +52,8 @@ final class Deadlock {
                 && voters.contains(self)
                 && 2 * lost.size() == voters.size()
                 && back(engine, wanted).isPresent()
-                && others().filter(node -> wanted.contains(node) || voters.contains(node))
+                && Stream.concat(wanted.stream(), voters.stream())
+                        .filter(node -> node != self && able(node))
                         .allMatch(this::isFresh)
                 && others().noneMatch(node -> outranks(node, engine));
         return stuck ? lost : List.of();
@@ -104,7 +104,8 @@ final class Deadlock {
     }
 
     private boolean isFresh(int node) {
-        return time.runMillis() - Objects.requireNonNull(answeredMillis.get(node)) <= FRESH_MILLIS;
+        Long answered = answeredMillis.get(node);
+        return answered != null && time.runMillis() - answered <= FRESH_MILLIS;
     }
 
     private Stream<Integer> others() {

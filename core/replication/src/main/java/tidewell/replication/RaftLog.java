@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.protocol.Clock;
@@ -429,15 +430,22 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             engine.tick(lateMillis);
             heldBack &= !engine.votes();
             reads.askAgain();
-            if (engine.leads() || (engine.leader() == NOBODY && voters().size() % 2 == 0)) {
-                // The question shows a newcomer where the group is, and the answer shows that it runs.
-                List<Integer> known = engine.leads() ? roster().getMembersList() : List.of(group.self);
-                lineup.members().stream().filter(node -> !known.contains(node)).forEach(rollCall::ask);
-            }
             if (engine.leads()) {
+                // The question shows a newcomer where the group is, and the answer shows that it runs.
+                askAllBut(roster().getMembersList());
                 engine.reconcile(lineup.version() < newestLineup ? lineup.keeping(roster().getMembersList()) : lineup);
+            } else if (engine.leader() == NOBODY && voters().size() % 2 == 0) {
+                // A deadlock is judged by the answers of all who run.
+                askAllBut(List.of(group.self));
             }
         }
+    }
+
+    private void askAllBut(List<Integer> known) {
+        Stream.concat(lineup.members().stream(), voters().stream())
+                .distinct()
+                .filter(node -> !known.contains(node))
+                .forEach(rollCall::ask);
     }
 
     private void endStep() {

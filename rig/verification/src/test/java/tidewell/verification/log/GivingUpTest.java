@@ -129,6 +129,33 @@ class GivingUpTest {
         stage.assertWell();
     }
 
+    /** Node 2 is heard and hears nobody. Of those that are left, only it has the last entries. */
+    @Test
+    void nobodyIsGivenUpWhileAVoterThatRunsHasNotSaidWhatItHolds() {
+        var five = new Stage(5);
+        five.cluster.crash(4);
+        five.writeFor(1_000);
+        five.cluster.kill(1);
+        five.commit(3);
+        List.of(0, 2, 3).forEach(five.cluster::kill);
+        five.time.run(100);
+        five.cluster.filter(packet -> packet.to() != 2);
+        List.of(1, 2, 4).forEach(five.cluster::start);
+        five.time.run(1_000);
+        five.log(1).vouch();
+        five.time.run(2_000);
+
+        assertThat(five.log(1).vouch(List.of(0, 3))).isFalse();
+
+        five.cluster.filter(_ -> true);
+        five.time.run(2_000);
+        five.log(2).vouch();
+        five.time.run(2_000);
+        assertThat(five.log(2).vouch(List.of(0, 3))).isTrue();
+        five.commit(3);
+        assertThat(five.time.findings()).isEmpty();
+    }
+
     /** Releases before 0.5.0 read format 1 only. They would hand the new mark to the voter that was given up. */
     @Test
     void messagesAndFilesChangeTheirFormatOnlyOnceAVoterIsGivenUp() {

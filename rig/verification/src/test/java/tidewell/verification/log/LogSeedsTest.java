@@ -41,9 +41,9 @@ class LogSeedsTest {
         assertThat(LogWorld.runWithAKeeper(seed).findings()).isEmpty();
     }
 
-    /** In the first a returned replica had led a term unseen. In the second two of five disks are from before the growth. */
+    /** In the first a returned replica had led a term unseen. In the second two of five disks are from before the growth. In the third a voter with a longer log had not answered. */
     @ParameterizedTest
-    @ValueSource(longs = {203_791, 214_801})
+    @ValueSource(longs = {203_791, 214_801, 311_813})
     void anOutdatedRosterElectsNobody(long seed) {
         assertThat(LogWorld.runWithAKeeper(seed).findings()).isEmpty();
     }
