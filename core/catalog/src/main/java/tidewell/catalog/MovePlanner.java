@@ -94,7 +94,12 @@ final class MovePlanner {
             return true;
         }
         if (pool.getReplicasCount() > pool.getWantedReplicas()) {
-            return evicted.or(() -> leastNeeded(pool))
+            // An only voter has nobody to hand over to. It is moved once the others have gone.
+            return evicted.filter(node -> !census.coordinator(pool)
+                            .orElseThrow()
+                            .getVotersList()
+                            .equals(List.of(node)))
+                    .or(() -> leastNeeded(pool))
                     .filter(leaver -> shrink(pool, leaver))
                     .isPresent();
         }

@@ -51,6 +51,13 @@ class JobsUnderFaultsTest {
         new Story(root, seed).play();
     }
 
+    /** In each a pool shrinks to one replica while its only voter is to leave. */
+    @ParameterizedTest
+    @ValueSource(ints = {526, 685})
+    void aShrinkingThatMeetsARemovalEnds(int seed) {
+        new Story(root, seed).play();
+    }
+
     private static final class Story {
         private final SplittableRandom random;
         private final Cluster cluster;
