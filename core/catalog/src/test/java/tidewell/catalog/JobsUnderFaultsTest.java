@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -22,7 +24,7 @@ import tidewell.replication.ReplicaStatus.Need;
 import tidewell.replication.ReplicaStatus.Phase;
 
 /**
- * The real catalog over real logs that keep taking entries. Jobs of every kind meet deaths, cuts, lost sites, blackouts, emptied
+ * The real catalog over real logs that keep taking entries. Jobs of every kind meet deaths, cuts, lost sites, blackouts, empty or old
  * disks and true words for a disk. {@code -Djobs.seeds} runs more seeds, from {@code -Djobs.seed}.
  */
 class JobsUnderFaultsTest {
@@ -41,29 +43,30 @@ class JobsUnderFaultsTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("seeds")
     void nothingCommittedIsLostAndEveryJobEndsOnceTheFaultsDo(int seed) {
-        new Story(root, seed).play();
+        new Story(root, seed).play(seed % 2 == 0);
     }
 
     /** A founder that had left was being copied to again, and was vouched for. In the last, a former member called and left. */
     @ParameterizedTest
     @ValueSource(ints = {180, 216, 336, 331})
     void aFormerMemberNeitherForksAGroupNorHoldsItUp(int seed) {
-        new Story(root, seed).play();
+        new Story(root, seed).play(false);
     }
 
     /** In each a pool shrinks to one replica while its only voter is to leave. */
     @ParameterizedTest
     @ValueSource(ints = {526, 685})
     void aShrinkingThatMeetsARemovalEnds(int seed) {
-        new Story(root, seed).play();
+        new Story(root, seed).play(false);
     }
 
     private static final class Story {
         private final SplittableRandom random;
         private final Cluster cluster;
+        private final Map<Integer, Runnable> copies = new HashMap<>();
         private final List<String> told = new ArrayList<>();
 
-        /** The node that was emptied and has not caught up. The promises allow one. */
+        /** The node that has lost its disk and has not caught up. The promises allow one. */
         private Optional<Integer> emptied = Optional.empty();
 
         Story(Path root, int seed) {
@@ -77,8 +80,11 @@ class JobsUnderFaultsTest {
             told.add("seed %d, with %d founders".formatted(seed, founders));
         }
 
-        void play() {
+        void play(boolean oldDisks) {
             for (int round = 0; round < ROUNDS; round++) {
+                if (oldDisks && round % (ROUNDS / 2) == 3) {
+                    IntStream.range(0, NODES).forEach(node -> copies.put(node, cluster.copyDisk(node)));
+                }
                 if (random.nextBoolean()) {
                     askForAJob();
                     write(random.nextInt(random.nextBoolean() ? 1_500 : 8_000));
@@ -176,7 +182,7 @@ class JobsUnderFaultsTest {
             cluster.nodes().forEach(node -> node.whole = true);
         }
 
-        /** Only while every group has a disk to spare, and, as the runbook asks of a sole founder, while it can hear the others. */
+        /** Only while every group has a disk to spare, and, as the promises ask of one that may take itself for a sole replica, while it can hear the others. */
         private void empty(int node) {
             mend();
             write(Census.ABSENT_MILLIS);
@@ -187,12 +193,12 @@ class JobsUnderFaultsTest {
                             .allMatch(group -> !Directory.hosts(group).contains(node)
                                     || Math.min(Lineups.counted(group).size(), group.getWantedReplicas()) >= 3);
             if (spare && emptied.isEmpty() && directory.node(node).isPresent()) {
-                tell("node " + node + " is emptied");
+                tell("node " + node + (copies.containsKey(node) ? " gets an old disk" : " is emptied"));
                 emptied = Optional.of(node);
                 cluster.crash(node);
-                cluster.wipe(node);
+                copies.getOrDefault(node, () -> cluster.wipe(node)).run();
                 cluster.start(node);
-                write(node == 0 ? 3_000 : 0);
+                write(node == 0 || copies.containsKey(node) ? 3_000 : 0);
             }
         }
 
