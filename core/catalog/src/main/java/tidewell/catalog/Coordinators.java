@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolRow;
 
@@ -46,7 +47,9 @@ final class Coordinators {
         for (var lead : leads) {
             if (!fit(directory, lead.pool(), lead.node())
                     && !orderedAtMillis.containsKey(lead.pool().getSettings().getName())) {
-                successor(lead, directory, census, loads).ifPresent(to -> orders.add(order(lead, to, census, loads)));
+                successor(lead, directory, census, loads)
+                        .or(() -> stopgap(lead, census))
+                        .ifPresent(to -> orders.add(order(lead, to, census, loads)));
             }
         }
         if (!orders.isEmpty() || !directory.poolRows().stream().allMatch(pool -> calm(pool, census))) {
@@ -85,11 +88,23 @@ final class Coordinators {
 
     private static Optional<Integer> successor(
             Lead lead, Directory directory, Census census, Map<Integer, Long> loads) {
+        return otherReadyVoters(lead, census)
+                .filter(node -> fit(directory, lead.pool(), node))
+                .min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
+    }
+
+    /** A replica's move cannot end while it coordinates. So one that is to go later will do, if there is no better. */
+    private static Optional<Integer> stopgap(Lead lead, Census census) {
+        List<Integer> destined = Loads.destined(lead.pool());
+        return destined.contains(lead.node())
+                ? Optional.empty()
+                : otherReadyVoters(lead, census).filter(destined::contains).findFirst();
+    }
+
+    private static Stream<Integer> otherReadyVoters(Lead lead, Census census) {
         return census.coordinator(lead.pool()).orElseThrow().getVotersList().stream()
                 .sorted(Comparator.comparingInt(lead.pool().getReplicasList()::indexOf))
-                .filter(node ->
-                        node != lead.node() && fit(directory, lead.pool(), node) && census.ready(lead.pool(), node))
-                .min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
+                .filter(node -> node != lead.node() && census.ready(lead.pool(), node));
     }
 
     private static boolean fit(Directory directory, PoolRow pool, int node) {

@@ -94,14 +94,7 @@ final class MovePlanner {
             return true;
         }
         if (pool.getReplicasCount() > pool.getWantedReplicas()) {
-            // An only voter has nobody to hand over to. It is moved once the others have gone.
-            return evicted.filter(node -> !census.coordinator(pool)
-                            .orElseThrow()
-                            .getVotersList()
-                            .equals(List.of(node)))
-                    .or(() -> leastNeeded(pool))
-                    .filter(leaver -> shrink(pool, leaver))
-                    .isPresent();
+            return nextToGo(pool).filter(leaver -> shrink(pool, leaver)).isPresent();
         }
         if ((evicted.isEmpty() && pool.getReplicasCount() == pool.getWantedReplicas()) || awaitsMending(pool)) {
             return false;
@@ -138,6 +131,16 @@ final class MovePlanner {
         replaced.ifPresent(move::setReplaces);
         Mover.row(draft, pool).setMove(move);
         return true;
+    }
+
+    /** An evicted coordinator goes last of the evicted, once it has handed over. An only voter cannot, and is moved later. */
+    private Optional<Integer> nextToGo(PoolRow pool) {
+        int coordinator = coordinator(pool);
+        boolean alone = census.coordinator(pool).orElseThrow().getVotersCount() == 1;
+        return pool.getReplicasList().stream()
+                .filter(node -> !health(pool).stays(node) && !(alone && node == coordinator))
+                .min(Comparator.comparing(node -> node == coordinator))
+                .or(() -> leastNeeded(pool));
     }
 
     private Optional<Integer> leastNeeded(PoolRow pool) {

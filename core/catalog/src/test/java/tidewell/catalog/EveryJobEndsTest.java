@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.Outcome;
@@ -156,6 +157,31 @@ class EveryJobEndsTest {
         }
         assertThat(logs(cluster))
                 .allSatisfy(log -> assertThat(log.applied).startsWith(committed.toArray(ByteString[]::new)));
+    }
+
+    /** Then no voter is fit to take over from the coordinator. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void allNodesOfAPoolCanBeDrainedAtOnce(int wantedReplicas) {
+        var cluster = new Cluster(root, FOUNDERS, 1);
+        cluster.realLogs = true;
+        cluster.insist(0, Edits.pools(4000));
+        assertThat(cluster.commits("p0", 10_000)).isTrue();
+        cluster.run(3_000);
+        var drain = CatalogRequest.newBuilder();
+        row(cluster)
+                .getReplicasList()
+                .forEach(node ->
+                        drain.mergeFrom(Edits.state(node, State.DRAINING).build()));
+        cluster.nodes().forEach(node -> node.whole = false);
+        cluster.insist(0, Edits.replicas("p0", wantedReplicas));
+        cluster.insist(0, drain);
+        cluster.nodes().forEach(node -> node.whole = true);
+
+        cluster.await(() -> settled(cluster), 120_000);
+
+        assertThat(cluster.commits("p0", 10_000)).isTrue();
+        assertThat(cluster.history.breaches).isEmpty();
     }
 
     private static void startAll(Cluster cluster) {
