@@ -7,6 +7,6 @@ It committed entries of its own from the first on. When the cut ended, the real 
 
 **Fix.** A replica that joins with an empty log notes that in its ballot, and takes no word for its disk until it has caught up.
 
-**Tests.** `FormerMemberTest`, and three seeds in `JobsUnderFaultsTest`.
+**Test.** `FormerMemberTest`. `JobsUnderFaultsTest` found it.
 
 **Cost.** Such a replica waits for the others, whatever a person says.

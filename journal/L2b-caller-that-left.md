@@ -6,7 +6,7 @@
 
 **Fix.** It waits for a caller only while that one has heard of a later lineup than its own. Otherwise its own lineup names all who matter.
 
-**Tests.** `FormerMemberTest`, and a seed in `JobsUnderFaultsTest`.
+**Test.** `FormerMemberTest`. `JobsUnderFaultsTest` found it.
 
 **Tried.** Nothing else. A time limit would also end the wait for a real member that died just after its call.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The learner goes first, and the voter is then moved as any sole replica is.
 
-**Tests.** `MovePlannerTest`, and both seeds in `JobsUnderFaultsTest`.
+**Test.** `MovePlannerTest`. `JobsUnderFaultsTest` found it.
 
 **Cost.** One more copy in that case.

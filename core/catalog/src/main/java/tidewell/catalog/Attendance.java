@@ -65,6 +65,11 @@ final class Attendance {
         return new Census(now, polls, reports, absent, List.copyOf(seated));
     }
 
+    boolean heardWithin(int node, long millis) {
+        Heard last = heard.get(node);
+        return last != null && clock.nowMillis() - last.atMillis() <= millis;
+    }
+
     boolean anyKnowsLaterThan(long version) {
         return heard.values().stream().anyMatch(last -> last.poll().getVersion() > version);
     }

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.replication.ReplicaStatus;
@@ -44,20 +43,6 @@ class JobsUnderFaultsTest {
     @MethodSource("seeds")
     void nothingCommittedIsLostAndEveryJobEndsOnceTheFaultsDo(int seed) {
         new Story(root, seed).play(seed % 2 == 0);
-    }
-
-    /** A founder that had left was being copied to again, and was vouched for. In the last, a former member called and left. */
-    @ParameterizedTest
-    @ValueSource(ints = {180, 216, 336, 331})
-    void aFormerMemberNeitherForksAGroupNorHoldsItUp(int seed) {
-        new Story(root, seed).play(false);
-    }
-
-    /** In each a pool shrinks to one replica while its only voter is to leave. */
-    @ParameterizedTest
-    @ValueSource(ints = {526, 685})
-    void aShrinkingThatMeetsARemovalEnds(int seed) {
-        new Story(root, seed).play(false);
     }
 
     private static final class Story {

@@ -38,8 +38,7 @@ public final class Cluster<T extends Tenant> {
         }
     }
 
-    /** A message of the log's. */
-    /** @param wayBytes it takes the way of a message of this size */
+    /** A message of the log's. It takes the way of one of {@code wayBytes}. */
     public record Packet(int from, int to, ByteString bytes, int wayBytes) {}
 
     /** Nothing that {@code side} sends reaches the rest, nor the reverse unless it is one way. */
