@@ -12,7 +12,7 @@ public final class Makers {
     public static Unit.Builder handOver(Unit unit, String maker) {
         var former = new ArrayList<>(unit.getFormerMakersList());
         if (!unit.getMaker().isEmpty() && !unit.getMaker().equals(maker)) {
-            former.remove(maker);
+            former.remove(unit.getMaker());
             former.add(unit.getMaker());
         }
         return unit.toBuilder()

@@ -87,6 +87,26 @@ class ChangeOfMakerTest {
         assertThat(former.report(1, 2).receiptEpochs()).containsExactly(2L);
     }
 
+    /** A command would carry the other maker's receipt, and the cloud would forget its backlog. */
+    @Test
+    void aMakerThatGetsTheUnitBackIsHeardOnlyOnceItsOldRecordsAreIn() {
+        present.report(3);
+        bench.run(1_000);
+        bench.nodes.forEach(node -> node.replica.define(3, Bench.POOL, Bench.UNITS));
+        bench.run(500);
+        bench.node(0).planner.heard.clear();
+
+        former.report(1, 2);
+        bench.run(1_000);
+        assertThat(bench.node(0).planner.heard).isEmpty();
+
+        assertThat(former.report(1, 2).receiptEpochs()).containsExactly(2L);
+        former.report();
+        bench.run(400);
+        assertThat(storedEpochs()).containsExactly(3L, 1L, 2L);
+        assertThat(bench.node(0).planner.heard).hasSize(1);
+    }
+
     @Test
     void aSnapshotKeepsWhatIsOwed() {
         former.report(1);

@@ -132,6 +132,20 @@ class RecordsOfAFormerMakerTest {
     }
 
     @Test
+    void aMakerThatGetsTheUnitBackHandsThemInToo() {
+        giveTo("volta");
+        split();
+        long later = target();
+        volta.held.add(later);
+        volta.handIn();
+        giveTo("acme");
+
+        acme.handIn();
+
+        assertThat(stored).containsExactly(new Stored(0, 0, later), inPool(1), inPool(2));
+    }
+
+    @Test
     void theyReachTheSlotThatTheUnitHadThen() {
         Unit first = units.getFirst();
         units.set(0, first.toBuilder().setStanding(Unit.Standing.RETIRED).build());
