@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +112,26 @@ class AllRowsOrFailureTest {
                 .isNotEmpty()
                 .isEqualTo(replicas.rows(0, Selection.ALL.ofUnit("u1")));
         assertThat(LogRecord.sealed(restored.view(0)).mayHave("u1")).isTrue();
+    }
+
+    @Test
+    void aNoticeThatOnlyAwaitedMetersIsNoAlarmInTheRecord() throws IOException {
+        var replicas = new Replicas(root, NothingIsLostTest.SHORT);
+        new FlakyPool(replicas, 3, 1).run(2);
+        var doubt = Notice.newBuilder()
+                .setEpoch(1)
+                .setKind(Notice.Kind.UNCONFIRMED)
+                .setRaisedUs(replicas.time.wallMicros());
+        replicas.commit(
+                Entry.newBuilder().setNotice(doubt.setAwaitingMeters(true)).build());
+        replicas.commit(Entry.newBuilder()
+                .setNotice(doubt.setAwaitingMeters(false).setRepeat(1))
+                .build());
+        replicas.sealAll();
+
+        assertThat(notices(replicas, new Question(Map.of("epoch", "1"))))
+                .map(row -> row.substring(row.lastIndexOf(',') + 1))
+                .containsExactly("true", "false");
     }
 
     /** Each comes some epochs after its own, and the last ones long after any. */

@@ -1356,6 +1356,7 @@ components:
         kw: {type: number}
         cause: {type: string}
         node: {type: integer}
+        awaiting_meters: {type: boolean, description: "An unconfirmed that only waited for late readings."}
         raised: {type: string, format: date-time}
     Command:
       type: object

@@ -101,7 +101,8 @@ public final class CsvExport {
     public static void notices(Scan scan, Edition edition, OutputStream out) throws IOException {
         var table = TableWriter.to(
                 out,
-                "pool,epoch,kind,kw,cause,node,raised_us" + (edition.includes(Edition.THIRD) ? ",seq,repeat" : ""));
+                "pool,epoch,kind,kw,cause,node,raised_us" + (edition.includes(Edition.THIRD) ? ",seq,repeat" : "")
+                        + (edition.includes(Edition.FIFTH) ? ",awaiting_meters" : ""));
         Scan.Visitor<Notice> row = notice -> {
             table.text(scan.pool()).whole(notice.getEpoch()).text(Words.of(notice.getKind()));
             table.number(kilo(notice.getWatts())).text(notice.getCause());
@@ -109,6 +110,9 @@ public final class CsvExport {
             if (edition.includes(Edition.THIRD)) {
                 wholeIf(notice.hasSeq(), notice.getSeq(), table);
                 table.whole(notice.getRepeat());
+            }
+            if (edition.includes(Edition.FIFTH)) {
+                table.text(Boolean.toString(notice.getAwaitingMeters()));
             }
             table.endRow();
         };

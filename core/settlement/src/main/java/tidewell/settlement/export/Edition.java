@@ -11,7 +11,7 @@ public enum Edition {
     THIRD,
     /** Adds the columns {@code scheduled_kw} and {@code carried_on}. */
     FOURTH,
-    /** Has every notice that was raised in its period. */
+    /** Has every notice that was raised in its period, and the column {@code awaiting_meters}. */
     FIFTH;
 
     public static final Edition CURRENT = FIFTH;

@@ -97,6 +97,7 @@ public final class EpochJson {
                 .writeStringProperty("kind", Words.of(notice.getKind()))
                 .writeNumberProperty("kw", kilo(notice.getWatts()))
                 .writeStringProperty("cause", notice.getCause())
+                .writeBooleanProperty("awaiting_meters", notice.getAwaitingMeters())
                 .writeNumberProperty("node", notice.getNode())
                 .writeStringProperty("raised", Times.text(notice.getRaisedUs()))
                 .writeEndObject();
