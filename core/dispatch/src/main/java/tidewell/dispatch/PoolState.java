@@ -18,6 +18,7 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
@@ -52,7 +53,8 @@ final class PoolState {
             case ENROLMENT -> enrol.accept(entry.getEnrolment());
             case ALLOCATION -> apply(entry.getAllocation());
             case DELIVERIES -> apply(entry.getDeliveries());
-            case NOTICE, LEDGER -> {}
+            case NOTICE -> apply(entry.getNotice());
+            case LEDGER -> {}
             case KIND_NOT_SET -> throw new IllegalStateException("the log has an entry of a newer release: upgrade");
         }
     }
@@ -115,6 +117,17 @@ final class PoolState {
                     .setRampDownMs(settings().getRampDownMs());
         }
         return revision.build();
+    }
+
+    /** A target of unknown age runs out with no revision, and nothing is left of it to ramp down. */
+    private void apply(Notice notice) {
+        if (notice.getKind() == Notice.Kind.OPERATOR_SILENT
+                && notice.getEpoch() == last.getEpoch()
+                && !last.hasRunOut()) {
+            var ended = last.toBuilder();
+            ended.getRunOutBuilder().setKeepTargetMs(0);
+            last = ended.build();
+        }
     }
 
     void apply(Deliveries deliveries) {

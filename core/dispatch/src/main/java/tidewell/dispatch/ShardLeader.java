@@ -192,7 +192,12 @@ final class ShardLeader implements Leader {
         Allocation.Builder revision = revisionOf(share.grant(), aim).setRevision(newEpoch ? 0 : last.getRevision() + 1);
         plan.ifPresent(split -> {
             reporter.shares().proposed(aim.watts(), share.endMillis());
-            reviser.propose(revision, split, share.dueMillis(), 0, share.endMillis());
+            reviser.propose(
+                    revision,
+                    split,
+                    share.dueMillis(),
+                    0,
+                    new Reviser.Leave(share.endMillis(), share.grant().getGrantMs()));
         });
     }
 
