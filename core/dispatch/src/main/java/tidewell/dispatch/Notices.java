@@ -25,6 +25,10 @@ final class Notices {
         static Key of(Notice notice) {
             return new Key(notice.getEpoch(), notice.getKind(), notice.getRepeat());
         }
+
+        static Key first(long epoch, Notice.Kind kind) {
+            return new Key(epoch, kind, Repeats.FIRST);
+        }
     }
 
     private record Timed(Notice notice, long atMillis) {}
@@ -33,7 +37,7 @@ final class Notices {
     private final PoolState state;
     private final TargetInForce target;
     private final Trouble trouble = new Trouble();
-    private final SequencedSet<Key> told = new LinkedHashSet<>();
+    private final SequencedMap<Key, Notice> told = new LinkedHashMap<>();
     private final SequencedSet<Long> awaitedEpochs = new LinkedHashSet<>();
     /** With the time of the last try. */
     private final SequencedMap<Key, Timed> unlogged = new LinkedHashMap<>();
@@ -69,6 +73,15 @@ final class Notices {
                 && !draft.getAwaitingMeters()
                 && awaitedEpochs.contains(draft.getEpoch());
         pass(followsMarked ? draft.setRepeat(Repeats.FINAL) : draft);
+    }
+
+    /** For a verdict whose first number an unheard peer may have taken, with a notice that only awaits meters. */
+    void raiseFinal(Notice.Builder draft) {
+        long epoch = draft.getEpoch();
+        if (!told.containsKey(Key.first(epoch, Notice.Kind.MET))
+                && !told.containsKey(Key.first(epoch, Notice.Kind.SHORT))) {
+            pass(draft.setRepeat(Repeats.FINAL));
+        }
     }
 
     /** Takes a notice as it is, such as one of a peer. */
@@ -137,11 +150,19 @@ final class Notices {
                 awaitedEpochs.removeFirst();
             }
         }
-        if (!told.add(Key.of(notice))) {
+        Notice twin = told.putIfAbsent(Key.of(notice), notice);
+        if (twin != null) {
+            // A client that heard the marked one first has dropped the alarm.
+            if (notice.getAwaitingMeters() != twin.getAwaitingMeters()
+                    && Repeats.isVerdict(twin)
+                    && !notice.getReplayed()
+                    && !twin.getReplayed()) {
+                raiseFinal((twin.getAwaitingMeters() ? notice : twin).toBuilder());
+            }
             return false;
         }
         if (told.size() > MAX_REMEMBERED) {
-            told.removeFirst();
+            told.pollFirstEntry();
         }
         world.notices().accept(notice);
         return true;
@@ -174,8 +195,8 @@ final class Notices {
 
     /** Whether the target has had a warning for its verdict. */
     boolean hasWarnedOf(long epoch) {
-        return told.contains(new Key(epoch, Notice.Kind.SHORT, Repeats.FIRST))
-                || told.contains(new Key(epoch, Notice.Kind.UNCONFIRMED, Repeats.FIRST));
+        return told.containsKey(Key.first(epoch, Notice.Kind.SHORT))
+                || told.containsKey(Key.first(epoch, Notice.Kind.UNCONFIRMED));
     }
 
     /** Whether some replica has said that the target's verdict awaits meters. */
@@ -202,7 +223,7 @@ final class Notices {
      * another target are void, since it was never accepted. A retry of the same one still owes them to the log.
      */
     void overwritten(long epoch, long seq) {
-        told.removeIf(key -> key.epoch() == epoch);
+        told.keySet().removeIf(key -> key.epoch() == epoch);
         awaitedEpochs.remove(epoch);
         unlogged.values()
                 .removeIf(waiting ->

@@ -88,6 +88,43 @@ class LateVerdictTest {
         assertThat(bench.heard.getLast().getAwaitingMeters()).isFalse();
     }
 
+    @Test
+    void aSuccessorThatNeverHeardOfTheMarkedNoticeFollowsItUp() {
+        say(AWAITING);
+        bench.answer(0, 1, 50_000);
+        bench.run(3_000);
+        bench.committing = false;
+        bench.run(900);
+        bench.loseUncommitted();
+        List.of(0, 1, 2).forEach(bench::restart);
+        bench.elect(1);
+        bench.committing = true;
+
+        bench.run(5_000);
+
+        assertThatTheAlarmFollowedAmongOthers();
+    }
+
+    @Test
+    void anAlarmThatWasDroppedAsACopyIsToldAgainWhenTheMarkedNoticeTurnsUp() {
+        aFollowerAwaitsMetersUnheard();
+        bench.node(1).cutOff = false;
+
+        bench.run(2_000);
+
+        assertThatTheAlarmFollowedAmongOthers();
+    }
+
+    @Test
+    void andWhenTheNodeThatMarkedItIsGone() {
+        aFollowerAwaitsMetersUnheard();
+        bench.node(1).paused = true;
+
+        bench.run(8_700);
+
+        assertThatTheAlarmFollowedAmongOthers();
+    }
+
     private void awaitMeters() {
         say(AWAITING);
         bench.answer(0, 1, 50_000);
@@ -95,6 +132,27 @@ class LateVerdictTest {
         assertThat(bench.heard).isEmpty();
         bench.run(400);
         assertThat(bench.heard).singleElement().matches(Notice::getAwaitingMeters);
+    }
+
+    /** It speaks just before the coordinator, whose alarm has the same key. */
+    private void aFollowerAwaitsMetersUnheard() {
+        say(new Outlook.Open());
+        bench.node(1).planner.outlook = AWAITING;
+        bench.answer(0, 1, 50_000);
+        bench.run(3_500);
+        bench.node(1).cutOff = true;
+        bench.node(0).paused = bench.node(2).paused = true;
+        bench.run(300);
+        bench.node(0).paused = bench.node(2).paused = false;
+        bench.run(100);
+        assertThat(bench.heard).singleElement().matches(Notice::getAwaitingMeters);
+    }
+
+    private void assertThatTheAlarmFollowedAmongOthers() {
+        assertThat(bench.heard)
+                .filteredOn(notice -> notice.getRepeat() <= 1)
+                .extracting(Notice::getKind, Notice::getAwaitingMeters)
+                .containsExactly(tuple(UNCONFIRMED, true), tuple(UNCONFIRMED, false));
     }
 
     private void say(Outlook outlook) {

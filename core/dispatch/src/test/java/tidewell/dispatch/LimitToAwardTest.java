@@ -7,6 +7,7 @@ import static tidewell.protocol.log.Notice.Kind.SHORT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidewell.planner.Outlook;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Schedule;
@@ -51,12 +52,46 @@ class LimitToAwardTest {
         assertThat(bench.allocations().getLast().getAllocatedW()).isEqualTo(90_000);
     }
 
+    @Test
+    void aTargetWhoseAwardBeginsBeforeItsDeadlineIsNotCalledShort() {
+        Bench bench = awarded(true, 0, 40_000);
+        bench.run(18_000);
+
+        bench.answer(0, 1, 30_000);
+        bench.run(4_000);
+
+        assertThat(bench.allocations().getLast().getAllocatedW()).isEqualTo(30_000);
+        assertThat(bench.heard)
+                .extracting(Notice::getKind)
+                .startsWith(Notice.Kind.UNCONFIRMED)
+                .doesNotContain(SHORT);
+    }
+
+    @Test
+    void aSmallCutDoesNotHideTheLossOfAllUnits() {
+        Bench bench = awarded(true);
+        bench.answer(0, 1, 45_000);
+        bench.run(2_000);
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Unconfirmed(40_000, "no unit answers"));
+
+        for (int seq = 2; seq <= 3; seq++) {
+            bench.answer(0, seq, 45_000);
+            bench.run(1_950);
+        }
+
+        assertThat(bench.heard).extracting(Notice::getWatts).contains(5_000L, 40_000L);
+    }
+
     /** 40 kW upward for the next 20 s, and nothing downward. */
     private static Bench awarded(boolean limited) {
+        return awarded(limited, 40_000, 0);
+    }
+
+    private static Bench awarded(boolean limited, long firstWatts, long laterWatts) {
         long nowSecond = new Bench().node(0).wallSeconds();
         var up = Steps.newBuilder()
                 .addAllFromS(List.of(nowSecond - 1, nowSecond + 20))
-                .addAllWatts(List.of(40_000L, 0L));
+                .addAllWatts(List.of(firstWatts, laterWatts));
         return new Bench(Bench.POOL.toBuilder()
                 .setKeepTargetMs(120_000)
                 .setLimitToAward(limited)
