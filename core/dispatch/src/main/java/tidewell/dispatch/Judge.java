@@ -20,12 +20,13 @@ final class Judge {
     private static final int STANDSTILL_MILLIS = 800;
 
     private final TargetInForce target;
+    private final PoolPlanner planner;
     private final Dating dating;
     private final Watch watch;
     private final LapseWatch lapses;
     private final Tardiness tardiness = new Tardiness();
     private long tickedMillis;
-    /** When this replica last started, stood still, was cut off or was behind. */
+    /** When this replica last started, stood still, was cut off or was behind, or its shards did not know all units. */
     private long breakMillis;
 
     Judge(
@@ -35,6 +36,7 @@ final class Judge {
             TargetInForce target,
             Notices notices,
             Dating dating) {
+        this.planner = planner;
         this.dating = dating;
         this.target = target;
         breakMillis = tickedMillis = world.nowMillis();
@@ -54,6 +56,7 @@ final class Judge {
         if (place == Role.CUT_OFF || !current || nowMillis - tickedMillis >= STANDSTILL_MILLIS) {
             breakMillis = nowMillis;
         }
+        breakMillis = Math.max(breakMillis, planner.shards().unaccountedMillis(nowMillis));
         tickedMillis = nowMillis;
         // Before a pool's first epoch there is nothing to miss.
         boolean recovering = nowMillis < breakMillis + RECOVERING_MILLIS && target.anyDueBy(breakMillis);

@@ -55,6 +55,7 @@ final class ShardView {
     private PeerClock clock = new PeerClock();
     private ShardNews newest = ShardNews.getDefaultInstance();
     private int leader;
+    private long ledSinceMillis = Long.MAX_VALUE;
     private long heardMillis = NEVER;
     private Sums sums = Sums.getDefaultInstance();
     private long summedMillis = NEVER;
@@ -85,6 +86,7 @@ final class ShardView {
             return;
         }
         if (!sameLeader) {
+            ledSinceMillis = nowMillis;
             clock = new PeerClock();
             sums = sums.toBuilder().clearProof().build();
         }
@@ -153,6 +155,11 @@ final class ShardView {
 
     int leader() {
         return leader;
+    }
+
+    /** When its leader's process was first heard. In the far future if none has been. */
+    long ledSinceMillis() {
+        return ledSinceMillis;
     }
 
     long term() {
