@@ -31,12 +31,13 @@ final class Audit {
     private final Cluster<?> cluster;
     private final Map<Revision, Allocation> proposals = new HashMap<>();
     private final Map<Integer, Cluster<?>> logs = new HashMap<>();
+    private final PoolRecord record;
     private final TargetChecker durable;
     private final ShardChecker shards;
 
     Audit(Cluster<?> cluster, PoolSettings pool) {
         this.cluster = cluster;
-        var record = new PoolRecord(cluster.chronicle);
+        record = new PoolRecord(cluster.chronicle);
         durable = new TargetChecker(cluster.timeline, record);
         fence = new FenceChecker(cluster.timeline, this::count);
         truth = new Truth(pool);
@@ -48,10 +49,10 @@ final class Audit {
     }
 
     void addShard(Shard shard, Cluster<?> log) {
-        var record = new PoolRecord(log.chronicle);
+        var own = new PoolRecord(log.chronicle);
         logs.put(shard.getNumber(), log);
-        recorded.addShard(shard, record);
-        shards.add(shard.getNumber(), record);
+        recorded.addShard(shard, own);
+        shards.add(shard.getNumber(), own);
     }
 
     void handled(int slot, Commands commands, Outcome outcome, boolean clockSound) {
@@ -118,6 +119,10 @@ final class Audit {
                 "epoch %d revision %d was proposed on the minority's side and sent",
                 commands.getEpoch(),
                 commands.getRevision());
+    }
+
+    PoolRecord record() {
+        return record;
     }
 
     void finish() {

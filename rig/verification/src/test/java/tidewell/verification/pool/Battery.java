@@ -1,17 +1,23 @@
 package tidewell.verification.pool;
 
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import tidewell.agent.Inverter;
 import tidewell.protocol.unit.Report;
 import tidewell.verification.world.Timeline;
 
-/** A battery with a dead time and an exact meter, and no other physics: the promises do not rest on any. */
+/** A battery with a dead time and a meter, and no other physics: the promises do not rest on any. */
 final class Battery implements Inverter {
     static final int RATED_WATTS = 10_000;
 
-    private static final long DEAD_MILLIS = 200;
+    static final long DEAD_MILLIS = 200;
 
     private final Timeline timeline;
+    private final Meter meter;
+    private final NavigableMap<Long, Integer> wattsFromMillis = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
     private final boolean flickers;
     private final LongConsumer powerChanged;
     private int watts;
@@ -21,7 +27,8 @@ final class Battery implements Inverter {
     private int readings;
 
     /** @param flickers its last digit does, as a real meter's. A unit whose meter stands still gets no keep-alives. */
-    Battery(Timeline timeline, boolean flickers, LongConsumer powerChanged) {
+    Battery(Timeline timeline, Meter meter, boolean flickers, LongConsumer powerChanged) {
+        this.meter = meter;
         this.flickers = flickers;
         this.timeline = timeline;
         this.powerChanged = powerChanged;
@@ -49,11 +56,18 @@ final class Battery implements Inverter {
 
     @Override
     public void read(Report.Builder report) {
-        report.setDeliveredW(watts + (flickers && watts != 0 ? readings++ % 2 : 0))
+        report.setDeliveredW(meterWatts().orElseGet(() -> watts + (flickers && watts != 0 ? readings++ % 2 : 0)))
                 .setBaselineW(0)
                 .setChargePct(50)
                 .setDischargeLimitW(RATED_WATTS)
                 .setChargeLimitW(RATED_WATTS);
+    }
+
+    @Override
+    public OptionalInt meterWatts() {
+        return meter.equals(Meter.EXACT)
+                ? OptionalInt.empty()
+                : OptionalInt.of(meter.shows(wattsFromMillis, timeline.nowMillis()));
     }
 
     private void deliver(int nextWatts) {
@@ -61,5 +75,6 @@ final class Battery implements Inverter {
         sinceMicros = timeline.nowMicros();
         powerChanged.accept(nextWatts - watts);
         watts = nextWatts;
+        wattsFromMillis.put(timeline.nowMillis(), watts);
     }
 }

@@ -35,6 +35,7 @@ final class Site {
     private final Timeline timeline;
     private final Audit audit;
     private final BiConsumer<Site, Report> uplink;
+    private final Meter meter;
     private final Battery battery;
     private final Journal journal = new WatchedJournal();
     private final List<Commands> everSent = new ArrayList<>();
@@ -42,11 +43,17 @@ final class Site {
     private Crystal crystal;
 
     Site(int slot, Timeline timeline, Audit audit, BiConsumer<Site, Report> uplink) {
+        this(slot, Meter.EXACT, timeline, audit, uplink);
+    }
+
+    Site(int slot, Meter meter, Timeline timeline, Audit audit, BiConsumer<Site, Report> uplink) {
+        this.meter = meter;
         this.slot = slot;
         this.timeline = timeline;
         this.audit = audit;
         this.uplink = uplink;
-        battery = new Battery(timeline, slot % 3 != 0, watts -> audit.truth.powerChanged(watts, timeline.nowMicros()));
+        battery = new Battery(
+                timeline, meter, slot % 3 != 0, watts -> audit.truth.powerChanged(watts, timeline.nowMicros()));
         crystal = Crystal.draw(timeline, 0);
     }
 
@@ -55,6 +62,9 @@ final class Site {
         timeline.after(
                 timeline.random().nextInt(Agent.REPORT_PERIOD_MILLIS),
                 () -> timeline.every(Agent.REPORT_PERIOD_MILLIS, this::report));
+        if (!meter.equals(Meter.EXACT)) {
+            timeline.every(Agent.LOOK_PERIOD_MILLIS, this::look);
+        }
     }
 
     /** Does nothing if the unit runs. */
@@ -132,6 +142,12 @@ final class Site {
     private void expire() {
         if (agent != null) {
             agent.expire(nowMillis());
+        }
+    }
+
+    private void look() {
+        if (agent != null) {
+            agent.look(nowMillis());
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -118,6 +119,13 @@ final class Truth {
     NavigableMap<Long, Long> power(long seq) {
         long dueMicros = dueMicros(seq);
         return wattsFromMicros.subMap(wattsFromMicros.floorKey(dueMicros), true, dueMicros + deadlineMicros(), true);
+    }
+
+    /** The least and the most that power was from one time to a later one. */
+    LongSummaryStatistics power(long fromMicros, long toMicros) {
+        return wattsFromMicros.subMap(wattsFromMicros.floorKey(fromMicros), true, toMicros, true).values().stream()
+                .mapToLong(Long::longValue)
+                .summaryStatistics();
     }
 
     /** How many of the newest targets that were due since then were accepted and reached. Those over the sold power do not count. */

@@ -10,6 +10,10 @@ public enum Check {
     TOKEN_KEPT,
     /** Promise 3: a target is allocated and reached, or the operator is told in time. */
     NEVER_SILENT,
+    /** What a notice says is true, and so is its size. */
+    TRUE_NOTICES,
+    /** A target that has run out moves no battery again. */
+    STAYS_OUT,
     /** Promise 4: every command and every delivery record is in the record, once. */
     RECORDED,
     /** Promise 5: a node that is cut off accepts and dispatches nothing. */

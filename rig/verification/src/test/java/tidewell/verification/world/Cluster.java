@@ -62,6 +62,7 @@ public final class Cluster<T extends Tenant> {
     private final Set<Integer> joined = new HashSet<>();
     private final Set<Integer> keptDown = new HashSet<>();
     private final List<Cut> cuts = new ArrayList<>();
+    private final List<List<Integer>> cutLinks = new ArrayList<>();
     private List<Integer> wanted;
     private Weather weather = Weather.LAN;
     private Predicate<Packet> passes = _ -> true;
@@ -178,6 +179,17 @@ public final class Cluster<T extends Tenant> {
         cuts.remove(cut);
     }
 
+    /** Nothing that the one sends reaches the other, until the result is run. */
+    public Runnable cutLink(int from, int to) {
+        cutLinks.add(List.of(from, to));
+        return () -> cutLinks.remove(List.of(from, to));
+    }
+
+    /** Whether a cut link stops what the one sends to the other. */
+    public boolean isLinkCut(int from, int to) {
+        return !cutLinks.isEmpty() && cutLinks.contains(List.of(from, to));
+    }
+
     /** The node has been on the minority's side of one cut from that time until now. */
     public boolean cutOffSince(int node, long trueMicros) {
         return cuts.stream()
@@ -268,7 +280,7 @@ public final class Cluster<T extends Tenant> {
     private void carry(Life sender, int from, int to, Consumer<Replica<T>> arrival) {
         long sentMicros = sender.step();
         Runnable leave = () -> {
-            if (cuts.stream().noneMatch(cut -> cut.blocks(from, to))) {
+            if (!isLinkCut(from, to) && cuts.stream().noneMatch(cut -> cut.blocks(from, to))) {
                 weather.carry(timeline, sentMicros, () -> onLoop(to, arrival));
             }
         };
