@@ -44,6 +44,11 @@ final class Judge {
         lapses = new LapseWatch(world, state, planner, target, notices, watch);
     }
 
+    /** See {@link LapseWatch#resumed}. */
+    void resumed() {
+        lapses.resumed();
+    }
+
     Watch watch() {
         return watch;
     }

@@ -30,6 +30,11 @@ class AReplicaThatCannotJudgeSaysSoTest {
         bench.node(0).paused = true;
         bench.restart(1).caughtUp = false;
 
+        bench.run(1_900);
+        assertThat(bench.node(1).notices)
+                .as("a lapse may be older than the process")
+                .isNotEmpty();
+
         assertThatItWarnsInEachDeadline();
     }
 
