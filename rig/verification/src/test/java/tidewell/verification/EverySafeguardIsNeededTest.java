@@ -124,6 +124,12 @@ class EverySafeguardIsNeededTest {
                         FenceStories.class,
                         "stuckClock",
                         Check.TOKEN_KEPT),
+                new ByStory(
+                        "a keep-alive that revives nothing",
+                        new Mutant("agent.Agent", "named && running &&", ""),
+                        FenceStories.class,
+                        "keepAliveAfterItsLease",
+                        Check.FENCED),
                 restart(
                         "asking all, not a majority",
                         new Mutant(

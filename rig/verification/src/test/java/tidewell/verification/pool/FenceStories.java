@@ -1,5 +1,6 @@
 package tidewell.verification.pool;
 
+import java.util.List;
 import tidewell.verification.world.Run;
 import tidewell.verification.world.Weather;
 
@@ -29,6 +30,20 @@ public final class FenceStories {
         site.boot();
         site.down = Site.USUAL_LINK;
         world.cluster.start(old);
+        return world.finish();
+    }
+
+    /** A unit misses its keep-alives, and gets them after its lease has ended, with deadlines that still hold. */
+    public static Run keepAliveAfterItsLease() {
+        var world = new PoolWorld(0);
+        world.operator.keepAsking(PoolWorld.POOL.getSoldW());
+        world.start();
+        world.timeline.run(20_000);
+        List<Site> deaf = world.sites.subList(1, 3);
+        deaf.forEach(site -> site.down = Weather.SILENCE);
+        world.timeline.run(6_000);
+        deaf.forEach(Site::replayKeepAlivesInTime);
+        deaf.forEach(site -> site.down = Site.USUAL_LINK);
         return world.finish();
     }
 }

@@ -20,4 +20,12 @@ class NoFencedOutCommandIsAppliedTest {
     void aUnitWhoseClockIsStuckIsStillGuardedByTheToken() {
         assertThat(FenceStories.stuckClock().findings()).isEmpty();
     }
+
+    @Test
+    void aKeepAliveThatComesAfterItsLeaseRevivesNothing() {
+        var run = FenceStories.keepAliveAfterItsLease();
+
+        assertThat(run.findings()).isEmpty();
+        assertThat(run.counts()).containsKey("commands not_in_force");
+    }
 }

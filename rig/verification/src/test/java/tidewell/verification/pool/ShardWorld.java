@@ -125,8 +125,6 @@ public final class ShardWorld {
                         () -> audit.truth.reachedInARowSince(recoveredMicros) >= REACHED_IN_A_ROW, RECOVERY_MILLIS),
                 Check.RECOVERS,
                 "true power does not follow moving targets");
-        // So few meters can prove neither a jump nor a small target, whose band is within their noise.
-        operator.keepAsking(PoolWorld.POOL.getSoldW());
         long calmMicros = timeline.nowMicros();
         boolean met = timeline.runUntil(() -> audit.saidToBeMetSince(calmMicros), RECOVERY_MILLIS);
         timeline.require(met, Check.RECOVERS, "no target is shown to be met");

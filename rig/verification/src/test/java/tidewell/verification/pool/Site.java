@@ -9,6 +9,7 @@ import tidewell.agent.Agent;
 import tidewell.agent.Journal;
 import tidewell.agent.MemoryJournal;
 import tidewell.agent.Outcome;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Commands;
@@ -110,6 +111,17 @@ final class Site {
         var late = everSent.getLast().toBuilder();
         late.getCommandsBuilder(0).setApplyByMs(0);
         handle(late.build());
+    }
+
+    /** Hands the unit every keep-alive that it was sent, as if its deadline were far off. */
+    void replayKeepAlivesInTime() {
+        for (Commands sent : everSent) {
+            if (Commanding.isKeepAlive(sent.getCommands(0))) {
+                var timely = sent.toBuilder();
+                timely.getCommandsBuilder(0).setApplyByMs(Long.MAX_VALUE);
+                handle(timely.build());
+            }
+        }
     }
 
     boolean drained() {
