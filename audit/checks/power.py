@@ -9,6 +9,7 @@ from .cases import KILLS, WARNINGS, Cases, faults, grouped, kept_until, own_stal
 from .notices import DEADLINE_S, band_kw, powers_kw, targets
 
 MAX_STRAY_SHARE = 0.01
+CARRIED_ON = "carried on"
 # A doubt that only awaits meters is no alarm, and must have become one by then.
 ALARM_S = DEADLINE_S + 9
 
@@ -28,7 +29,7 @@ def outside_corridor(history: History, taken: list[Attempt], at: float, true_kw:
 def targets_by_pool(history: History) -> dict[str, list[Attempt]]:
     """With the epochs that carry a target on while the schedule moves."""
     carried = [Attempt(each.pool, each.seq, each.target_kw, each.proposed, each.proposed, each.proposed, each.node,
-                       "accepted", each.epoch, 200, "carried on", each.scheduled_kw)
+                       "accepted", each.epoch, 200, CARRIED_ON, each.scheduled_kw)
                for each in history.revisions if each.revision == 0 and each.carried_on]
     return grouped(sorted(targets(history) + carried, key=lambda each: (each.due, each.epoch)), lambda each: each.pool)
 
@@ -40,6 +41,17 @@ def _lapses(history: History, taken: list[Attempt]) -> Iterator[tuple[float, flo
         times = [each.at for each in stretch]
         if is_outside and times[-1] - times[0] > DEADLINE_S:
             yield times[0], times[-1]
+
+
+def _lapses_while_kept(history: History, taken: list[Attempt]) -> Iterator[tuple[float, float]]:
+    """Each ends where the operator's target runs out, if that is sooner."""
+    sent = [each for each in taken if each.reason != CARRIED_ON]
+    for start, end in _lapses(history, taken):
+        during = _in_force(sent, start, end)
+        outs = (until for each, later in zip(during, [*(each.due for each in during[1:]), inf])
+                if (until := kept_until(history, each)) < later)
+        if (end := min([end, *outs])) > start:
+            yield start, end
 
 
 def _heard_again(history: History, node: int, after: float) -> float:
@@ -89,16 +101,11 @@ def _heard_throughout(history: History, start: float, end: float) -> bool:
 
 
 def lapses_are_told_again(history: History) -> Cases:
-    """For as long as the target is kept."""
     warnings = [each for each in without_repeats(history.verdicts) if each.kind in WARNINGS]
     upgraded = max((span.end for span in history.spans if span.fault == "earlier_release"), default=0)
     for pool, taken in targets_by_pool(history).items():
-        for start, end in _lapses(history, taken):
+        for start, end in _lapses_while_kept(history, taken):
             last = _in_force(taken, end, end)[-1]
-            during = _in_force(taken, start, end)
-            end = min([end, *(kept_until(history, each)
-                              for each, later in zip(during, [*(each.due for each in during[1:]), inf])
-                              if not each.scheduled_kw and kept_until(history, each) < later)])
             told = [each for each in warnings if each.pool == pool and start < each.received < end]
             for earlier, later in pairwise([start, *(each.received for each in told), end]):
                 if start > upgraded and (later - earlier <= DEADLINE_S
@@ -115,7 +122,7 @@ def alarms_are_not_taken_back(history: History) -> Cases:
     """Once a lapse has had its alarm, no repeat says that the meters are expected to show all well, while it lasts."""
     repeats = [each for each in without_repeats(history.verdicts) if each.kind in WARNINGS and each.repeat]
     for pool, taken in targets_by_pool(history).items():
-        for start, end in _lapses(history, taken):
+        for start, end in _lapses_while_kept(history, taken):
             told = [each for each in repeats if each.pool == pool and start < said_at(each) < end - DEADLINE_S]
             for earlier, later in pairwise(told):
                 if earlier.seq == later.seq and not earlier.awaiting_meters and said_at(later) > start + DEADLINE_S:
