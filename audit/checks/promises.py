@@ -137,7 +137,8 @@ PROMISES = [
     Promise("3i", "No short is told of a target that power has held, while it keeps to the corridor",
             verdicts.shortfalls_are_true, _all_told_short),
     Promise("3j", "While power stays off its target, a warning is left in each deadline",
-            power.lapses_are_told_again, _emptied("verdicts")),
+            power.lapses_are_told_again, lambda history: _changed("samples", true_kw=1e6)(
+                _emptied("verdicts")(history))),
     Promise("3k", "A short has the side of the lack, and its size within a factor of two",
             verdicts.shortfalls_have_their_size, _changed("verdicts", kw=1e6)),
     Promise("3l", "A target that awaits meters has its last word within 9 s of the deadline",
