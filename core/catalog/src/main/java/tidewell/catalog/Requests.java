@@ -6,8 +6,6 @@ import tidewell.input.InputException;
 
 /** Works out what a request changes, and its answer. */
 final class Requests {
-    private static final int MAX_UNITS_LISTED = 10_000;
-
     private Requests() {}
 
     static Outcome.Builder judge(CatalogRequest request, Draft draft, Census census, int defaultReplicas) {
@@ -31,7 +29,7 @@ final class Requests {
                 contents.directory().poolRow(request.getListUnits().getPool()).stream()
                         .flatMap(pool -> contents.units(
                                         pool, request.getListUnits().getFromSlot())
-                                .limit(MAX_UNITS_LISTED))
+                                .limit(Catalog.MAX_UNITS_LISTED))
                         .forEach(outcome::addUnits);
             case RESTORE -> new FleetRestorer(draft, tally, defaultReplicas, census).apply(request.getRestore());
             case ENLIST -> Refounding.enlist(draft, census, tally);

@@ -3,7 +3,6 @@ package tidewell.dispatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import tidewell.dispatch.wire.AcceptedTarget;
@@ -12,9 +11,6 @@ import tidewell.protocol.log.Notice;
 /** The coordinator's waiting room: decides which attempts are new targets, and answers all the others. */
 final class Intake {
     private static final int MAX_WAITING = 256;
-
-    /** A target past this many times the sold power is a mistake of units, not a request. */
-    private static final int MAX_TIMES_SOLD = 10;
 
     private final Parts parts;
     private final PoolState state;
@@ -27,7 +23,7 @@ final class Intake {
     }
 
     void add(Attempt attempt) {
-        long soldWatts = state.settings().getSoldW();
+        Optional<String> absurdity = Offer.absurdity(attempt.targetWatts(), state.settings());
         if (attempt.seq() < 0) {
             attempt.refuse(Answer.Cause.INVALID, "seq is negative: count up from 0 or 1");
         } else if (attempt.seq() > PoolState.MAX_SEQ) {
@@ -35,15 +31,8 @@ final class Intake {
                     Answer.Cause.INVALID,
                     "seq is over %d, which leaves no room to count on: go on from the last one"
                             .formatted(PoolState.MAX_SEQ));
-        } else if (Math.abs((double) attempt.targetWatts()) > (double) MAX_TIMES_SOLD * soldWatts) {
-            attempt.refuse(
-                    Answer.Cause.INVALID,
-                    String.format(
-                            Locale.ROOT,
-                            "target_kw is %.0f, over %d times the %.0f kW that the pool sold: send kilowatts, not watts",
-                            attempt.targetWatts() / 1e3,
-                            MAX_TIMES_SOLD,
-                            soldWatts / 1e3));
+        } else if (absurdity.isPresent()) {
+            attempt.refuse(Answer.Cause.INVALID, absurdity.get());
         } else if (waiting.size() >= MAX_WAITING) {
             attempt.refuse(Answer.Cause.UNAVAILABLE, "too many targets are waiting for this pool: send fewer");
         } else {

@@ -1,5 +1,9 @@
 package tidewell.dispatch;
 
+import java.util.Locale;
+import java.util.Optional;
+import tidewell.protocol.log.PoolSettings;
+
 /**
  * One attempt at a target, positive for upward regulation.
  *
@@ -13,8 +17,23 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId)
     /** It came over HTTP, with the operator's own seq. */
     public static final long OWN_SEQ = -1;
 
+    /** A target past this many times the sold power is a mistake of units, not a request. */
+    private static final int MAX_TIMES_SOLD = 10;
+
     public Offer(long seq, long targetWatts, long ageMillis) {
         this(seq, targetWatts, ageMillis, UNKNOWN_ORIGIN);
+    }
+
+    /** Why this value makes no sense for the pool, if it does not. */
+    public static Optional<String> absurdity(long watts, PoolSettings pool) {
+        return Math.abs((double) watts) > (double) MAX_TIMES_SOLD * pool.getSoldW()
+                ? Optional.of(String.format(
+                        Locale.ROOT,
+                        "target_kw is %.0f, over %d times the %.0f kW that the pool sold: send kilowatts, not watts",
+                        watts / 1e3,
+                        MAX_TIMES_SOLD,
+                        pool.getSoldW() / 1e3))
+                : Optional.empty();
     }
 
     /** Whether two attempts with the same seq and value, and these ids, may be at one target. */

@@ -43,6 +43,20 @@ class LastTargetTest {
         assertThat(setpoint(2, 5_000, 71)).isInstanceOf(Answer.Refused.class);
     }
 
+    /** Two round trips for the read and two for the target would be too many for its deadline. */
+    @Test
+    void farFromItsPeersAReplicaAnswersAtOnceAndASetpointThatBuildsOnAnOldAnswerLoses() {
+        bench.delayMillis = 400;
+        bench.readMillis = 1_600;
+        bench.run(10_000);
+        assertThat(bench.answer(0, 1, 5_000)).isEqualTo(new Answer.Accepted(1));
+        bench.run(1_000);
+        LastTarget seen = bench.lastTarget(1);
+        assertThat(seen.seq()).isOne();
+        assertThat(bench.answer(0, 2, 6_000)).isEqualTo(new Answer.Accepted(2));
+        assertThat(bench.answer(1, seen.seq() + 1, 7_000)).isInstanceOf(Answer.Refused.class);
+    }
+
     @Test
     void aRepeatKeepsItsSetpointsTimeInTheLogAndAnyOtherTargetCountsAnew() {
         setpoint(1, 5_000, 71);

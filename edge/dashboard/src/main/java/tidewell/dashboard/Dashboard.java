@@ -26,6 +26,11 @@ public final class Dashboard implements AutoCloseable {
     /** More than the page shows, since an operator sees only those of its own pools. */
     private static final int MAX_NOTICES_SENT = 1_000;
 
+    /** About what the views of a pool's replicas take while the slowest node is awaited. */
+    private static final long BYTES_PER_POOL = 6 << 10;
+
+    private static final long BYTES_PER_POOL_AND_SECOND = 500;
+
     private static final Pattern FILE = Pattern.compile("[a-z]+\\.(html|css|js|svg)");
     private static final Map<String, String> TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
@@ -71,8 +76,9 @@ public final class Dashboard implements AutoCloseable {
                 site.readiness());
     }
 
-    private Response overview(Request request) {
+    private Response overview(Request request) throws InterruptedException {
         int seconds = Math.clamp(request.queryLong("history_s", 0), 0, Recorder.KEPT_SECONDS);
+        request.reserveForAnswer(site.pools().size() * (BYTES_PER_POOL + seconds * BYTES_PER_POOL_AND_SECOND));
         List<CompletableFuture<Optional<NodeView>>> asked = site.nodes().keySet().stream()
                 .map(node -> node == site.self()
                         ? CompletableFuture.completedFuture(view(seconds))

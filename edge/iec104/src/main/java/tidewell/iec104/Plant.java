@@ -31,7 +31,7 @@ public interface Plant {
     /** The listener is given a pool that was read and has a new warning since. It may be called on any thread. */
     void whenWarned(Consumer<String> listener);
 
-    /** It counts all targets that were accepted before this call. Empty if that is unknown. */
+    /** Empty if it is unknown. It may lack the newest, and an offer that builds on it then meets a conflict. */
     CompletableFuture<Optional<LastTarget>> lastTarget(String pool);
 
     CompletableFuture<Answer> offer(String pool, Offer offer);

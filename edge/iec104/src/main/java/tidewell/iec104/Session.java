@@ -97,9 +97,11 @@ final class Session {
     }
 
     private List<Outstation> visibleTo(Identity master) {
-        return means.points().place(means.plant().pools(), means.complaints()).stream()
+        List<Outstation> visible = means.points().place(means.plant().pools(), means.complaints()).stream()
                 .filter(station -> master.mayRead(station.pool().name()))
                 .toList();
+        link.makeRoomFor(visible.size());
+        return visible;
     }
 
     private void command(Asdu command, Identity master) {

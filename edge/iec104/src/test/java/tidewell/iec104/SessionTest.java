@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.Pools;
 
 class SessionTest {
     private static final int NEGATIVE = 0x40;
@@ -32,6 +33,28 @@ class SessionTest {
         var command = new Asdu(type, 1, cause, 9, commonAddress, ByteString.fromHex(object));
         bench.send(command);
         assertThat(bench.asdus()).containsExactly(command.mirrored(answer | NEGATIVE));
+    }
+
+    @Test
+    void aMasterThatSendsAndNeverAcknowledgesMayQueueOnlyWhatItsPoolsNeed() {
+        var flooding = Bench.started(plant);
+        flooding.acknowledges = false;
+        for (int i = 0; i < 2_000; i++) {
+            flooding.send(Bench.interrogation(999));
+        }
+        assertThat(flooding.channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void theInterrogationOfThousandsOfPoolsMayWait() {
+        plant.pools = IntStream.rangeClosed(1, 3_000)
+                .mapToObj(address -> new Plant.Pool(address, Pools.defaults("p" + address, 1_000)))
+                .toList();
+        var slow = Bench.started(plant);
+        slow.acknowledges = false;
+        slow.send(Bench.interrogation(Asdu.GLOBAL_ADDRESS));
+        slow.run(100);
+        assertThat(slow.channel.isOpen()).isTrue();
     }
 
     @Test

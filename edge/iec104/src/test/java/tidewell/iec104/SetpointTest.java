@@ -325,6 +325,18 @@ class SetpointTest {
         assertThat(acceptedWatts()).containsExactly(200_000L);
     }
 
+    @Test
+    void anAbsurdOneLeavesTheOneBeforeItAlone() {
+        var bench = Bench.started(plant);
+        plant.reachable = false;
+        bench.send(Bench.setpoint(1, 100));
+        bench.send(Bench.setpoint(1, 1e6f));
+        plant.reachable = true;
+        bench.run(1_000);
+        assertThat(acceptedWatts()).containsExactly(100_000L);
+        assertThat(bench.causes(Asdu.SETPOINT)).containsExactly(REFUSED, Asdu.CONFIRMATION, Asdu.TERMINATION);
+    }
+
     @ParameterizedTest
     @ValueSource(floats = {Float.NaN, Float.POSITIVE_INFINITY, Float.MAX_VALUE, -1e6f})
     void nonsenseIsRefused(float kilowatts) {

@@ -27,10 +27,6 @@ record Conversation(
         ReadingRoom largeAnswers)
         implements Runnable {
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(40);
-
-    /** All the places for requests may hold this much. The answer to a change is never refused, since it has been made. */
-    private static final int SMALL_ANSWER_BYTES = 128 << 10;
-
     private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
 
     @Override
@@ -69,8 +65,13 @@ record Conversation(
             BrowserGuard.check(exchange.method(), exchange.headers(), tls);
             Router.Match match = router.match(exchange.method(), exchange.uri().getRawPath());
             match.route().access().check(identity, match.parameters().get("pool"));
-            try (var share = memory.new Share()) {
-                handle(match.route(), exchange, new Request(exchange, identity, match.parameters(), share));
+            try (var share = memory.new Share();
+                    var answer = new AnswerMemory(largeAnswers, identity)) {
+                handle(
+                        match.route(),
+                        exchange,
+                        new Request(exchange, identity, match.parameters(), share, answer),
+                        answer);
             }
         } catch (IOException | InterruptedException | RuntimeException problem) {
             Response error = explain(exchange, problem);
@@ -81,13 +82,13 @@ record Conversation(
         }
     }
 
-    private void handle(Router.Route route, Exchange exchange, Request request)
+    private void handle(Router.Route route, Exchange exchange, Request request, AnswerMemory answer)
             throws IOException, InterruptedException {
         // The operator's targets and notices have limits of their own, so readers cannot crowd them out.
         boolean operating = route.access() == Access.OPERATE || route.access() == Access.LISTEN;
-        if (!operating && !otherRequests.enter(connection, request.identity().name())) {
+        if (!operating && !otherRequests.enter(connection, request.identity().toString())) {
             throw HttpException.unavailable(
-                    "this node is busy with " + WebServer.MAX_OTHER_REQUESTS + " requests: try again");
+                    "this node has no place left for a request of " + request.identity() + ": try again");
         }
         try {
             Response response = route.handler().handle(request);
@@ -96,14 +97,12 @@ record Conversation(
             }
             if (response.body() instanceof Response.Streamed streamed) {
                 exchange.stream(response, streamed, () -> identify(exchange));
-            } else if (response.body() instanceof Response.Whole whole
-                    && whole.bytes().length > SMALL_ANSWER_BYTES
-                    && exchange.method().equals("GET")) {
-                try (var place = largeAnswers.enter(request.identity())) {
-                    place.reserve(whole.bytes().length);
-                    exchange.sendWhole(response);
-                }
             } else {
+                // The answer to a change is never refused, since it has been made.
+                if (response.body() instanceof Response.Whole whole
+                        && exchange.method().equals("GET")) {
+                    answer.built(whole.bytes().length);
+                }
                 exchange.sendWhole(response);
             }
         } finally {

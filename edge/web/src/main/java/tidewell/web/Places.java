@@ -1,6 +1,7 @@
 package tidewell.web;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,18 +32,25 @@ final class Places {
 
     private final int count;
     private final long graceNanos;
+    private final boolean sharedOut;
     private final Map<Tenant, String> identities = new HashMap<>();
 
-    /** Nobody loses a place before having stalled for the {@code grace}. */
-    Places(int count, Duration grace) {
+    /**
+     * Nobody loses a place before having stalled for the {@code grace}.
+     *
+     * @param sharedOut an identity gets a further place only while more are free than it holds, or from one that holds as many
+     */
+    Places(int count, Duration grace, boolean sharedOut) {
         this.count = count;
+        this.sharedOut = sharedOut;
         graceNanos = grace.toNanos();
     }
 
     /** False if every place is in honest use. */
     synchronized boolean enter(Tenant newcomer, String identity) {
-        if (identities.size() == count) {
-            Optional<Tenant> slowest = slowest();
+        int held = sharedOut ? Collections.frequency(identities.values(), identity) : 0;
+        if (held >= count - identities.size()) {
+            Optional<Tenant> slowest = slowest(held);
             if (slowest.isEmpty()) {
                 return false;
             }
@@ -57,7 +65,7 @@ final class Places {
         identities.remove(tenant);
     }
 
-    private Optional<Tenant> slowest() {
+    private Optional<Tenant> slowest(int leastPlaces) {
         Map<String, Long> places =
                 identities.values().stream().collect(Collectors.groupingBy(name -> name, Collectors.counting()));
         return identities.entrySet().stream()
@@ -66,7 +74,8 @@ final class Places {
                         places.getOrDefault(place.getValue(), 0L),
                         place.getKey().operates(),
                         place.getKey().stalledNanos()))
-                .filter(candidate -> candidate.stalledNanos() >= graceNanos)
+                .filter(candidate ->
+                        candidate.stalledNanos() >= graceNanos && candidate.placesOfIdentity() >= leastPlaces)
                 .max(FIRST_TO_GO)
                 .map(Candidate::tenant);
     }

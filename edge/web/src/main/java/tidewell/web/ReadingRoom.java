@@ -32,7 +32,23 @@ public final class ReadingRoom {
 
         /** Waits until the query fits. */
         public void reserve(long wantedBytes) throws InterruptedException {
-            long giveUpNanos = System.nanoTime() + patience.toNanos();
+            reserve(wantedBytes, patience);
+        }
+
+        void reserveNow(long wantedBytes) throws InterruptedException {
+            reserve(wantedBytes, Duration.ZERO);
+        }
+
+        /** What it really holds takes the place of the estimate. */
+        void settle(long heldBytes) {
+            synchronized (ReadingRoom.this) {
+                bytes = heldBytes;
+                ReadingRoom.this.notifyAll();
+            }
+        }
+
+        private void reserve(long wantedBytes, Duration longestWait) throws InterruptedException {
+            long giveUpNanos = System.nanoTime() + longestWait.toNanos();
             synchronized (ReadingRoom.this) {
                 while (!fits(reader, wantedBytes)) {
                     long leftNanos = giveUpNanos - System.nanoTime();

@@ -13,7 +13,10 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,6 +31,9 @@ class CrowdingTest {
     private static final byte[] LARGE = new byte[8 << 20];
 
     private final CountDownLatch uploading = new CountDownLatch(WebServer.MAX_OTHER_REQUESTS);
+    private final BlockingQueue<Thread> asking = new LinkedBlockingQueue<>();
+    private final Semaphore building = new Semaphore(0);
+    private final CountDownLatch mayFinish = new CountDownLatch(1);
     private final List<Socket> sockets = new ArrayList<>();
     private final WebServer server;
 
@@ -37,6 +43,13 @@ class CrowdingTest {
                         .post("/pools/{pool}", Access.OPERATE, _ -> Response.text("text/plain", ""))
                         .get("/status", Access.READ, _ -> Response.json("well"))
                         .get("/large", Access.READ, _ -> Response.bytes("text/plain", LARGE))
+                        .get("/huge", Access.READ, request -> {
+                            asking.add(Thread.currentThread());
+                            request.reserveForAnswer(Runtime.getRuntime().maxMemory());
+                            building.release();
+                            mayFinish.await();
+                            return Response.json("built");
+                        })
                         .get("/busy", Access.READ, _ -> Response.error(503, "busy"))
                         .post("/table", Access.ADMINISTER, request -> {
                             uploading.countDown();
@@ -74,6 +87,22 @@ class CrowdingTest {
         assertThat(heads.getLast()).contains("503");
         assertThat(head(open("GET /status HTTP/1.1\r\nHost: localhost\r\n\r\n")))
                 .contains("200 OK");
+    }
+
+    /** Each would need the whole heap, so the second is built only once the first has gone. */
+    @Test
+    void anAnswerIsNotBuiltUntilThereIsRoomForIt() throws Exception {
+        Socket first = open("GET /huge HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        var _ = asking.take();
+        building.acquire();
+        Socket second = open("GET /huge HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        Thread waiter = asking.take();
+        while (waiter.getState() != Thread.State.TIMED_WAITING && building.availablePermits() == 0) {
+            Thread.yield();
+        }
+        assertThat(building.availablePermits()).isZero();
+        mayFinish.countDown();
+        assertThat(List.of(head(first), head(second))).allMatch(head -> head.contains("200 OK"));
     }
 
     @Test

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -180,6 +181,34 @@ class IdentitiesTest {
 
             assertThat(socket.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 403");
             assertThat(effects).hasValue(0);
+        }
+    }
+
+    /** Its requests are not slow to send or read, so none of them gives way. */
+    @Test
+    void oneIdentitysRequestsInProgressKeepNoOtherOut() throws Exception {
+        var entered = new Semaphore(0);
+        var end = new CountDownLatch(1);
+        router.get("/queue", Access.READ_FILTERED, _ -> {
+            entered.release();
+            end.await();
+            return Response.json("");
+        });
+        var greedy = authority.credentials(new Identity(Role.OPERATOR, "ann", Set.of("mine")));
+        try {
+            for (int i = 0; i < WebServer.MAX_OTHER_REQUESTS / 2; i++) {
+                sockets.add(connect(greedy));
+                sockets.getLast()
+                        .getOutputStream()
+                        .write("GET /queue HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+                entered.acquire();
+            }
+            sockets.add(connect(greedy));
+            assertThat(ask(sockets.getLast())).startsWith("HTTP/1.1 503");
+            sockets.add(connect(authority.credentials(VIEWER)));
+            assertThat(ask(sockets.getLast())).isEqualTo("HTTP/1.1 200 OK");
+        } finally {
+            end.countDown();
         }
     }
 

@@ -31,7 +31,7 @@ public final class ClusterPlant implements Plant {
     /** How long a reply that is of little use waits for a better one. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
-    /** For the first reply. The last target takes a follower two round trips, of up to a second each. */
+    /** For the first reply, which may be a round trip of a second away, and wait for an election. */
     private static final Duration LONGEST_WAIT = Duration.ofMillis(2_500);
 
     /** A master switches nodes when the heartbeat stands still for this long, so a stuck replica's must not go on. */

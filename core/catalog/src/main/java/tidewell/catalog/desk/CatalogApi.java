@@ -53,6 +53,9 @@ public final class CatalogApi {
     /** The heap that a row costs until the catalog has judged and logged it: so much, and so many copies of its edit. */
     private static final int HEAP_BYTES_PER_ROW = 500;
 
+    /** As a message, as an object and twice as JSON, with long names. */
+    private static final long HEAP_BYTES_PER_LISTED_UNIT = 2 << 10;
+
     private static final int COPIES_OF_ROW = 5;
 
     /** Half of the epochs that a stamp can hold. */
@@ -187,6 +190,8 @@ public final class CatalogApi {
     private Response listUnits(Request request) throws InterruptedException {
         String name = request.path("pool");
         int from = inRange("from_slot", request.queryLong("from_slot", 0), 0, Integer.MAX_VALUE);
+        int slots = catalog.directory().poolRow(name).map(row -> row.getSlots()).orElse(0);
+        request.reserveForAnswer(HEAP_BYTES_PER_LISTED_UNIT * Math.min(slots - from, Catalog.MAX_UNITS_LISTED));
         var found =
                 ask(question().setListUnits(UnitQuery.newBuilder().setPool(name).setFromSlot(from)), "");
         var pool = catalog.directory()

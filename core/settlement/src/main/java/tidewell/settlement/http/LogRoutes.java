@@ -9,6 +9,7 @@ import tidewell.web.HttpException;
 import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
+import tidewell.web.identity.Role;
 
 /** What a node gives another of one log, so that the other can answer for a pool with shards. See {@link RemoteLog}. */
 final class LogRoutes {
@@ -37,6 +38,9 @@ final class LogRoutes {
                         LedgerCalls.head(ledger, request.flag("seal")).writeTo(out));
         get("tail", (ledger, request, out) -> {
             Tail tail = LedgerCalls.view(ledger).tail();
+            // A slow reader keeps a tail alive after it is sealed. Nodes, which look local without TLS, never wait.
+            Role role = request.identity().role();
+            request.reserveForAnswer(role == Role.NODE || role == Role.LOCAL ? 0 : tail.bytes());
             long epoch = request.queryLong("epoch", -1);
             (epoch < 0 ? tail : tail.aboutEpoch(epoch)).copy().writeTo(out);
         });
