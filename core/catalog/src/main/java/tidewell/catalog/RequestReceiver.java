@@ -1,21 +1,24 @@
 package tidewell.catalog;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Envelope;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.Progress;
 import tidewell.catalog.wire.RequestPart;
 import tidewell.protocol.Clock;
 
-/** Puts together the requests that reach the leader, and keeps each outcome for a sender that asks again. */
+/** Puts together the requests that reach the leader, and keeps the outcome of each change for a sender that asks again. */
 final class RequestReceiver {
     private static final int MAX_REQUESTS = 4_096;
+    private static final int MAX_QUERY_BYTES = 64 << 10;
     private static final long MAX_BYTES =
             Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 8);
 
@@ -68,14 +71,31 @@ final class RequestReceiver {
         arrival.parts.add(part.getRequest());
         arrival.progress.setParts(arrival.parts.size());
         bytesHeld += part.getRequest().size();
+        boolean query = isQuery(part);
         Consumer<Outcome> conclude = outcome -> {
             release(arrival);
             answer(from, arrival.progress.setOutcome(outcome));
+            if (query) {
+                arrivals.remove(part.getId(), arrival);
+            }
         };
         if (bytesHeld > MAX_BYTES) {
             conclude.accept(busy());
         } else if (arrival.parts.size() == part.getCount()) {
             handler.accept(ByteString.copyFrom(arrival.parts), conclude);
+        }
+    }
+
+    /** It changes nothing, so it can be run again if its answer is lost. */
+    private static boolean isQuery(RequestPart part) {
+        if (part.getCount() > 1 || part.getRequest().size() > MAX_QUERY_BYTES) {
+            return false;
+        }
+        try {
+            var request = CatalogRequest.parseFrom(part.getRequest());
+            return request.hasListUnits() || request.hasFindUnit() || request.hasSurvey();
+        } catch (InvalidProtocolBufferException unreadable) {
+            return false;
         }
     }
 

@@ -28,6 +28,7 @@ public final class MqttServer implements Host {
     private static final int ADMITTED_PER_SECOND = 10_000;
     private static final int ADMITTED_PER_SECOND_WITH_TLS = 500;
     private static final int PLACES_PER_STRANGER = 4;
+    private static final int HEAP_BYTES_PER_TLS_LINK = 9 << 10;
 
     /** One for its pool, some for pools that it has left with records to hand in, and some that have died unnoticed. */
     private static final int MAX_LINKS_OF_UNIT = 8;
@@ -52,7 +53,10 @@ public final class MqttServer implements Host {
     /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
     public int bind(InetSocketAddress address, int maxLinks) throws IOException {
         int perSecond = sockets.secure() ? ADMITTED_PER_SECOND_WITH_TLS : ADMITTED_PER_SECOND;
-        int places = Math.min(maxLinks, linksThatFit());
+        int places = places(
+                Math.min(maxLinks, linksThatFit()),
+                sockets.secure(),
+                Runtime.getRuntime().maxMemory());
         var door = new Door(
                 sockets,
                 Math.ceilDiv(places, PLACES_PER_STRANGER),
@@ -63,6 +67,11 @@ public final class MqttServer implements Host {
             server.attach(channel);
         });
         return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** With TLS, links may take half of the heap, and so one maker's a quarter. */
+    static int places(int wanted, boolean tls, long heapBytes) {
+        return tls ? Math.clamp(heapBytes / 2 / HEAP_BYTES_PER_TLS_LINK, 0, wanted) : wanted;
     }
 
     /** Clients must never use up the descriptors that the log needs to take a target. */

@@ -36,7 +36,7 @@ public final class AcceptLimiter extends ChannelInboundHandlerAdapter {
             ((Channel) accepted).unsafe().closeForcibly();
             log.warn(
                     context.channel().localAddress() + " turned a connection away at its limit of " + maxConnections
-                            + ". For MQTT, raise max_links and the limit on open files, or add nodes. Other ports have fixed limits");
+                            + ". For MQTT, raise max_links, the limit on open files and the heap, or add nodes. Other ports have fixed limits");
         }
         if (++admitted == perSlice) {
             context.channel().config().setAutoRead(false);

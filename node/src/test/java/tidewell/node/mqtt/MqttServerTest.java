@@ -138,6 +138,12 @@ class MqttServerTest implements Uplink {
     }
 
     @Test
+    void withTlsASmallHeapHasFewerPlaces() {
+        assertThat(MqttServer.places(100_000, true, 512L << 20)).isEqualTo(29_127);
+        assertThat(MqttServer.places(100_000, true, 2L << 30)).isEqualTo(100_000);
+    }
+
+    @Test
     void eachBreachIsNamed() throws IOException {
         byte[] notProtobuf = {(byte) 0xff};
         Map<MqttMessage, Disconnect> breaches = Map.of(

@@ -191,7 +191,7 @@ public final class CatalogApi {
         String name = request.path("pool");
         int from = inRange("from_slot", request.queryLong("from_slot", 0), 0, Integer.MAX_VALUE);
         int slots = catalog.directory().poolRow(name).map(row -> row.getSlots()).orElse(0);
-        request.reserveForAnswer(HEAP_BYTES_PER_LISTED_UNIT * Math.min(slots - from, Catalog.MAX_UNITS_LISTED));
+        request.reserveForAnswer(bytesOfPage(slots - from));
         var found =
                 ask(question().setListUnits(UnitQuery.newBuilder().setPool(name).setFromSlot(from)), "");
         var pool = catalog.directory()
@@ -201,6 +201,11 @@ public final class CatalogApi {
                         "there is no pool " + TextFiles.quote(name) + ". See `tidewell pools list`."));
         int next = from + found.getUnitsCount();
         return Response.json(new UnitJson.Listing(units(request, found), next < pool.getSlots() ? next : null));
+    }
+
+    /** The heap that one query of so many units needs. */
+    static long bytesOfPage(long units) {
+        return HEAP_BYTES_PER_LISTED_UNIT * Math.min(units, Catalog.MAX_UNITS_LISTED);
     }
 
     private Response findUnit(Request request) throws InterruptedException {

@@ -10,6 +10,7 @@ import tidewell.catalog.FleetCopy;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.input.InputException;
 import tidewell.protocol.Clock;
@@ -49,6 +50,9 @@ final class FleetRoutes {
     }
 
     private Response save(Request request) throws InterruptedException {
+        request.reserveForAnswer(CatalogApi.bytesOfPage(catalog.directory().poolRows().stream()
+                .mapToLong(PoolRow::getSlots)
+                .sum()));
         SavedFleet fleet = FleetCopy.read(new FleetCopy.Source() {
                     @Override
                     public Directory current() throws InterruptedException {
