@@ -6,6 +6,8 @@
 
 **Fix.** With TLS an identity gets another of the 256 places only while more are free than it holds, as on the other ports.
 
-**Test.** `IdentitiesTest.oneIdentitysRequestsInProgressKeepNoOtherOut`.
+On the MQTT port, strangers counted against `max_links`, and so could keep a fleet from the last quarter of its places. Their lobby now comes on top.
+
+**Tests.** `IdentitiesTest.oneIdentitysRequestsInProgressKeepNoOtherOut`, `CrowdedPortsTest.strangersKeepNoUnitFromTheLastPlaces`.
 
 **Cost.** One identity has 128 requests at once at most.

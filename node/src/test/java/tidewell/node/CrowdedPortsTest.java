@@ -98,6 +98,17 @@ class CrowdedPortsTest {
     }
 
     @Test
+    void strangersKeepNoUnitFromTheLastPlaces() throws IOException {
+        for (int i = 0; i < MAX_LINKS - 1; i++) {
+            assertThat(links(as(Role.UNIT, "u" + i), "c" + i)).isTrue();
+        }
+        SocketFactory last = as(Role.UNIT, "last");
+        opened.add(new Socket(LOOPBACK, cluster.mqttPort(0)));
+        assertThat(links(last, "last")).isTrue();
+        assertThat(links(as(Role.UNIT, "surplus"), "surplus")).isFalse();
+    }
+
+    @Test
     void neitherViewersNorOtherOperatorsNorStrangersKeepAMasterOut() throws IOException {
         for (SocketFactory other : List.of(as(Role.VIEWER, "ann"), as(Role.OPERATOR, "other"))) {
             for (int i = 0; i < 32; i++) {

@@ -57,12 +57,15 @@ public final class MqttServer implements Host {
                 Math.min(maxLinks, linksThatFit()),
                 sockets.secure(),
                 Runtime.getRuntime().maxMemory());
+        int strangers = sockets.secure() ? Math.ceilDiv(places, PLACES_PER_STRANGER) : 0;
+        // With TLS the door keeps the count, and its lobby comes on top, so that strangers take no link's place.
+        int mostOpen = Math.clamp((long) places + strangers, 0, linksThatFit());
         var door = new Door(
                 sockets,
-                Math.ceilDiv(places, PLACES_PER_STRANGER),
+                strangers,
                 role -> Optional.of(new Door.Quota("links", places, role == Role.MAKER ? places : MAX_LINKS_OF_UNIT)),
                 clock);
-        listener = sockets.bind(address, new AcceptLimiter(sockets, places, perSecond, clock), channel -> {
+        listener = sockets.bind(address, new AcceptLimiter(sockets, mostOpen, perSecond, clock), channel -> {
             door.receive(channel);
             server.attach(channel);
         });

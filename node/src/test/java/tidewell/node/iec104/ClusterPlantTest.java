@@ -24,8 +24,8 @@ class ClusterPlantTest {
     void aFirstReplyIsAwaitedForLongerThanABetterOne() {
         var far = new CompletableFuture<Optional<String>>();
         var best = ClusterPlant.best(List.of(far), "ready"::equals);
-        ClusterPlant.best(List.of(later, cutOff), "ready"::equals).join();
-        far.complete(Optional.of("ready"));
+        var _ = ClusterPlant.best(List.of(later, cutOff), "ready"::equals)
+                .thenRun(() -> far.complete(Optional.of("ready")));
         assertThat(best.join()).contains("ready");
     }
 
