@@ -57,12 +57,17 @@ class NodeClientTest {
                     checks.countDown();
                     return Response.json(Map.of());
                 })
+                .get("/quick", Access.ANYONE, _ -> Response.json(1))
                 .get("/slow", Access.ANYONE, _ -> {
                     checks.await();
                     return Response.json(Map.of("rows", 1));
                 });
         try (var server = WebServer.bind(ANY_PORT, null).serve(router);
                 var client = client(server.port())) {
+            // The first answer loads classes, which on a busy machine takes longer than a check may.
+            try (var patient = new NodeClient(address(server.port()), null)) {
+                assertThat(patient.get("/quick", Integer.class)).isOne();
+            }
             assertThat(client.get("/slow", JsonNode.class).path("rows").asInt()).isOne();
         }
     }

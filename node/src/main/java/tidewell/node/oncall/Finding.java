@@ -35,7 +35,8 @@ public record Finding(String severity, String problem, String action, List<Strin
         findings.forEach(finding -> merged.computeIfAbsent(finding.about(List.of()), _ -> new ArrayList<>())
                 .addAll(finding.pools()));
         return merged.entrySet().stream()
-                .map(entry -> entry.getKey().about(entry.getValue()))
+                .map(entry -> entry.getKey()
+                        .about(entry.getValue().stream().distinct().toList()))
                 .sorted(Comparator.comparing(finding -> !finding.isCritical()))
                 .toList();
     }

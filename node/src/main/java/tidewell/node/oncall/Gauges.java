@@ -59,6 +59,20 @@ final class Gauges {
     void ofPool(int node, PoolView view) {
         ofLog(node, view);
         Labels pool = Labels.of("pool", view.pool());
+        add("pool_sold_watts", "The most that is ever sold in each direction", pool, view.soldKw() * 1_000);
+        for (Condition condition : Condition.values()) {
+            add(
+                    "pool_condition",
+                    "1 while it holds",
+                    pool.add("condition", Words.of(condition)),
+                    one(view.is(condition)));
+        }
+        if (view.ready()) {
+            ofFigures(pool, view);
+        }
+    }
+
+    private void ofFigures(Labels pool, PoolView view) {
         add("pool_target_watts", "The last accepted target, positive upward", pool, view.targetKw() * 1_000);
         add("pool_scheduled_watts", "The energy schedule in force, positive upward", pool, view.scheduledKw() * 1_000);
         add("pool_target_age_seconds", "Since it was due", pool, view.targetAgeMs() / 1_000.0);
@@ -67,7 +81,6 @@ final class Gauges {
                 "Metered delivery of answering units, less the schedule",
                 pool,
                 view.deliveredKw() * 1_000);
-        add("pool_sold_watts", "The most that is ever sold in each direction", pool, view.soldKw() * 1_000);
         add("pool_unstored_units", "Units with records not yet in the log", pool, view.unstoredUnits());
         add("pool_short_watts", "What is missing while the pool is short", pool, view.shortKw() * 1_000);
         add(
@@ -75,13 +88,6 @@ final class Gauges {
                 "What the loss of the worst failure domain would leave uncovered",
                 pool,
                 view.uncoveredKw() * 1_000);
-        for (Condition condition : Condition.values()) {
-            add(
-                    "pool_condition",
-                    "1 while it holds",
-                    pool.add("condition", Words.of(condition)),
-                    one(view.is(condition)));
-        }
         Map.of("up", view.up(), "down", view.down()).forEach((direction, way) -> {
             Labels labels = pool.add("direction", direction);
             add("pool_award_watts", "What is sold now", labels, way.soldKw() * 1_000);

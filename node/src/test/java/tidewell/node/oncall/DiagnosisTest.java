@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
@@ -61,6 +62,28 @@ class DiagnosisTest {
         assertThat(screen(0, 1, 2)).contains("490").doesNotContain("500");
         view.putAll(Map.of("target_stands", true, "ready", false));
         assertThat(screen(0, 1, 2)).doesNotContain("500", "490");
+    }
+
+    /** Prometheus takes the most over a pool's replicas, so one that is cut off would show a replaced target. */
+    @Test
+    void aReplicaThatIsNotReadyHasNoFiguresInTheMetrics() {
+        assertThat(series()).contains("tidewell_pool_target_watts", "tidewell_pool_covered", "tidewell_pool_units");
+        view.put("ready", false);
+        assertThat(series())
+                .containsExactlyInAnyOrder(
+                        "tidewell_pool_ready",
+                        "tidewell_pool_coordinator",
+                        "tidewell_pool_replicas",
+                        "tidewell_pool_waiting_for",
+                        "tidewell_pool_token",
+                        "tidewell_pool_condition",
+                        "tidewell_pool_sold_watts");
+    }
+
+    @Test
+    void aFindingOfSeveralNodesNamesItsPoolOnce() {
+        Finding same = Finding.warning("it went on without node 0", "", "p1");
+        assertThat(Finding.merge(Stream.of(same, same, same))).containsExactly(same);
     }
 
     @Test
@@ -121,17 +144,24 @@ class DiagnosisTest {
         return Map.of("covered", false, "lacks", what);
     }
 
-    private String screen(int... answering) {
-        var lenient = Json.MAPPER
+    private List<String> series() {
+        view.putAll(Map.of("replicas", NODES, "waiting_for", List.of(), "conditions", List.of()));
+        var gauges = new Gauges();
+        gauges.ofPool(0, viewOf("p1"));
+        return gauges.snapshots().map(gauge -> gauge.getMetadata().getName()).toList();
+    }
+
+    private PoolView viewOf(String pool) {
+        view.put("pool", pool);
+        return Json.MAPPER
                 .rebuild()
                 .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-                .build();
-        var views = pools.stream()
-                .map(pool -> {
-                    view.put("pool", pool);
-                    return lenient.convertValue(view, PoolView.class);
-                })
-                .toList();
+                .build()
+                .convertValue(view, PoolView.class);
+    }
+
+    private String screen(int... answering) {
+        var views = pools.stream().map(this::viewOf).toList();
         var answers = new HashMap<Integer, NodeStatus>();
         for (int node : answering) {
             answers.put(
