@@ -98,7 +98,7 @@ class CrowdingTest {
         Socket second = open("GET /huge HTTP/1.1\r\nHost: localhost\r\n\r\n");
         Thread waiter = asking.take();
         while (waiter.getState() != Thread.State.TIMED_WAITING && building.availablePermits() == 0) {
-            Thread.yield();
+            Thread.onSpinWait();
         }
         assertThat(building.availablePermits()).isZero();
         mayFinish.countDown();
