@@ -4,6 +4,9 @@
 
 **Shards on slow links: open.** An answer needs the way to the coordinator, its commit, the way to the shard, that one's commit, and the way back, and each commit may wait for a revision in flight. That is up to six round trips, so beyond about half a second each it cannot come within 3 s, and is `unknown`. A retry is `accepted`. `ShardsOnSlowLinksTest.andAtOneOf900` shows it. A fix needs revisions that do not wait for each other, and was not tried.
 
-**A target's age: not changed.** A target that waited in the network and one that was sent late with an honest `age_ms` of 0 are the same bytes at the same time, so only the operator's period can tell them apart, as `Beat` does. The kernel dates only a connection's last bytes, so a pipelined request can still seem younger by a stall of under 0.5 s.
+**A target that waited in the network: no fix is possible.** A target that waited in the network and one that was sent late with an honest `age_ms` of 0 are the same bytes at the same time, so only the operator's period can tell them apart, as `Beat` does.
+
+**A pipelined request: fixed.** The kernel dates only a connection's last bytes, so a target that lay behind another for 2.9 s looked new once a third had come. `Arrivals` dates each request as its head is read, and counts one that has another behind it from the one before it.
+Test: `WebServerTest.soDoesOneThatLayBehindAnotherWithAThirdBehindIt`. Cost: such a target can be taken for older than it is, and refused. If the read ends just before the next request's head does, the bytes still date it.
 
 **A cut-off node's warning under another target's epoch** no longer takes that target's key: see N2.

@@ -31,7 +31,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     /** What a client sends, in order: each head is followed by pieces, of which the last says so. */
     sealed interface Input {}
 
-    record Head(HttpRequest request) implements Input {}
+    record Head(HttpRequest request, Arrivals.Arrival arrival) implements Input {}
 
     record Piece(byte[] bytes, boolean last) implements Input {}
 
@@ -46,6 +46,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
     private final Channel channel;
     private final BlockingQueue<Input> unread = new LinkedBlockingQueue<>();
+    private final Arrivals arrivals = new Arrivals();
+    private volatile long askedNanos = System.nanoTime();
     private volatile boolean resets;
     private volatile boolean operates;
 
@@ -67,10 +69,18 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
             unread.add(new Malformed(String.valueOf(part.decoderResult().cause().getMessage())));
         } else if (part instanceof HttpRequest request) {
             headerCount = 0;
-            unread.add(new Head(request));
+            unread.add(new Head(
+                    request,
+                    arrivals.ofRequest(channel.isOpen() ? Transport.millisSinceData(channel) : 0, askedNanos)));
         } else if (part instanceof HttpContent piece) {
             unread.add(new Piece(ByteBufUtil.getBytes(piece.content()), piece instanceof LastHttpContent));
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        arrivals.readEnded();
+        context.fireChannelReadComplete();
     }
 
     /** A client may close its side, and still wait for its answers. */
@@ -90,6 +100,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     /** Closes the connection, and throws, if nothing comes before the deadline. */
     Input read(long deadlineNanos) throws IOException {
         if (unread.isEmpty() && channel.isOpen()) {
+            askedNanos = System.nanoTime();
             channel.read();
         }
         try {
@@ -169,8 +180,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
         drop(channel);
     }
 
-    long millisSinceData() throws IOException {
-        return whileOpen(() -> Transport.millisSinceData(channel));
+    long millisSince(Arrivals.Arrival arrival) throws IOException {
+        return whileOpen(arrival::millisAgo);
     }
 
     private static IOException interrupted() {

@@ -48,7 +48,7 @@ record Conversation(
         Connection.Input input = connection.read(System.nanoTime() + MAX_IDLE_TIME.toNanos());
         connection.forgetWaits();
         if (input instanceof Connection.Head head) {
-            var exchange = new Exchange(connection, head.request());
+            var exchange = new Exchange(connection, head);
             answer(exchange);
             return exchange.finish();
         }

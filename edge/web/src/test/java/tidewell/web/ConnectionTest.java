@@ -22,7 +22,7 @@ class ConnectionTest {
             first.close().sync();
             sockets.handler(new ChannelInboundHandlerAdapter()).register().sync();
 
-            assertThatIOException().isThrownBy(closed::millisSinceData);
+            assertThatIOException().isThrownBy(() -> closed.millisSince(new Arrivals().ofRequest(0, 0)));
             assertThatIOException().isThrownBy(() -> closed.resetOnClose(true));
         } finally {
             var _ = threads.shutdownGracefully();

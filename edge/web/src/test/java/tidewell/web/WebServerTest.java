@@ -17,7 +17,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +154,36 @@ class WebServerTest {
             socket.getOutputStream().write(request("GET /waited", "", "").getBytes(UTF_8));
             Thread.sleep(300);
             asleep.serve(router);
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("[true]");
+        }
+    }
+
+    @Test
+    void soDoesOneThatLayBehindAnotherWithAThirdBehindIt() throws IOException, InterruptedException {
+        var begun = new Semaphore(0);
+        var mayEnd = new Semaphore(0);
+        router.get("/slow", Access.READ, _ -> {
+            begun.release();
+            mayEnd.acquireUninterruptibly();
+            return Response.json(List.of());
+        });
+        var sentNanos = new AtomicLong();
+        router.get("/waited", Access.READ, request -> {
+            long trueMillis = (System.nanoTime() - sentNanos.get()) / 1_000_000;
+            return Response.json(List.of(request.waitedMillis() >= trueMillis - 50));
+        });
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            socket.setTcpNoDelay(true);
+            var out = socket.getOutputStream();
+            out.write("GET /slow HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+            begun.acquire();
+            out.write("GET /waited HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+            sentNanos.set(System.nanoTime());
+            Thread.sleep(300);
+            out.write(request("GET /echo/last", "", "").getBytes(UTF_8));
+            mayEnd.release();
+
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .contains("[true]");
         }
