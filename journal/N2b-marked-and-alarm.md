@@ -6,7 +6,7 @@
 
 **Fix.** A replica that sees both tells the alarm again as 1. So does one that lost touch with a peer while the verdict was open, and a successor that answers for a target which nobody judged.
 
-**Test.** The last three of `LateVerdictTest`.
+**Test.** Three of `LateVerdictTest`, from `aSuccessorThatNeverHeardOfTheMarkedNoticeFollowsItUp` on.
 
 **Not taken.** Giving the marked notice a number of its own. Clients of 0.4.0 are told that a first verdict has 0.
 

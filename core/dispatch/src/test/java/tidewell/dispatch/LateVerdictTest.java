@@ -125,6 +125,20 @@ class LateVerdictTest {
         assertThatTheAlarmFollowedAmongOthers();
     }
 
+    @Test
+    void theCoordinatorSpeaksFirstWhenItTakesAProofBack() {
+        bench.answer(0, 1, 50_000);
+        bench.run(10_000);
+        bench.heard.clear();
+        say(new Outlook.Unconfirmed(50_000, "a follower that skims knows little"));
+        bench.node(0).planner.outlook = AWAITING;
+        bench.nodes.forEach(node -> node.planner.proofAgeMillis = 3_750);
+
+        bench.run(1_000);
+
+        assertThat(bench.heard).singleElement().matches(Notice::getAwaitingMeters);
+    }
+
     private void awaitMeters() {
         say(AWAITING);
         bench.answer(0, 1, 50_000);

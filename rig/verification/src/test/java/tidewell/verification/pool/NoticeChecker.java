@@ -37,6 +37,8 @@ final class NoticeChecker {
     /** A new setting is in the log within this time, or the pool has no coordinator. */
     private static final long SETTING_MICROS = 14 * SECOND;
 
+    private static final long FLEET_WATTS = (long) Scene.UNITS * Battery.RATED_WATTS;
+
     /** A size may be off by a band, or by this share. */
     private static final double SIZE_SHARE = 0.2;
 
@@ -138,7 +140,7 @@ final class NoticeChecker {
             checkCut(
                     told,
                     first,
-                    verdict ? dueMicros(first) + deadlineMicros - STEP_MICROS : told.atMicros() - STEP_MICROS);
+                    verdict ? dueMicros(first) + deadlineMicros - STEP_MICROS : told.atMicros() - deadlineMicros);
             return;
         }
         scene.audit.count(verdict ? "targets said to be short" : "lapses said to be short");
@@ -157,6 +159,10 @@ final class NoticeChecker {
         double slackWatts = Math.max(truth.bandWatts(first.getTargetW()), SIZE_SHARE * Math.abs(watts));
         long impliedWatts = first.getTargetW() + first.getScheduledW() - watts;
         LongSummaryStatistics near = truth.power(fromMicros, Math.max(toMicros, told.atMicros() + deadlineMicros));
+        if (verdict && Math.abs(impliedWatts + watts) > FLEET_WATTS) {
+            // Units may trip unseen just before it is told, or after.
+            near.accept(Long.signum(watts) * FLEET_WATTS);
+        }
         // One that is told at once is about what the pool could give, which a newer target may keep it from giving.
         boolean forecast = verdict
                 && !targetByDueMicros.subMap(fromMicros, false, toMicros, false).isEmpty();
@@ -170,7 +176,7 @@ final class NoticeChecker {
     /** Its size is what lies beyond the award. What else the pool may lack is told apart. */
     private void checkCut(Told told, Allocation first, long otherMicros) {
         scene.audit.count("targets cut to the award");
-        var beyond = LongStream.of(told.atMicros(), otherMicros)
+        var beyond = LongStream.of(told.atMicros(), (told.atMicros() + otherMicros) / 2, otherMicros)
                 .map(at -> Math.abs(
                         first.getTargetW() - Award.at(pool, at / SECOND).limit(first.getTargetW())))
                 .summaryStatistics();
@@ -245,7 +251,12 @@ final class NoticeChecker {
     /** An alarm is told again or ends in good news. So few late meters may never prove a target, but exact ones must. */
     private void checkLastWord(boolean exactMeters) {
         Allocation standing = targetByDueMicros.lastEntry().getValue();
+        // One node's met answers another's doubt about that target, whichever came first.
+        boolean met = truth.told(MET).stream().anyMatch(told -> told.notice().getSeq() == standing.getSeq());
         truth.told(SHORT, UNCONFIRMED, MET, RESTORED).stream()
+                .filter(told -> !met
+                        || told.notice().getKind() != UNCONFIRMED
+                        || told.notice().getRepeat() > 1)
                 .filter(told -> told.notice().getSeq() == standing.getSeq())
                 .max(Comparator.comparingLong(Told::atMicros))
                 .ifPresent(last -> require(
