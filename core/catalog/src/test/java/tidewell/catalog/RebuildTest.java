@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +51,24 @@ class RebuildTest {
         cluster.stalled.clear();
         cluster.await(() -> cluster.directory().poolRow("p1").orElseThrow().getTransfers() == 0, 60_000);
         assertThat(cluster.directory().poolRow("p0").orElseThrow().getUnits()).isEqualTo(2_501);
+    }
+
+    @Test
+    void membersOnOldDisksRegainWhatCameSince() {
+        List<Runnable> oldDisks = MEMBERS.stream().map(cluster::copyDisk).toList();
+        cluster.insist(0, Edits.units(IntStream.range(4_000, 5_000).mapToObj(n -> Edits.unit("u" + n, "p1"))));
+        cluster.insist(0, Edits.pools(8000, 7000, 6000));
+        cluster.run(3_000);
+        List<FoundUnit> before = units();
+
+        MEMBERS.forEach(cluster::kill);
+        oldDisks.forEach(Runnable::run);
+        MEMBERS.forEach(cluster::start);
+        cluster.run(30_000);
+
+        assertThat(units()).hasSize(5_000).isEqualTo(before);
+        assertThat(cluster.insist(0, Edits.pools(8000, 7000, 6000)).getCountsMap())
+                .isEqualTo(Map.of("unchanged", 3));
     }
 
     @Test
