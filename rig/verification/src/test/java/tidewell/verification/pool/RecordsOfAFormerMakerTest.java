@@ -150,10 +150,12 @@ class RecordsOfAFormerMakerTest {
         Unit first = units.getFirst();
         units.set(0, first.toBuilder().setStanding(Unit.Standing.RETIRED).build());
         units.add(Makers.handOver(first, "volta").setSlot(1).setFormerSlot(0).build());
+        tree = new ShardTree(tree.pool().toBuilder().setSlots(2).build());
         define();
 
         acme.handIn();
 
+        assertThat(acme.slot).isOne();
         assertThat(stored).containsExactly(inPool(1), inPool(2));
     }
 
