@@ -10,6 +10,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -30,8 +32,12 @@ final class Silence {
      */
     private static final int LONGEST_SILENCE = 30;
 
+    /** For a body, once the node has fallen silent before. A backup would wait the longest again for each of its parts. */
+    private static final int REPEATED_SILENCE = 3;
+
     private final HttpClient http;
     private final Duration checkGap;
+    private final Set<String> fellSilent = ConcurrentHashMap.newKeySet();
 
     Silence(HttpClient http, Duration checkGap) {
         this.http = http;
@@ -54,15 +60,20 @@ final class Silence {
     }
 
     <T> T await(Future<T> answer, URI node) throws IOException {
+        return await(answer, node, LONGEST_SILENCE);
+    }
+
+    private <T> T await(Future<T> answer, URI node, int mostChecks) throws IOException {
         try {
             int misses = 0;
-            for (int checks = 0; misses < MISSES && checks < LONGEST_SILENCE; checks++) {
+            for (int checks = 0; misses < MISSES && checks < mostChecks; checks++) {
                 try {
                     return answer.get(checkGap.toNanos(), TimeUnit.NANOSECONDS);
                 } catch (TimeoutException notYet) {
                     misses = isThere(node) || answer.isDone() ? 0 : misses + 1;
                 }
             }
+            fellSilent.add(node.getAuthority());
             throw new Broken(node, "fell silent", null);
         } catch (ExecutionException failure) {
             throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure.getCause());
@@ -97,7 +108,8 @@ final class Silence {
                     }
                     var read = new FutureTask<>(() -> body.read(bytes, offset, length));
                     Thread.startVirtualThread(read);
-                    return await(read, node);
+                    return await(
+                            read, node, fellSilent.contains(node.getAuthority()) ? REPEATED_SILENCE : LONGEST_SILENCE);
                 } catch (Broken | InterruptedIOException known) {
                     throw known;
                 } catch (IOException cut) {

@@ -89,6 +89,10 @@ class NodeClientTest {
                 var client = new NodeClient(address(server.port()), null, Duration.ofMillis(100))) {
             assertThatThrownBy(() -> client.open("/rows").readAllBytes()).hasMessageContaining("fell silent");
             assertThat(checks).as("at 5 s each, well under 3 minutes").hasValueLessThan(34);
+
+            int first = checks.get();
+            assertThatThrownBy(() -> client.open("/rows").readAllBytes()).hasMessageContaining("fell silent");
+            assertThat(checks.get() - first).as("a backup makes many requests").isLessThan(8);
             ended.countDown();
         }
     }
