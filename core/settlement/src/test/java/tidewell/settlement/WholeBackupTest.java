@@ -1,6 +1,7 @@
 package tidewell.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.input.FolderLock;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
@@ -82,6 +84,15 @@ class WholeBackupTest {
         expect(0, desk.run("backup", backup), "pool p01");
 
         expect(0, verify(), "segments are stubs");
+    }
+
+    /** It would not add its segments to the list, and a restore would leave them out. */
+    @Test
+    void anEarlierReleaseCannotTakeTheFolderAgain() {
+        assertThatIOException().isThrownBy(() -> FolderLock.take(backup));
+
+        expect(0, desk.run("backup", backup), "pool p01");
+        expect(0, verify(), "ok pool p01");
     }
 
     @Test

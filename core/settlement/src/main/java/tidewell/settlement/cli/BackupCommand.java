@@ -61,7 +61,10 @@ public final class BackupCommand extends ClusterCommand {
                     Files.delete(folder.resolve("lock"));
                 }
             }
-            update(client, pools, BackupFolder.open(folder));
+            BackupFolder backup = BackupFolder.open(folder);
+            // They would not list what they add, so a folder in that file's place keeps them out.
+            Durable.createFolder(folder.resolve("lock"));
+            update(client, pools, backup);
         } catch (AuditFailure problem) {
             throw new InputException(folder + ": " + problem.getMessage() + ", so name a new folder", problem);
         }
