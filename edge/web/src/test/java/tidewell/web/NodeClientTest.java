@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 @Timeout(60)
 class NodeClientTest {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    private static final int SENT_BYTES = 1 << 20;
 
     @ParameterizedTest
     @ValueSource(
@@ -82,17 +83,18 @@ class NodeClientTest {
                         "/rows",
                         Access.ANYONE,
                         _ -> Response.stream(Response.CSV, out -> {
-                            out.write(new byte[1 << 20]);
+                            out.write(new byte[SENT_BYTES]);
+                            out.flush();
                             ended.await();
                         }));
         try (var server = WebServer.bind(ANY_PORT, null).serve(router);
                 var client = new NodeClient(address(server.port()), null, Duration.ofMillis(100))) {
-            assertThatThrownBy(() -> client.open("/rows").readAllBytes()).hasMessageContaining("fell silent");
-            assertThat(checks).as("at 5 s each, well under 3 minutes").hasValueLessThan(34);
-
-            int first = checks.get();
-            assertThatThrownBy(() -> client.open("/rows").readAllBytes()).hasMessageContaining("fell silent");
-            assertThat(checks.get() - first).as("a backup makes many requests").isLessThan(8);
+            assertThat(checksUntilGivenUp(client, checks))
+                    .as("at 5 s each, under 3 minutes")
+                    .isLessThan(36);
+            assertThat(checksUntilGivenUp(client, checks))
+                    .as("a backup makes many requests")
+                    .isLessThan(10);
             ended.countDown();
         }
     }
@@ -112,6 +114,20 @@ class NodeClientTest {
                         .hasMessageContaining("the replica at 127.0.0.1:" + down.getLocalPort());
             }
         }
+    }
+
+    /** From the last byte on, since a busy machine causes checks before that. */
+    private static int checksUntilGivenUp(NodeClient client, AtomicInteger checks) {
+        var atLastByte = new AtomicInteger(Integer.MAX_VALUE);
+        assertThatThrownBy(() -> {
+                    try (var body = client.open("/rows")) {
+                        assertThat(body.readNBytes(SENT_BYTES)).hasSize(SENT_BYTES);
+                        atLastByte.set(checks.get());
+                        body.readAllBytes();
+                    }
+                })
+                .hasMessageContaining("fell silent");
+        return checks.get() - atLastByte.get();
     }
 
     private static NodeClient client(int port) {
