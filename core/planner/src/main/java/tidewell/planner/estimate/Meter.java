@@ -39,6 +39,7 @@ public final class Meter {
     private Health health = Health.SOUND;
     private double plainSinceSeconds = Double.POSITIVE_INFINITY;
     private boolean beyondAnyStall;
+    private boolean failedUnderWay;
     private int wildInARow;
     private double wrongUntilSeconds = Double.NEGATIVE_INFINITY;
     private float upCeilingWatts = NO_CEILING;
@@ -111,8 +112,7 @@ public final class Meter {
             kind.retestPassed();
         }
         setCeiling(sign, NO_CEILING);
-        plainSinceSeconds = Double.POSITIVE_INFINITY;
-        beyondAnyStall = false;
+        clear();
         return true;
     }
 
@@ -134,7 +134,20 @@ public final class Meter {
      */
     void failedPlainly(boolean atZero, double atSeconds) {
         plainSinceSeconds = Math.min(plainSinceSeconds, atSeconds);
+        failedUnderWay |= !atZero;
         beyondAnyStall |= !atZero || atSeconds > plainSinceSeconds + Stalls.LONGEST_PAUSE_SECONDS;
+    }
+
+    /** It has left zero toward its goal, so its failures there were stalls. */
+    void gotGoing() {
+        if (!failedUnderWay) {
+            clear();
+        }
+    }
+
+    private void clear() {
+        plainSinceSeconds = Double.POSITIVE_INFINITY;
+        beyondAnyStall = failedUnderWay = false;
     }
 
     void fellShort(int sign, int watts, double atSeconds) {
