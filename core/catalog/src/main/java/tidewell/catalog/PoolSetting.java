@@ -15,8 +15,8 @@ import tidewell.protocol.log.PoolSettings;
 public enum PoolSetting {
     SOLD_KW(PoolSettings.SOLD_W_FIELD_NUMBER, 0.001, tidewell.input.PoolRow.MAX_SOLD_KW),
     PERIOD_MS(PoolSettings.PERIOD_MS_FIELD_NUMBER, 500, 60_000),
-    /** A command, the inverter and two reports leave no time for a proof in less. */
-    DEADLINE_MS(PoolSettings.DEADLINE_MS_FIELD_NUMBER, 2_000, 900_000),
+    /** With less, even prompt meters bring each proof of a standing target too late. */
+    DEADLINE_MS(PoolSettings.DEADLINE_MS_FIELD_NUMBER, 3_000, 900_000),
     BAND_PCT(PoolSettings.BAND_PCT_FIELD_NUMBER, 0.1, 50),
     BAND_FLOOR_PCT(PoolSettings.BAND_FLOOR_PCT_FIELD_NUMBER, 1, 100),
     OFFTAKE_POSITIVE(PoolSettings.OFFTAKE_POSITIVE_FIELD_NUMBER, 0, 1),

@@ -68,18 +68,24 @@ class StaysUsefulTest {
 
     @Test
     void anIdealPoolThatRecoversIsRestoredInTwelveSeconds() {
-        assertRestoredInTime("ideal");
+        assertRestoredInTime(101, "ideal");
+    }
+
+    @Test
+    void soIsARealOne() {
+        assertRestoredInTime(101, "real");
     }
 
     @Test
     @ExpectedToFail("N12")
-    void soIsARealOne() {
-        assertRestoredInTime("real");
+    void soIsOneWhoseReadingsProveNothingForLonger() {
+        assertRestoredInTime(103, "real");
     }
 
-    private static void assertRestoredInTime(String hardware) {
+    private static void assertRestoredInTime(int seed, String hardware) {
         Hearing run = Hearing.of(
-                        "seed: 101, units: 60, duration_s: 60, hardware: " + hardware + ", " + DERATE, _ -> 0.6)
+                        "seed: " + seed + ", units: 60, duration_s: 60, hardware: " + hardware + ", " + DERATE,
+                        _ -> 0.6)
                 .run();
         long backMillis = run.recording.samples.stream()
                         .filter(sample -> sample.micros() > 31_300_000

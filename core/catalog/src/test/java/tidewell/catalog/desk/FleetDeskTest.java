@@ -250,7 +250,8 @@ class FleetDeskTest extends DeskFixture {
     @CsvSource(delimiter = '|', textBlock = """
             set    | north | period_ms=2         | period_ms: 2 is out of range
             set    | north | period_ms=60000     | must be at least twice period_ms
-            set    | north | deadline_ms=2000 fence_ms=2000 | must be below deadline_ms
+            set    | north | deadline_ms=3000 fence_ms=3000 | must be below deadline_ms
+            set    | north | deadline_ms=2999 | out of range
             set    | north | replicas=5          | cannot have 5 replicas on 4 nodes
             set    | north | common_address=2    | would share common_address 2
             set    | nort  | sold_kw=5           | there is no pool "nort"
