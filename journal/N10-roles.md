@@ -10,6 +10,4 @@
 
 **Tried.** Asking the planner again as urgently as at a last call took extra surveys, which changed its steering and failed `JumpingTargetTest`.
 
-**Open.** With a deadline of 2 s a sound pool on a standing target is never proved in time, since a reading takes over 2 s to be borne out. Its notices now await meters and are no alarms, but they go on (`ShortestDeadlineTest`). Silencing them would leave a real loss untold past the deadline.
-
 **Cost.** A true shortfall is `unconfirmed` for 15 s after a coordinator's start or stall.

@@ -10,7 +10,10 @@ This is the planner's part. Which replica may say it is the dispatcher's.
 
 **Test.** `FalseShortTest`, 5 of 5 failed.
 
-**Still open.** In 21 of the 574 runs of [N7's sweep](N7-frozen-coarse-meter.md), one or two targets that were reached got a `short`. In each, every unit had failed at once, most often for a few seconds.
-Most likely `short` is said at once from ceilings and set-aside meters, which say nothing of what the units did before or give once the fault ends. It is a test that is expected to fail.
+**Ceilings and predictions.** Sweeps then found a `short` for 19 of 5,000 targets that were reached. Most rested on ceilings and set-aside meters, which end with the fault. Such units now count by the limits that they state (`doubted_w` between shards),
+and a target beyond the rest is `unconfirmed` at once. The others were late verdicts on expected bounds, for seconds that no meter had shown. Those now need readings, two bands away.
+`FalseShortTest` has a case of each. Late meters never rule out the newest second, so a standing target is also short if readings have ruled out an older one since their last proof.
 
-**Cost.** A target that is lost because units have tripped or gone silent is `unconfirmed`, just as early. They may hear, so nothing rules it out. A shard of 0.4.0 sends no `absent_w`, so its silent units count as before until it is upgraded.
+**Limit.** A pool that is derated for good and one whose limits rise a second later have sent the same bytes. Both get `short` at once: 21 of the 50,000 targets of [the sweep](N7-frozen-coarse-meter.md) were then reached.
+
+**Cost.** Behind late meters a hidden fault is `short` only 6 to 25 s after it began, and `unconfirmed` until then. A target that is lost because units have tripped or gone silent is `unconfirmed`, just as early. They may hear, so nothing rules it out. A shard of 0.4.0 sends no `absent_w`, so its silent units count as before until it is upgraded.

@@ -1,16 +1,18 @@
 # N12: `restored` comes late, or never, on late meters
 
-This is the planner's part.
+**Showed.** Sixty real units kept to one standing target for 100 s, and got 29 warnings and no `restored`. Under a target every 2 s it came 10 to 63 s after power was back, or never.
 
-**Showed.** Sixty real units kept to one standing target for 100 s, and got 29 warnings and no `restored`.
+**Cause.** So small a pool's margins are too wide for its newest seconds, so each repeat and most targets were a new alarm, and no proof was ever newer than the last alarm.
 
-**Cause.** So small a pool's margins are too wide for its newest seconds, so each repeat was a new alarm, and no proof was ever newer than the last alarm.
+**Fix.** A standing target's doubt only awaits meters while the pool is calm and readings keep proving older seconds. A lapse ends with the first proof of a time since which the pool has been calm, whatever was doubted later.
 
-**Fix.** Such a doubt only awaits meters while the forecast is in the corridor, silent units hold under a band, and readings keep proving older seconds. `restored` then follows.
+**Tests.** `RestoredTest`, `StaysUsefulTest.soIsARealOne`.
 
-**Test.** `RestoredTest`.
+**Still open.** In 30 runs of 60 to 500 real units, `restored` now came with the first `met`: after 7 to 27 s, and within the aim of 12 s in 11. The slowest meters describe a time 9.5 s ago, their repeats wait for a record,
+and at 60 units their steps alone are as wide as the band. An earlier `restored` would rest on a prediction. `StaysUsefulTest.soIsOneWhoseReadingsProveNothingForLonger` is expected to fail.
 
-**Still open.** On the real fleet `restored` comes 13 to 37 s after power is back, against an aim of 12 s. Before it was 5 to 23 s, and in 5 of 20 runs never. On the ideal fleet it is 1 to 7 s.
-The readings of a large move stay in doubt for about 8 s, and the slowest meters bring the next ones 7 s later. `StaysUsefulTest.soIsARealOne` is expected to fail.
+## A deadline of 2 s
 
-A `deadline_ms` of 2,000 leaves a standing target no proof in time even on prompt meters, since a proof spans a second and its readings are half a second old. `ShortestDeadlineTest` is expected to fail too.
+A proof keeps half a second clear on each side of a tick, its newest reading is half a second old, and the last call comes 0.35 s early. Short deadlines now get their proofs afresh, but with prompt meters a sound standing target
+still got 20 to 32 marked notices a minute at 2 s, and up to 7 at 2.5 s. So a new `deadline_ms` under 3,000 is refused. A stored one stays, and raises no alarm (`MarkedNoticeTest`, `ShortestDeadlineTest`, `FleetDeskTest`).
+An exact meter repeats one value until a record bears it out, and needs 4.5 s.

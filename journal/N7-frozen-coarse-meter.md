@@ -14,8 +14,13 @@ kept the real fleet unproved for 10 s after a derate.
 
 **Tests.** `FrozenCoarseMeterTest` (17 of 18 failed), `ProofTest.butNotUntilItsRecordsBearItOut`, `StaysUsefulTest`.
 
-**Still open.** A sweep of 14,350 targets on new seeds (100 to 250 units; frozen, late, ignoring and derated ones) had no silent miss, no untold lapse, and one false `met`:
-a meter 4 s late that froze for 8 s as its battery ran empty. The cause is not traced. It is a test that is expected to fail.
+**A limit that thawed with the meter.** A sweep then found one false `met`: a meter 4 s late froze for 8 s as its battery ran empty. The report that ended the freeze brought a reading of zero and a limit of zero.
+The limit predicted the reading, so the repeats before it counted as borne out. Now a reading that comes with a fallen limit strikes them, and bounds the time since the last reading by the unit's orders
+(`FrozenCoarseMeterTest.aMeterThatIsFourSecondsLate...`, `FalseShortTest.aLimitThatFell...`).
+
+**Sweep.** 50,000 targets on new seeds, in 2,000 runs of 60 to 180 units: ideal, real, or with meters up to 7 s late, an eighth with shards, each with one or two faults that froze, drained, derated, delayed, tripped or ignored.
+There was no false `met`, silent miss or untold lapse. Of 1,833 `short`, 21 were for targets that were reached [once stated limits rose](N10-short-by-bounds.md), and one for a target that had held for 0.15 s before it was lost for good.
+Six of 2,463 `restored` came over 4 s into a new fault that late meters had not yet shown.
 
 **Cost.** In the lab, seeds 101 to 105, of the targets that were reached, before and after:
 

@@ -3,25 +3,44 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
 
-/** A notice that only awaits meters is no alarm, so it must not be given of a pool that may well have stopped. */
+/** When a standing target gets a notice that only awaits meters, which is no alarm. */
 class MarkedNoticeTest {
-    @Test
-    void unitsThatAreSteeredUnheardAreNotExpectedToKeepToAStandingTarget() {
-        PoolCase many = Hearing.withTargets(
-                Hearing.pool("seed: 1, units: 100, duration_s: 50, events: [{at_s: 24.15, do: trip}]"), _ -> 0.6);
+    private static Hearing standing(String keys, int deadlineMillis) {
+        PoolCase many = Hearing.withTargets(Hearing.pool("units: 100, duration_s: 100, " + keys), _ -> 0.6);
         var one = new PoolCase(
                 many.seed(),
                 many.pool(),
-                many.deadlineMillis(),
+                deadlineMillis,
                 many.units(),
                 many.targets().subList(0, 1),
                 many.events(),
                 0,
                 many.sharding());
-        var run = new Hearing(
-                one, many.settings().toBuilder().setKeepTargetMs(150_000).build(), Planner::create);
+        return new Hearing(
+                one,
+                one.settings().toBuilder()
+                        .setDeadlineMs(deadlineMillis)
+                        .setKeepTargetMs(150_000)
+                        .build(),
+                Planner::create);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void promptMetersProveItWithinTheShortestDeadlineThatCanBeSet(int seed) {
+        Hearing run = standing("drops_per_h: 0, seed: " + seed, 3_000);
+        run.trial.runPastTheLastTarget(90_000);
+
+        assertThat(run.told).filteredOn(told -> told.atMillis() > 30_000).noneMatch(Hearing.Told::isWarning);
+    }
+
+    @Test
+    void unitsThatAreSteeredUnheardAreNotExpectedToKeepToIt() {
+        Hearing run = standing("seed: 1, events: [{at_s: 24.15, do: trip}]", 4_000);
         run.trial.runPastTheLastTarget(45_000);
 
         assertThat(run.told)
