@@ -11,7 +11,7 @@ This is the planner's part. Which replica may say it is the dispatcher's.
 **Test.** `FalseShortTest`, 5 of 5 failed.
 
 **Ceilings and predictions.** Sweeps then found a `short` for 19 of 5,000 targets that were reached. Most rested on ceilings and set-aside meters, which end with the fault. Such units now count by the limits that they state (`doubted_w` between shards),
-and a target beyond the rest is `unconfirmed` at once. The others were late verdicts on expected bounds, for seconds that no meter had shown. Those now need readings, two bands away.
+and a target beyond the rest is `unconfirmed` at once. The others were late verdicts on expected bounds, for seconds that no meter had shown. Those now need readings. A margin of two bands on them left a lasting lack of four bands with no `short` at all, so it is a tenth of their movement.
 `FalseShortTest` has a case of each. Late meters never rule out the newest second, so a standing target is also short if readings have ruled out an older one since their last proof.
 
 **Limit.** A pool that is derated for good and one whose limits rise a second later have sent the same bytes. Both get `short` at once: 21 of the 50,000 targets of [the sweep](N7-frozen-coarse-meter.md) were then reached.

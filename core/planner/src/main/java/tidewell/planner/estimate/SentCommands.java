@@ -53,6 +53,9 @@ public final class SentCommands {
 
     private double forgottenUntilSeconds = Double.NEGATIVE_INFINITY;
 
+    /** When the last load that was really sent has surely ended. No report can move this. */
+    private double loadedUntilSeconds = Double.NEGATIVE_INFINITY;
+
     private float gapSeconds;
     private double gapEndsSeconds = Double.NEGATIVE_INFINITY;
 
@@ -64,6 +67,9 @@ public final class SentCommands {
 
     /** Says whether the command is expected to be applied. */
     boolean sent(long stamp, int watts, double holdSeconds, double atSeconds, double latencySeconds) {
+        if (watts != 0) {
+            loadedUntilSeconds = atSeconds + LONGEST_HOLD_SECONDS;
+        }
         // A replica can hear a report of a command before it learns that the command was committed.
         if (stamp <= confirmedStamp || (count > 0 && stamp <= stamps[count - 1])) {
             return true;
@@ -105,8 +111,14 @@ public final class SentCommands {
     }
 
     /** Commands that are not in this list may be in force up to a time. */
-    void forgotten(double untilSeconds) {
+    private void forgotten(double untilSeconds) {
         forgottenUntilSeconds = Math.max(forgottenUntilSeconds, untilSeconds);
+    }
+
+    /** This list takes the place of one that false reports have spoiled. */
+    void replaces(SentCommands spoiled) {
+        loadedUntilSeconds = spoiled.loadedUntilSeconds;
+        forgotten(loadedUntilSeconds);
     }
 
     /** Takes in what a report says of its last command, and tells the link how commands are getting through. */
@@ -314,7 +326,7 @@ public final class SentCommands {
      * like a reboot may have been a stray report of an earlier boot, and those commands may still be in force.
      */
     public double forgottenUntilSeconds() {
-        return forgottenUntilSeconds;
+        return Math.min(forgottenUntilSeconds, loadedUntilSeconds);
     }
 
     /** The setpoint at a time, if the newest command was applied. */

@@ -9,6 +9,18 @@ import tidewell.protocol.unit.Report;
 
 class SentCommandsTest {
     @Test
+    void falseReportsLeaveInDoubtOnlyTheLoadsThatWereSent() {
+        var spoiled = new SentCommands(5_000, 5_000, 0);
+        spoiled.sent(Stamp.of(1, 0), 1_000, 4, 0, 0.1);
+        spoiled.sent(Stamp.of(1, 1), 0, 4, 30, 0.1);
+        var fresh = new SentCommands(5_000, 5_000, 0);
+
+        fresh.replaces(spoiled);
+
+        assertThat(fresh.forgottenUntilSeconds()).isEqualTo(SentCommands.LONGEST_HOLD_SECONDS);
+    }
+
+    @Test
     void aChangeWithinTheMakersGapIsRefusedAndNotLost() {
         var commands = new SentCommands(5_000, 5_000, 10);
         var link = new UnitLink(new CommandDelays());
