@@ -128,7 +128,8 @@ final class Notices {
             case MET -> {
                 latelyMet.addLast(new Timed(notice, nowMillis));
                 forgetMetBefore(nowMillis - MET_PASSED_ON_MILLIS);
-                long dueMillis = target.dueMillis(epoch).orElse(nowMillis);
+                // A target that this replica cannot date may have been met long ago.
+                long dueMillis = target.dueMillis(epoch).orElse(-PeerClock.UNBOUNDED_MILLIS);
                 if (trouble.met(epoch, dueMillis + state.settings().getDeadlineMs())) {
                     raiseLater(restored(epoch).setSeq(notice.getSeq()));
                 }

@@ -2,8 +2,10 @@ package tidewell.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.wire.PeerMessage;
 import tidewell.planner.Outlook;
 import tidewell.protocol.log.Notice;
 
@@ -58,6 +60,31 @@ class AReplicaThatCannotJudgeSaysSoTest {
         bench.node(0).planner.lapse = new Outlook.Shortfall(20_000, "derated");
 
         assertThatItWarnsInEachDeadline();
+    }
+
+    @Test
+    void andAnOldMetThatItHearsOfLateEndsNoWarningOfItsOwn() {
+        bench.node(1).cutOff = true;
+        bench.node(1).caughtUp = false;
+        bench.answer(0, 1, 50_000);
+        bench.run(200);
+        ByteString withTheMet = bench.node(2).received.stream()
+                .filter(bytes -> Messages.trusted(PeerMessage.parser(), bytes)
+                                .getSummary()
+                                .getVerdicts()
+                                .getMetCount()
+                        > 0)
+                .findFirst()
+                .orElseThrow();
+        bench.run(9_000);
+        assertThat(bench.node(1).notices).isNotEmpty();
+
+        bench.node(1).replica.receive(0, withTheMet);
+
+        assertThat(bench.node(1).verdicts)
+                .extracting(Notice::getKind)
+                .contains(Notice.Kind.MET)
+                .doesNotContain(Notice.Kind.RESTORED);
     }
 
     private void assertThatItWarnsInEachDeadline() {
