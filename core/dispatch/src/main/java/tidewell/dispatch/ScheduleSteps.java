@@ -26,8 +26,10 @@ record ScheduleSteps(Parts parts) {
                 watts == 0 ? Optional.empty() : parts.ledger().refusal();
         if (refusal.isPresent() && parts.state().last().getEpoch() > 0) {
             String cause = "the schedule is not followed: " + refusal.get();
-            parts.notices()
-                    .raise(parts.notices().draft(parts.state().last().getEpoch(), Notice.Kind.SHORT, watts, cause));
+            // Once for each epoch, under a number that no short verdict has.
+            Notices notices = parts.notices();
+            notices.raise(notices.draft(parts.state().last().getEpoch(), Notice.Kind.SHORT, watts, cause)
+                    .setRepeat(Repeats.FINAL));
         }
         return refusal.isPresent() ? 0 : watts;
     }
