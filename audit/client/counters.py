@@ -1,6 +1,6 @@
 """An agent's energy counters, by "Counters" of docs/reference/unit-protocol.md."""
 from .battery import Battery
-from .protobuf import sint, uint
+from .protobuf import uint
 
 FALL_S = 10
 
@@ -12,7 +12,7 @@ class Counters:
         self.battery, self.read_at = battery, at
         self.read_j = battery.energy_ws(at)
         self.start_clock_ms = 0
-        self.up_j = self.down_j = self.fall_j = 0.0
+        self.up_j = self.down_j = self.fall_up_j = self.fall_down_j = 0.0
         self.is_open = False
         self.fall_ends = at
 
@@ -24,16 +24,17 @@ class Counters:
                 self.up_j += max(0, gained_j)
                 self.down_j += max(0, -gained_j)
             elif at <= self.fall_ends:
-                self.fall_j += gained_j
+                self.fall_up_j += max(0, gained_j)
+                self.fall_down_j += max(0, -gained_j)
 
     def open(self, at: float, clock_ms: int) -> None:
         self.read(at)
         self.start_clock_ms, self.is_open = clock_ms, True
 
     def close(self, at: float) -> None:
-        self.up_j = self.down_j = self.fall_j = 0.0
+        self.up_j = self.down_j = self.fall_up_j = self.fall_down_j = 0.0
         self.is_open, self.fall_ends = False, at + FALL_S
 
     def encoded(self) -> bytes:
         return (uint(1, self.start_clock_ms) + uint(2, round(self.up_j)) + uint(3, round(self.down_j))
-                + sint(4, round(self.fall_j)))
+                + uint(4, round(self.fall_up_j)) + uint(5, round(self.fall_down_j)))

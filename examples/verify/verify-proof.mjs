@@ -9,7 +9,7 @@ import { createHash, createPublicKey, verify } from "node:crypto";
 import { readFileSync } from "node:fs";
 
 /** @typedef {{link: string, segment_path: string[], unit_path: string[], salt: string, owner: string,
- *             commands: number[][], late: number[][]}} Leaf */
+ *             commands: number[][], late: number[][], seed?: string, counters?: number[][]}} Leaf */
 
 /** @type {(holds: boolean, problem: string) => void} */
 function check(holds, problem) {
@@ -70,6 +70,12 @@ for (const leaf of proof.leaves) {
   const segment = sha256(Buffer.of(0), sha256(Buffer.from(leaf.link)));
   check(root(segment, leaf.segment_path) === checkpoint.tree, `segment ${link.number} is not in the checkpoint`);
   check(/^[0-9a-f]{64}$/.test(leaf.salt), "a salt has the wrong shape");
+  if (leaf.counters?.length) {
+    check(/^[0-9a-f]{64}$/.test(leaf.seed ?? ""), "a seed has the wrong shape");
+    const counters = Buffer.concat(leaf.counters.map((row) => packed(row, [4, 4, 4, 4, 4, 4])));
+    const salt = sha256(Buffer.from(leaf.seed ?? "", "hex"), counters).toString("hex");
+    check(salt === leaf.salt, `the counters are not those of segment ${link.number}`);
+  }
   const unit = sha256(
     Buffer.of(0),
     Buffer.from(leaf.salt, "hex"),

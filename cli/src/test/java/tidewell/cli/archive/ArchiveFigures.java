@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import tidewell.input.PoolRow;
 import tidewell.protocol.Stamp;
 import tidewell.scenario.Scenario;
@@ -94,16 +96,36 @@ public final class ArchiveFigures {
     }
 
     /** The energy in a pool's statement. */
-    record Stated(VirtualPool.Truth delivered, VirtualPool.Truth metered) {}
+    record Stated(VirtualPool.Truth delivered, VirtualPool.Truth metered, double modelledKwh, double doubtful) {}
 
     static Stated stated(Chain chain) throws IOException {
+        return stated(lines(chain, Document.STATEMENT));
+    }
+
+    static Map<String, Stated> statedByOwner(Chain chain) throws IOException {
+        List<String[]> lines = lines(chain, Document.OWNERS);
+        int owner = List.of(lines.getFirst()).indexOf("owner");
+        var tables = new TreeMap<String, List<String[]>>();
+        lines.stream()
+                .skip(1)
+                .forEach(cells -> tables.computeIfAbsent(cells[owner], _ -> new ArrayList<>(lines.subList(0, 1)))
+                        .add(cells));
+        return tables.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, table -> stated(table.getValue())));
+    }
+
+    private static List<String[]> lines(Chain chain, Document document) throws IOException {
         var out = new ByteArrayOutputStream();
-        write(chain, Document.STATEMENT, DAY, out);
-        List<String[]> lines =
-                out.toString(UTF_8).lines().map(line -> line.split(",", -1)).toList();
+        write(chain, document, DAY, out);
+        return out.toString(UTF_8).lines().map(line -> line.split(",", -1)).toList();
+    }
+
+    private static Stated stated(List<String[]> lines) {
         return new Stated(
                 new VirtualPool.Truth(sum(lines, "delivered_up_kwh"), sum(lines, "delivered_down_kwh")),
-                new VirtualPool.Truth(sum(lines, "metered_up_kwh"), sum(lines, "metered_down_kwh")));
+                new VirtualPool.Truth(sum(lines, "metered_up_kwh"), sum(lines, "metered_down_kwh")),
+                sum(lines, "modelled_kwh"),
+                sum(lines, "doubtful_counters"));
     }
 
     private static double sum(List<String[]> lines, String column) {

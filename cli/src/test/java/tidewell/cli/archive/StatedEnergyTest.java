@@ -16,6 +16,7 @@ import tidewell.scenario.Scenario;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 
+/** For agents without counters. {@link CountedEnergyTest} has the others. */
 class StatedEnergyTest {
     @TempDir
     Path archive;
@@ -44,7 +45,7 @@ class StatedEnergyTest {
         var wideFence =
                 Pools.defaults(pool.name(), pool.soldWatts()).toBuilder().setFenceMs(3_000);
 
-        expectPaid(new VirtualPool(scenario, pool, archive).run(wideFence.build()));
+        expectPaid(new VirtualPool(scenario, pool, archive).withoutCounters().run(wideFence.build()));
     }
 
     private void expectPaid(VirtualPool.Truth truth) throws IOException {
@@ -73,7 +74,9 @@ class StatedEnergyTest {
 
     private VirtualPool.Truth run(String keys) {
         Scenario scenario = Recipe.parse("{units: 200, pools: 1, " + keys + "}").generate();
-        return new VirtualPool(scenario, scenario.pools().getFirst(), archive).run();
+        return new VirtualPool(scenario, scenario.pools().getFirst(), archive)
+                .withoutCounters()
+                .run();
     }
 
     private ArchiveFigures.Stated stated() throws IOException {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.wire.FormerMaker;
+import tidewell.protocol.Counted;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -102,6 +103,7 @@ final class RecordQueue {
                     .addDeliveredW(record.getDeliveredW())
                     .addInForceMs(record.getInForceMs())
                     .addFirstSinceBoot(record.getFirstSinceBoot() || mark == Stamp.NONE);
+            Counted.of(record).addTo(entry);
             raiseMark(slot, stamp, maker);
         }
     }

@@ -48,7 +48,7 @@ final class Skimmer {
     private static final int KEPT_BYTES = 20;
 
     private static final int KEPT = 21;
-    private static final int ROW_BYTES = 128;
+    private static final int ROW_BYTES = 192;
 
     private final Loop loop;
     private final ObjLongConsumer<Report> reader;
@@ -179,7 +179,7 @@ final class Skimmer {
 
     /** Gives the size of the report that was kept, or zero. */
     private int drop(int row) {
-        int size = rows.get(row + KEPT_BYTES);
+        int size = Byte.toUnsignedInt(rows.get(row + KEPT_BYTES));
         rows.put(row + KEPT_BYTES, (byte) 0);
         keptReports -= size > 0 ? 1 : 0;
         return size;

@@ -47,7 +47,9 @@ final class SettlementCheck {
             breach.accept("delivery record is settled with other values, or none");
         }
         for (Settled each : settled) {
-            if (rows.recorded().isEmpty() && !each.delivery().isBlank()) {
+            if (rows.recorded().isEmpty()
+                    && !each.delivery().isBlank()
+                    && rows.interrupted().stream().noneMatch(reported -> same(reported, each.delivery()))) {
                 breach.accept("settled with a delivery that no unit recorded");
             }
         }

@@ -100,7 +100,7 @@ final class Summariser {
 
     private List<CompletableFuture<HistoryFile>> start(String folder, Function<HistoryFile, HistoryFile> read) {
         List<Path> paths = tables(folder);
-        if (paths.isEmpty() && !folder.equals(TRACES)) {
+        if (paths.isEmpty() && !folder.equals(TRACES) && !folder.equals(UnitTable.INTERRUPTED.folder)) {
             total.findings.doubt("files", folder + "/ has no files");
         }
         return paths.stream()

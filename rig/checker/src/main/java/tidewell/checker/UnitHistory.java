@@ -31,8 +31,8 @@ record UnitHistory(int number, SimUnit unit, SortedMap<Revision, Rows> revisions
 
     record Settled(double setpointWatts, Delivery delivery) {}
 
-    /** A sound history has one of each, apart from copies of the command. */
-    record Rows(List<Command> commands, List<Delivery> recorded, List<Settled> settled) {}
+    /** A sound history has one of each, apart from copies of the command, and what was reported of a record that a trip lost. */
+    record Rows(List<Command> commands, List<Delivery> recorded, List<Delivery> interrupted, List<Settled> settled) {}
 
     UnitHistory(int number, SimUnit unit) {
         this(number, unit, new TreeMap<>());
@@ -40,7 +40,8 @@ record UnitHistory(int number, SimUnit unit, SortedMap<Revision, Rows> revisions
 
     Rows at(Revision revision) {
         return revisions.computeIfAbsent(
-                revision, _ -> new Rows(new ArrayList<>(2), new ArrayList<>(1), new ArrayList<>(1)));
+                revision,
+                _ -> new Rows(new ArrayList<>(2), new ArrayList<>(1), new ArrayList<>(0), new ArrayList<>(1)));
     }
 
     String name() {

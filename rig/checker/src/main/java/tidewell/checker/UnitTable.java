@@ -11,7 +11,7 @@ import tidewell.checker.UnitHistory.Settled;
 import tidewell.input.Table;
 
 /**
- * The three tables with a row for each unit and revision, and how a row is held as whole numbers. The first three
+ * The tables with rows for each unit and revision, and how a row is held as whole numbers. The first three
  * numbers are always the unit, the epoch and the revision.
  */
 enum UnitTable {
@@ -47,6 +47,17 @@ enum UnitTable {
         @Override
         void unpack(long[] packed, UnitHistory.Rows into) {
             into.recorded().add(delivery(packed));
+        }
+    },
+    INTERRUPTED("interrupted", "delivered_w in_force_ms", 0) {
+        @Override
+        void packValues(Table row, long[] packed) {
+            REPORTS.packValues(row, packed);
+        }
+
+        @Override
+        void unpack(long[] packed, UnitHistory.Rows into) {
+            into.interrupted().add(delivery(packed));
         }
     },
     SETTLEMENT("settlement", "delivered_w in_force_ms setpoint_w", 0) {

@@ -31,6 +31,7 @@ final class HistoryFolder implements AutoCloseable {
             "commands",
             "traces",
             "reports",
+            "interrupted",
             "settlement",
             "simulators",
             "cluster");

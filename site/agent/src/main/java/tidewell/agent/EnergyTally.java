@@ -37,6 +37,7 @@ final class EnergyTally {
     private double readJoules;
 
     private boolean bridging;
+    private boolean readingsUsed;
 
     void steered(int nextWatts, long nowMillis) {
         sum(nowMillis);
@@ -64,7 +65,9 @@ final class EnergyTally {
             return;
         }
         if (counter != count) {
-            joules += isCredible(counter - count, nowMillis) ? counter - count : readJoules;
+            boolean credible = isCredible(counter - count, nowMillis);
+            joules += credible ? counter - count : readJoules;
+            readingsUsed |= !credible;
             count = counter;
             movedMillis = nowMillis;
             readJoules = 0;
@@ -77,12 +80,18 @@ final class EnergyTally {
         countedMillis = nowMillis;
     }
 
-    /** The total at the border between two records. */
-    double atBorder(long nowMillis) {
+    /** One record ends here, or begins. */
+    void atBorder(long nowMillis) {
         if (nowMillis - countedMillis > USABLE_COUNT_MILLIS) {
             count = Double.NaN;
         }
-        return bridging || nowMillis < suspectUntilMillis ? joules + readJoules : joules;
+    }
+
+    /** Gives the total as it is now. */
+    void passTo(RecordMeter records, long nowMillis) {
+        boolean byReadings = bridging || nowMillis < suspectUntilMillis;
+        records.count(byReadings ? joules + readJoules : joules, byReadings || readingsUsed, nowMillis);
+        readingsUsed = false;
     }
 
     private boolean isCredible(double movedJoules, long nowMillis) {

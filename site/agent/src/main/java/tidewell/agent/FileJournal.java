@@ -19,20 +19,25 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;
 
 /**
  * A journal in one file, kind to flash: a record or a new token is one small append and one sync, and a receipt is no
  * write at all. Every entry repeats the token and the last receipt. The file is replaced only when it is mostly stale.
- * Its first line names its pool, except in version 1. {@link PoolJournals} keeps one for each pool.
+ * Its first line names its pool, except in version 1. {@link PoolJournals} keeps one for each pool. The first record
+ * with counters has the file written anew as version 3, whose entries have room for them.
  */
 public final class FileJournal implements Journal {
-    /** Nine hours of commands at the highest rate allowed, in a file of at most 5 MB. */
+    /** Nine hours of commands at the highest rate allowed, in a file of at most 8 MB. */
     public static final int DEFAULT_CAPACITY = 65_536;
 
-    private static final Pattern HEADER = Pattern.compile("tidewell journal (?:1|2 ([\\w.-]+))\n");
-    private static final int BODY_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
-    private static final int ENTRY_BYTES = BODY_BYTES + Integer.BYTES;
+    private static final Pattern HEADER = Pattern.compile("tidewell journal (?:1|([23]) ([\\w.-]*))\n");
+    private static final int PLAIN_BODY_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
+    private static final int COUNTERS_BYTES = Long.BYTES + 4 * Integer.BYTES;
+    private static final int FIRST_SINCE_BOOT = 1;
+    private static final int HAS_COUNTERS = 2;
+    private static final int BRIDGED = 4;
     private static final DeliveryRecord NO_RECORD = DeliveryRecord.getDefaultInstance();
 
     private final Path file;
@@ -42,6 +47,8 @@ public final class FileJournal implements Journal {
     private int entries;
     /** As the file has it. Empty if that names none. */
     private String pool = "";
+    /** The file is of version 3. */
+    private boolean counted;
 
     private FileJournal(Path file, int capacity) {
         this.file = file.toAbsolutePath();
@@ -116,12 +123,15 @@ public final class FileJournal implements Journal {
         if (!header.lookingAt()) {
             throw new IOException(file + " is not a journal of this version");
         }
-        pool = Objects.requireNonNullElse(header.group(1), "");
-        for (int at = header.end(); at + ENTRY_BYTES <= bytes.length; at += ENTRY_BYTES) {
-            ByteBuffer entry = ByteBuffer.wrap(bytes, at, ENTRY_BYTES).slice();
-            if (entry.getInt(BODY_BYTES) == checksum(entry.slice(0, BODY_BYTES))) {
+        pool = Objects.requireNonNullElse(header.group(2), "");
+        counted = "3".equals(header.group(1));
+        int entryBytes = entryBytes(counted);
+        int bodyBytes = entryBytes - Integer.BYTES;
+        for (int at = header.end(); at + entryBytes <= bytes.length; at += entryBytes) {
+            ByteBuffer entry = ByteBuffer.wrap(bytes, at, entryBytes).slice();
+            if (entry.getInt(bodyBytes) == checksum(entry.slice(0, bodyBytes))) {
                 replay(entry);
-            } else if (at + ENTRY_BYTES < bytes.length) {
+            } else if (at + entryBytes < bytes.length) {
                 throw new IOException(file + " is damaged at byte " + at
                         + ". Keep it as evidence, and move it aside to start with an empty journal.");
             }
@@ -134,25 +144,37 @@ public final class FileJournal implements Journal {
         forgetThrough(entry.getLong());
         long stamp = entry.getLong();
         if (stamp != Stamp.NONE) {
-            memory.append(DeliveryRecord.newBuilder()
+            var record = DeliveryRecord.newBuilder()
                     .setEpoch(Stamp.epoch(stamp))
                     .setRevision(Stamp.revision(stamp))
                     .setDeliveredW(entry.getInt())
-                    .setInForceMs(entry.getInt())
-                    .setFirstSinceBoot(entry.get() != 0)
-                    .build());
+                    .setInForceMs(entry.getInt());
+            byte flags = entry.get();
+            if ((flags & HAS_COUNTERS) != 0) {
+                record.getCountersBuilder()
+                        .setStartClockMs(entry.getLong())
+                        .setUpJ(entry.getInt())
+                        .setDownJ(entry.getInt())
+                        .setFallUpJ(entry.getInt())
+                        .setFallDownJ(entry.getInt())
+                        .setBridged((flags & BRIDGED) != 0);
+            }
+            memory.append(
+                    record.setFirstSinceBoot((flags & FIRST_SINCE_BOOT) != 0).build());
         }
     }
 
     /** Writes at the end of the last whole entry, and so over one that was torn. */
     private void write(long token, DeliveryRecord record) {
         try {
-            if (entries - memory.records().size() > capacity) {
+            if (record.hasCounters() && !counted) {
+                rewrite(pool, true);
+            } else if (entries - memory.records().size() > capacity) {
                 compact();
             }
             try (var channel = FileChannel.open(file, WRITE)) {
-                channel.position(header(pool).length + (long) entries * ENTRY_BYTES);
-                writeDurably(channel, put(ByteBuffer.allocate(ENTRY_BYTES), token, record));
+                channel.position(header(pool, counted).length + (long) entries * entryBytes(counted));
+                writeDurably(channel, put(ByteBuffer.allocate(entryBytes(counted)), token, record, counted));
             }
             entries++;
         } catch (IOException problem) {
@@ -160,17 +182,26 @@ public final class FileJournal implements Journal {
         }
     }
 
-    private static byte[] header(String pool) {
-        return (pool.isEmpty() ? "tidewell journal 1\n" : "tidewell journal 2 " + pool + "\n").getBytes(US_ASCII);
+    private static int entryBytes(boolean withCounters) {
+        return PLAIN_BODY_BYTES + (withCounters ? COUNTERS_BYTES : 0) + Integer.BYTES;
+    }
+
+    private static byte[] header(String pool, boolean withCounters) {
+        String version = withCounters ? "3 " : pool.isEmpty() ? "1" : "2 ";
+        return ("tidewell journal " + version + pool + "\n").getBytes(US_ASCII);
     }
 
     void rewrite(String ofPool) throws IOException {
-        byte[] header = header(ofPool);
+        rewrite(ofPool, counted);
+    }
+
+    private void rewrite(String ofPool, boolean withCounters) throws IOException {
+        byte[] header = header(ofPool, withCounters);
         int kept = memory.records().size() + 1;
-        ByteBuffer bytes =
-                ByteBuffer.allocate(header.length + kept * ENTRY_BYTES).put(header);
-        memory.records().forEach(record -> put(bytes, token(), record));
-        put(bytes, token(), NO_RECORD);
+        ByteBuffer bytes = ByteBuffer.allocate(header.length + kept * entryBytes(withCounters))
+                .put(header);
+        memory.records().forEach(record -> put(bytes, token(), record, withCounters));
+        put(bytes, token(), NO_RECORD, withCounters);
         Path next = file.resolveSibling(file.getFileName() + ".new");
         try (var channel = FileChannel.open(next, CREATE, WRITE, TRUNCATE_EXISTING)) {
             writeDurably(channel, bytes);
@@ -178,6 +209,7 @@ public final class FileJournal implements Journal {
         Files.move(next, file, ATOMIC_MOVE);
         entries = kept;
         pool = ofPool;
+        counted = withCounters;
         syncFolderOf(file);
     }
 
@@ -187,15 +219,25 @@ public final class FileJournal implements Journal {
         }
     }
 
-    private ByteBuffer put(ByteBuffer bytes, long token, DeliveryRecord record) {
+    private ByteBuffer put(ByteBuffer bytes, long token, DeliveryRecord record, boolean withCounters) {
         int start = bytes.position();
+        Counters counters = record.getCounters();
         bytes.putLong(token)
                 .putLong(forgottenThrough)
                 .putLong(MemoryJournal.stampOf(record))
                 .putInt(record.getDeliveredW())
                 .putInt(record.getInForceMs())
-                .put((byte) (record.getFirstSinceBoot() ? 1 : 0));
-        return bytes.putInt(checksum(bytes.slice(start, BODY_BYTES)));
+                .put((byte) ((record.getFirstSinceBoot() ? FIRST_SINCE_BOOT : 0)
+                        | (record.hasCounters() ? HAS_COUNTERS : 0)
+                        | (counters.getBridged() ? BRIDGED : 0)));
+        if (withCounters) {
+            bytes.putLong(counters.getStartClockMs())
+                    .putInt(counters.getUpJ())
+                    .putInt(counters.getDownJ())
+                    .putInt(counters.getFallUpJ())
+                    .putInt(counters.getFallDownJ());
+        }
+        return bytes.putInt(checksum(bytes.slice(start, bytes.position() - start)));
     }
 
     private static void writeDurably(FileChannel channel, ByteBuffer filled) throws IOException {

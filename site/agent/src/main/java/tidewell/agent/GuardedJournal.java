@@ -3,6 +3,7 @@ package tidewell.agent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tidewell.protocol.unit.DeliveryRecord;
 
@@ -82,17 +83,18 @@ final class GuardedJournal {
         }
     }
 
-    /** The saved ones and then the others. None if the journal cannot be read, since a report must skip none. */
-    Collection<DeliveryRecord> records() {
+    /** The saved ones and then the others. Empty if the journal cannot be read, since a report must skip none. */
+    Optional<Collection<DeliveryRecord>> records() {
         try {
-            return unsaved.isEmpty()
-                    ? journal.records()
-                    : Stream.concat(journal.records().stream(), unsaved.stream())
-                            .distinct()
-                            .toList();
+            return Optional.of(
+                    unsaved.isEmpty()
+                            ? journal.records()
+                            : Stream.concat(journal.records().stream(), unsaved.stream())
+                                    .distinct()
+                                    .toList());
         } catch (RuntimeException e) {
             warnings.failed("read the journal", e);
-            return List.of();
+            return Optional.empty();
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import tidewell.protocol.Counted;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
@@ -37,11 +38,15 @@ final class SegmentBuilder {
         QUERY
     }
 
-    private record Late(int slot, long stamp, int deliveredWatts, int inForceMillis, boolean firstSinceBoot) {}
+    private record Late(
+            int slot, long stamp, int deliveredWatts, int inForceMillis, boolean firstSinceBoot, Counted counted) {}
 
     private final Tail tail;
     private final Tail.Range range;
     private final Purpose purpose;
+    /** A cut has terms only if every replica can build the newest format. */
+    private final boolean mayBeNewest;
+
     private final int units;
     private final List<Block> blocks = new ArrayList<>();
     private final List<Late> late = new ArrayList<>();
@@ -54,11 +59,13 @@ final class SegmentBuilder {
 
     private long[] stamps = {};
     private long reachStamp;
+    private boolean hasCounters;
 
     SegmentBuilder(Tail tail, Tail.Range range, Purpose purpose) {
         this.tail = tail;
         this.range = range;
         this.purpose = purpose;
+        mayBeNewest = !tail.notes.terms().isEmpty();
         units = tail.roster.size();
         openSince = new long[units];
         nextRow = new int[units];
@@ -86,13 +93,12 @@ final class SegmentBuilder {
         tail.noticeEntries(range).forEach(entry -> reachStamp = Math.min(reachStamp, entry.noticeFiledAt()));
         var micros = Arrays.stream(revisions.proposedMicros()).summaryStatistics();
         long lastMicros = Math.max(micros.getMax(), revisions.size() == 0 ? tail.head.lastMicros() : 0);
-        // A cut has terms only if every replica can build the newest format.
-        boolean mayBeNewest = !tail.notes.terms().isEmpty();
         List<Terms> earlier = earlierTerms();
         long namesFrom = mayBeNewest ? Math.min(micros.getMin(), calls.firstMicros()) : micros.getMin();
         long namesThrough = mayBeNewest ? Math.max(lastMicros, calls.lastMicros()) : lastMicros;
         boolean newest = mayBeNewest
                 && (!earlier.isEmpty()
+                        || hasCounters
                         || calls.beyondRatings()
                         || tail.roster.changesHands(namesFrom, Math.min(micros.getMin(), namesThrough))
                         || tail.roster.changesHands(lastMicros, namesThrough));
@@ -207,6 +213,7 @@ final class SegmentBuilder {
         nextRow[slot] = commandIsHere ? row + 1 : row;
         if (commandIsHere && openSince[slot] == Stamp.NONE) {
             block.setRecord(row, records.getFirstSinceBoot(i), records.getDeliveredW(i), records.getInForceMs(i));
+            block.counters().set(row, counters(records, i));
             if (row + 1 == end) {
                 undecided.clear(slot);
             }
@@ -226,7 +233,15 @@ final class SegmentBuilder {
                 records.getStamps(i),
                 records.getDeliveredW(i),
                 records.getInForceMs(i),
-                records.getFirstSinceBoot(i)));
+                records.getFirstSinceBoot(i),
+                counters(records, i)));
+    }
+
+    /** A replica of 0.4.0 passes over them, and all must seal the same. */
+    private Counted counters(Deliveries records, int i) {
+        Counted counted = mayBeNewest || purpose == Purpose.QUERY ? Counted.of(records, i) : Counted.NONE;
+        hasCounters |= counted.isPresent();
+        return counted;
     }
 
     private Evidence evidence(List<ByteString> rollCalls) {
@@ -238,6 +253,7 @@ final class SegmentBuilder {
                     .addDeliveredW(record.deliveredWatts())
                     .addInForceMs(record.inForceMillis())
                     .addFirstSinceBoot(record.firstSinceBoot());
+            record.counted().addTo(records);
         }
         return Evidence.newBuilder()
                 .setRecords(records)

@@ -22,6 +22,7 @@ import tidewell.settlement.segment.MerkleTree;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentHasher;
+import tidewell.settlement.segment.UnitCounters;
 import tidewell.settlement.segment.UnitRecords;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.ShardHead;
@@ -37,6 +38,8 @@ public final class UnitProof {
      *
      * @param commands each is epoch, revision, proposed_us, setpoint_w, hold_ms, report, delivered_w, in_force_ms
      * @param late each is epoch, revision, report, delivered_w, in_force_ms
+     * @param seed what the salt is made from, with the counters if there are any
+     * @param counters each is epoch, revision, marks, start_clock_ms, up_j, down_j, fall_up_j, fall_down_j
      */
     public record Leaf(
             String link,
@@ -45,7 +48,9 @@ public final class UnitProof {
             String salt,
             String owner,
             List<long[]> commands,
-            List<long[]> late) {}
+            List<long[]> late,
+            String seed,
+            List<long[]> counters) {}
 
     private final String unit;
     private final JsonGenerator json;
@@ -118,14 +123,31 @@ public final class UnitProof {
                 ? Stream.concat(inBlock.path(unit).stream(), blocks.get().path(index).stream())
                         .toList()
                 : new MerkleTree(hasher.digests().leaves()).path(slot);
+        Hash seed = hasher.seedOf(slot, names);
+        var counters = UnitCounters.of(file.revisions(), block, file.evidence().getRecords(), slot);
         return new Leaf(
                 file.link().text(),
                 segmentPath,
                 unitPath,
-                hasher.saltOf(slot, names).toString(),
+                SegmentHasher.saltOf(seed, counters).toString(),
                 names.getOwners(unit),
                 commands(file.revisions(), block, unit),
-                late(file.evidence().getRecords(), slot));
+                late(file.evidence().getRecords(), slot),
+                seed.toString(),
+                counters.rows().stream().map(UnitProof::values).toList());
+    }
+
+    private static long[] values(UnitCounters.Row row) {
+        return new long[] {
+            Stamp.epoch(row.stamp()),
+            Stamp.revision(row.stamp()),
+            row.counted().marks(),
+            row.counted().startClockMillis(),
+            row.counted().upJoules(),
+            row.counted().downJoules(),
+            row.counted().fallUpJoules(),
+            row.counted().fallDownJoules()
+        };
     }
 
     /** A block's leaves are a whole subtree. Format 1 does not store the other blocks' roots, and no hash guards them. */

@@ -14,7 +14,8 @@ public record Block(
         int[] holdMillis,
         byte[] report,
         int[] deliveredWatts,
-        int[] inForceMillis) {
+        int[] inForceMillis,
+        BlockCounters counters) {
     public static final int MAX_UNITS = 1024;
     public static final byte NO_RECORD = 0;
     public static final byte RECORD = 1;
@@ -23,7 +24,14 @@ public record Block(
     public static Block allocate(int[] starts) {
         int rows = starts[starts.length - 1];
         return new Block(
-                starts, new int[rows], new int[rows], new int[rows], new byte[rows], new int[rows], new int[rows]);
+                starts,
+                new int[rows],
+                new int[rows],
+                new int[rows],
+                new byte[rows],
+                new int[rows],
+                new int[rows],
+                new BlockCounters(rows));
     }
 
     public static byte report(boolean firstSinceBoot) {

@@ -9,12 +9,15 @@ import java.util.Arrays;
  */
 final class BlockCodec {
     private static final byte VERSION = 2;
+    /** The same, with each unit's counters after its records. */
+    private static final byte COUNTED_VERSION = 3;
+
     private static final int MAX_ROWS = 1 << 25;
 
     private BlockCodec() {}
 
     static byte[] encode(Block block, Revisions revisions) throws IOException {
-        return encode(block, revisions, VERSION);
+        return encode(block, revisions, block.counters().isEmpty() ? VERSION : COUNTED_VERSION);
     }
 
     static byte[] encode(Block block, Revisions revisions, byte version) throws IOException {
@@ -33,7 +36,7 @@ final class BlockCodec {
 
     static Block decode(byte[] section, Revisions revisions) throws IOException {
         byte version = version(section);
-        if (version < 1 || version > VERSION) {
+        if (version < 1 || version > COUNTED_VERSION) {
             throw new IOException("its coding is of version " + version + ", which needs a newer release");
         }
         var decoder = new Decoder(section);
@@ -59,9 +62,13 @@ final class BlockCodec {
     private static void codeRows(Coder coder, Block block, Revisions revisions, byte version) {
         var commands = new CommandModel(coder, block, revisions, version);
         var records = new RecordModel(coder, block, commands.millis);
+        var counters = new CounterModel(coder, block, commands.millis);
         for (int unit = 0; unit < block.units(); unit++) {
             commands.code(block.starts()[unit], block.starts()[unit + 1]);
             records.code(block.starts()[unit], block.starts()[unit + 1]);
+            if (version >= COUNTED_VERSION) {
+                counters.code(block.starts()[unit], block.starts()[unit + 1]);
+            }
         }
     }
 }

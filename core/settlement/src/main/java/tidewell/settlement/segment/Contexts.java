@@ -19,6 +19,13 @@ final class Contexts {
     static final int IN_FORCE = REPORT + 3;
     static final int RAN_OUT = IN_FORCE + SCALES;
     static final int DELIVERED = RAN_OUT + 1;
+    static final int MARKS = DELIVERED + SCALES;
+    static final int FIRST_START = MARKS + 2;
+    static final int GAP = FIRST_START + 1;
+    static final int START = GAP + 2;
+    static final int FALL = START + 1;
+    static final int AGAINST = FALL + 2;
+    static final int WITH = AGAINST + 4;
 
     private Contexts() {}
 

@@ -76,8 +76,16 @@ public final class SegmentHasher {
         return leaves;
     }
 
+    /**
+     * A leaf takes in the unit's counters through its salt, so a verifier that knows nothing of them still checks all
+     * its other rows.
+     */
+    public static Hash saltOf(Hash seed, UnitCounters counters) {
+        return counters.rows().isEmpty() ? seed : Hash.of(seed.bytes(), counters.bytes());
+    }
+
     /** Says nothing of the segment's salt, or of any other unit's. */
-    public Hash saltOf(int slot, Names names) {
+    public Hash seedOf(int slot, Names names) {
         digest.update(salt);
         digest.update(names.getLeafSecret().toByteArray());
         digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(slot).array());
@@ -86,12 +94,19 @@ public final class SegmentHasher {
 
     private Hash leaf(int slot, Names names, Block block, int unit) {
         var records = UnitRecords.of(late, slot);
-        byte[] unitSalt = saltOf(slot, names).bytes();
+        var counters = UnitCounters.of(revisions, block, late, slot);
+        byte[] unitSalt = saltOf(seedOf(slot, names), counters).bytes();
         byte[] name = counted(names.getUnits(unit));
         digest.update(MerkleTree.LEAF);
         digest.update(unitSalt);
         digest.update(name);
         digest.update(counted(segment.withholdsOwners() ? "" : names.getOwners(unit)));
+        if (!counters.rows().isEmpty()) {
+            // No name has a negative length.
+            rowsDigest.update(buffer.putInt(-counters.rows().size()).flip());
+            rowsDigest.update(counters.bytes());
+            buffer.clear();
+        }
         rowsDigest.update(name);
         rowsDigest.update(buffer.putInt(records.to() - records.from()).flip());
         buffer.clear();

@@ -1,16 +1,18 @@
 package tidewell.settlement.statement;
 
-import java.util.function.LongConsumer;
+import java.util.OptionalLong;
 import tidewell.protocol.Commanding;
+import tidewell.protocol.Counted;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.RecordLimits;
 
 /**
  * A command that its unit applied or may have applied, apart from the segment that it was read from.
  *
  * @param report as in {@link Block}. An impossible record counts as none
- * @param payee takes the watt-milliseconds of its record, and then those of the fall after it
+ * @param payee takes the energy of its record, and then that of the fall after it
  */
 record Command(
         long proposedMillis,
@@ -20,14 +22,33 @@ record Command(
         int deliveredWatts,
         int inForceMillis,
         int spanWatts,
-        LongConsumer payee) {
+        Counted counted,
+        Payee payee) {
+    interface Payee {
+        /** @param modelled no counter shows this energy, or its direction */
+        void pay(long wattMillis, boolean modelled);
+
+        /** Gives the net energy. */
+        default long payCounted(Counted.BothWays energy) {
+            pay(energy.upWattMillis(), false);
+            pay(-energy.downWattMillis(), false);
+            return energy.net();
+        }
+    }
+
+    /** The mean is in whole watts, and each counter in whole joules. */
+    private static final long ROUNDING_WATT_MILLIS = 2_000;
+
+    /** An agent may round its clock and its time in force apart. */
+    private static final int ROUNDING_MILLIS = 2;
+
     /** One command may be this much longer on its way than the next. */
     private static final int JITTER_MILLIS = 500;
 
     /** Few leases are shorter. A shorter record mostly shows that commands which were late have caught up. */
     private static final int SHORT_LEASE_MILLIS = 1_000;
 
-    static Command of(Slice slice, int unit, int row, Outcome outcome, LongConsumer payee) {
+    static Command of(Slice slice, int unit, int row, Outcome outcome, Payee payee) {
         Block block = slice.block();
         boolean metered = outcome == Outcome.APPLIED && slice.impossible(row).isEmpty();
         return new Command(
@@ -38,6 +59,7 @@ record Command(
                 metered ? block.deliveredWatts()[row] : 0,
                 metered ? block.inForceMillis()[row] : 0,
                 slice.spanWatts(unit, row),
+                metered ? block.counters().get(row) : Counted.NONE,
                 payee);
     }
 
@@ -50,6 +72,32 @@ record Command(
         return report == Block.RECORD;
     }
 
+    /** Whether its counters may be paid: they agree with its mean, and the unit's ratings allow them. */
+    boolean hasSoundCounters() {
+        return counted.isPresent()
+                && !counted.isBridged()
+                && Math.abs(counted.inForce().net() - (long) deliveredWatts * inForceMillis)
+                        <= inForceMillis + ROUNDING_WATT_MILLIS
+                && counted.inForce().gross() <= mostWattMillis(inForceMillis)
+                && counted.fall().gross() <= mostWattMillis(Commanding.LONGEST_HOLD_MILLIS);
+    }
+
+    boolean hasDoubtfulCounters() {
+        return counted.isPresent() && !hasSoundCounters();
+    }
+
+    long mostWattMillis(double millis) {
+        return (long) RecordLimits.mostWattMillis(spanWatts, Math.abs((long) setpointWatts), millis);
+    }
+
+    /** From the end of the unit's previous record to the start of this one, if its clock tells. */
+    OptionalLong gapAfter(Command previous) {
+        int millis = counted.startClockMillis() - previous.counted.startClockMillis() - previous.inForceMillis;
+        return continuesRecords() && counted.isPresent() && previous.counted.isPresent() && millis >= -ROUNDING_MILLIS
+                ? OptionalLong.of(millis <= ROUNDING_MILLIS ? 0 : millis)
+                : OptionalLong.empty();
+    }
+
     /**
      * Whether its record ended with its hold or its lease, and not because another command came. A lease is in no row:
      * that it ran out shows in a record that ended before the next command could have replaced it.
@@ -57,6 +105,7 @@ record Command(
     boolean ranOutBefore(long nextProposedMillis) {
         long jitterMillis = inForceMillis < SHORT_LEASE_MILLIS ? Arrivals.LATEST_ARRIVAL_MILLIS : JITTER_MILLIS;
         return hasRecord()
+                && !counted.isCutShort()
                 && (inForceMillis >= holdMillis
                         || (holdMillis == Commanding.LONGEST_HOLD_MILLIS
                                 && nextProposedMillis > proposedMillis + inForceMillis + jitterMillis));

@@ -23,7 +23,7 @@ public final class PoolStatement {
             + "pjm_accuracy,pjm_delay,pjm_precision,pjm_score,"
             + "de_in_channel_s,de_accepted_up_kwh,de_accepted_down_kwh,de_lacking_up_kwh,de_lacking_down_kwh,"
             + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,sold_up_kw,sold_down_kw,metered_up_kwh,metered_down_kwh,"
-            + "scheduled_up_kwh,scheduled_down_kwh,off_schedule_kwh";
+            + "scheduled_up_kwh,scheduled_down_kwh,off_schedule_kwh,modelled_kwh,doubtful_counters";
     private static final long SECOND_MICROS = 1_000_000;
     private static final int PRODUCT_HOURS = 4;
     private static final double SCORE_DECIMALS = 1e4;
@@ -170,6 +170,7 @@ public final class PoolStatement {
                             .filter(scheduleAlone::get)
                             .mapToDouble(t -> meanWatts[t])
                             .sum()));
+            table.number(Energy.kwh((double) day.modelled[quarter])).whole(day.doubtfulCounters[quarter]);
             table.endRow();
         }
         table.flush();

@@ -12,8 +12,11 @@ final class UnitStream {
     private static final long WINDOW_MILLIS = 60_000;
     /** A window waits for the commands that tell how its last ones ended, and how late they were. */
     private static final long LOOK_AHEAD_MILLIS = 60_000;
-    /** By then a unit's last command has been drawn, and the slowest fall is over. */
-    private static final long AT_REST_MILLIS = WINDOW_MILLIS + LOOK_AHEAD_MILLIS;
+    /**
+     * So long a fall waits for the record whose counters have it. With a window and its look-ahead that is under the
+     * quarter-hour for which an owner's account stays open.
+     */
+    private static final long AT_REST_MILLIS = 600_000;
 
     private final List<Command> waiting = new ArrayList<>();
     private final ResponseFit fit;
@@ -62,7 +65,7 @@ final class UnitStream {
         while (count < waiting.size() && waiting.get(count).proposedMillis() < endMillis) {
             count++;
         }
-        List<Arrivals.Dated> window = Arrivals.of(waiting, count, power.lastEndMillis());
+        List<Arrivals.Dated> window = Arrivals.of(waiting, count, power.last());
         waiting.subList(0, count).clear();
         fit.learn(window);
         window.forEach(dated -> power.add(dated, fit.response()));

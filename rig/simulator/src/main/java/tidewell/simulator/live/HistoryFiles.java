@@ -23,11 +23,12 @@ import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.simulator.History;
 
 /**
- * Writes one simulation's four history files on a thread of its own. A slow disk slows the caller, and loses no row.
+ * Writes one simulation's five history files on a thread of its own. A slow disk slows the caller, and loses no row.
  */
 final class HistoryFiles implements History, AutoCloseable {
     private static final int ROWS_PER_BATCH = 4_096;
     private static final int MAX_BATCHES_WAITING = 256;
+    private static final List<String> RECORD_COLUMNS = columns("unit,pool,epoch,revision,delivered_w,in_force_ms");
     private static final Map<Outcome, String> WORDS =
             Arrays.stream(Outcome.values()).collect(Collectors.toMap(outcome -> outcome, Words::of));
 
@@ -35,6 +36,7 @@ final class HistoryFiles implements History, AutoCloseable {
     private final TableWriter commands;
     private final TableWriter traces;
     private final TableWriter reports;
+    private final TableWriter interrupted;
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("history").daemon().factory());
     private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
@@ -50,7 +52,8 @@ final class HistoryFiles implements History, AutoCloseable {
                 "commands",
                 columns("unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome,shard,shard_token"));
         traces = open.apply("traces", columns("t_us,unit,delivered_w,soc_pct"));
-        reports = open.apply("reports", columns("unit,pool,epoch,revision,delivered_w,in_force_ms"));
+        reports = open.apply("reports", RECORD_COLUMNS);
+        interrupted = open.apply("interrupted", RECORD_COLUMNS);
     }
 
     /** Formats its rows, and keeps none. */
@@ -87,7 +90,16 @@ final class HistoryFiles implements History, AutoCloseable {
 
     @Override
     public void record(String pool, String unit, DeliveryRecord record) {
-        add(() -> reports.text(unit)
+        add(reports, pool, unit, record);
+    }
+
+    @Override
+    public void interrupted(String pool, String unit, DeliveryRecord open) {
+        add(interrupted, pool, unit, open);
+    }
+
+    private void add(TableWriter table, String pool, String unit, DeliveryRecord record) {
+        add(() -> table.text(unit)
                 .text(pool)
                 .whole(record.getEpoch())
                 .whole(record.getRevision())
@@ -108,7 +120,8 @@ final class HistoryFiles implements History, AutoCloseable {
     @Override
     public void close() {
         try (writer) {
-            batch.add(() -> Stream.of(power, commands, traces, reports).forEach(TableWriter::close));
+            batch.add(() ->
+                    Stream.of(power, commands, traces, reports, interrupted).forEach(TableWriter::close));
             handOver(0);
         }
     }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import tidewell.protocol.Commanding;
+import tidewell.protocol.Counted;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
@@ -32,6 +33,7 @@ final class RecordChecker {
     private final Map<Integer, Log> logs = new TreeMap<>();
     private final Map<Sent, Integer> senders = new HashMap<>();
     private final Set<Delivery> made = new LinkedHashSet<>();
+    private final Set<Delivery> interrupted = new HashSet<>();
 
     RecordChecker(Timeline timeline, PoolRecord record, Consumer<String> count) {
         this.timeline = timeline;
@@ -76,15 +78,25 @@ final class RecordChecker {
         made.add(new Delivery(slot, stamp, delivery.getDeliveredW(), delivery.getInForceMs()));
     }
 
+    /** The unit tripped, and had reported its open record as this. */
+    void interrupted(int slot, DeliveryRecord open) {
+        long stamp = Stamp.of(open.getEpoch(), open.getRevision());
+        interrupted.add(new Delivery(slot, stamp, open.getDeliveredW(), open.getInForceMs()));
+    }
+
     void finish() {
         var stored = new HashSet<Delivery>();
+        var answered = new HashSet<Sent>();
         logs.forEach((shard, log) -> log.record().deliveries().forEach(batch -> {
             batch.getInheritedSlotsList().forEach(_ -> count.accept("records that were passed back"));
             for (int i = 0; i < batch.getSlotsCount(); i++) {
                 int slot = Shards.poolSlot(log.slots(), batch.getSlots(i));
                 var delivery = new Delivery(slot, batch.getStamps(i), batch.getDeliveredW(i), batch.getInForceMs(i));
-                timeline.require(made.contains(delivery), Check.RECORDED, "%s is invented", delivery);
-                timeline.require(stored.add(delivery), Check.RECORDED, "%s is there twice", delivery);
+                Set<Delivery> known = Counted.of(batch, i).isCutShort() ? interrupted : made;
+                timeline.require(known.contains(delivery), Check.RECORDED, "%s is invented", delivery);
+                stored.add(delivery);
+                timeline.require(
+                        answered.add(new Sent(slot, delivery.stamp())), Check.RECORDED, "%s is there twice", delivery);
                 timeline.require(
                         shard.equals(senders.get(new Sent(slot, delivery.stamp()))),
                         Check.RECORDED,

@@ -40,6 +40,7 @@ final class Site {
     private final Battery battery;
     private final Journal journal = new WatchedJournal();
     private final List<Commands> everSent = new ArrayList<>();
+    private final List<DeliveryRecord> reportedOpen = new ArrayList<>();
     private @Nullable Agent agent;
     private Crystal crystal;
 
@@ -79,6 +80,8 @@ final class Site {
     void trip() {
         agent = null;
         battery.trip();
+        reportedOpen.forEach(open -> audit.recorded.interrupted(slot, open));
+        reportedOpen.clear();
     }
 
     /**
@@ -165,7 +168,11 @@ final class Site {
 
     private void report() {
         if (agent != null) {
-            uplink.accept(this, agent.report(slot, nowMillis()));
+            Report report = agent.report(slot, nowMillis());
+            if (report.hasOpenRecord()) {
+                reportedOpen.add(report.getOpenRecord());
+            }
+            uplink.accept(this, report);
         }
     }
 
@@ -179,6 +186,7 @@ final class Site {
         @Override
         public void append(DeliveryRecord record) {
             audit.recorded.made(slot, record);
+            reportedOpen.clear();
             kept.append(record);
         }
 

@@ -1,0 +1,100 @@
+package tidewell.cli.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.cli.archive.ArchiveFigures.Stated;
+import tidewell.cli.archive.VirtualPool.Truth;
+import tidewell.scenario.Recipe;
+import tidewell.scenario.Scenario;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.SegmentFolder;
+import tidewell.testkit.ExpectedToFail;
+
+/** With counters, each direction of a pool is paid within 0.5% of its meters, and each owner within 1%. */
+class CountedEnergyTest {
+    private static final String LINKS_DOWN_HALF_THE_TIME =
+            "events: [{at_s: 10, do: flap, units: {share: 1}, every_s: 14}]";
+
+    /** Some units hardly work, and a watt-hour is the last digit of a usual counter. */
+    private static final double LEAST_KWH = 0.001;
+
+    @TempDir
+    Path archive;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ideal", "real"})
+    void throughTrips(String hardware) throws IOException {
+        expectPaid("hardware: " + hardware + ", " + StatedEnergyThroughFaultsTest.TRIPS, pool -> pool);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ideal", "real"})
+    void throughLateCommands(String hardware) throws IOException {
+        expectPaid("hardware: " + hardware + ", " + StatedEnergyThroughFaultsTest.ALL_LATE, pool -> pool);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ideal", "real"})
+    void throughLinksThatAreDownHalfTheTimeAndASealEverySixSeconds(String hardware) throws IOException {
+        expectPaid("hardware: " + hardware + ", " + LINKS_DOWN_HALF_THE_TIME, pool -> pool.sealedEvery(6_000));
+    }
+
+    /** For half of the time commits take ever longer, up to 2 s, so commands are late or refused and leases run out. */
+    @Test
+    void throughOverload() throws IOException {
+        expectPaid(
+                "hardware: real",
+                pool -> pool.committingIn(millis -> 5 + (millis % 20_000 < 10_000 ? millis % 20_000 / 5 : 0)));
+    }
+
+    /** The open record is in no journal, and these units' last reports were never heard. */
+    @Test
+    @ExpectedToFail("M7")
+    void throughTripsOfUnitsThatCannotBeHeard() throws IOException {
+        expectPaid("""
+                duration_s: 60, events: [{at_s: 28, for_s: 7, do: silence, direction: up, units: {share: 1}},
+                  {at_s: 29.8, for_s: 4, do: trip, units: {share: 1}}]""", pool -> pool);
+    }
+
+    private void expectPaid(String keys, UnaryOperator<VirtualPool> conditions) throws IOException {
+        String duration = keys.contains("duration_s") ? "" : "duration_s: 300, ";
+        Scenario scenario = Recipe.parse("{pools: 1, units: 120, seed: 2, shape: sharp, " + duration + keys + "}")
+                .generate();
+        VirtualPool pool =
+                conditions.apply(new VirtualPool(scenario, scenario.pools().getFirst(), archive));
+        var _ = pool.watchingMeters().run();
+        Chain chain = Chain.in(new SegmentFolder(archive.resolve("p01")));
+        Stated stated = ArchiveFigures.stated(chain);
+        Map<String, Stated> byOwner = ArchiveFigures.statedByOwner(chain);
+
+        assertThat(stated.delivered().upKwh()).isCloseTo(pool.byMeters().upKwh(), withinPercentage(0.5));
+        assertThat(stated.delivered().downKwh()).isCloseTo(pool.byMeters().downKwh(), withinPercentage(0.5));
+        assertThat(stated.modelledKwh()).isLessThan(0.005 * total(stated.delivered()));
+        assertThat(stated.doubtful()).isZero();
+        // Each unit is its own owner, who is paid by both directions together.
+        var softly = new SoftAssertions();
+        pool.byMeter()
+                .forEach((owner, metered) -> softly.assertThat(
+                                byOwner.containsKey(owner)
+                                        ? total(byOwner.get(owner).delivered())
+                                        : 0)
+                        .as(owner)
+                        .isCloseTo(total(metered), within(0.01 * total(metered) + LEAST_KWH)));
+        softly.assertAll();
+    }
+
+    private static double total(Truth energy) {
+        return energy.upKwh() + energy.downKwh();
+    }
+}

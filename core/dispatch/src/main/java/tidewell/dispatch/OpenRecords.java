@@ -1,0 +1,153 @@
+package tidewell.dispatch;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tidewell.protocol.Commanding;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Counters;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+/**
+ * Each unit's open record as it was last reported, which stands in for the one that a reboot has lost. It is then put
+ * among the unit's records until it is stored, as if the unit repeated it. Every replica keeps them, so a change of
+ * leader loses none.
+ *
+ * <p>A stored record is final, and so is the fate of all before it. So one stands in only where the unit's list shows
+ * that it has no closed one.
+ */
+final class OpenRecords {
+    /** By then a boot that lives has closed the record itself, so the other's report was no straggler. */
+    static final long PATIENCE_MILLIS = Commanding.LONGEST_HOLD_MILLIS + 5_000;
+
+    /** More reboots than this, with no record stored between them, lose the later ones. */
+    private static final int MAX_LOST_OF_A_UNIT = 16;
+
+    // A unit's row. An object for each report would outlive the young generation.
+    private static final int BOOT_ID = 0;
+    private static final int HEARD_MILLIS = 1;
+    private static final int STAMP = 2;
+    private static final int START_CLOCK_MILLIS = 3;
+    private static final int WATTS_AND_MILLIS = 4;
+    private static final int UP_AND_DOWN = 5;
+    private static final int FALL_UP_AND_DOWN = 6;
+    private static final int FLAGS = 7;
+    private static final int COLUMNS = 8;
+
+    private static final int FIRST_SINCE_BOOT = 1;
+    private static final int BRIDGED = 2;
+
+    interface Past {
+        /** The record is stored, or it is a former maker's, of whose records the unit's list shows nothing. */
+        boolean has(int slot, long stamp);
+    }
+
+    private record Lost(long bootId, long heardMillis, DeliveryRecord record) {}
+
+    private final Past past;
+    private final Map<Integer, List<Lost>> lostBySlot = new HashMap<>();
+    private long[] rows = {};
+
+    OpenRecords(Past past) {
+        this.past = past;
+    }
+
+    void grow(int units) {
+        rows = Arrays.copyOf(rows, units * COLUMNS);
+    }
+
+    /** Takes each unit's reports in order, and gives each with the records that the unit has lost among its own. */
+    Report withLost(Report report, long heardMillis) {
+        int slot = report.getSlot();
+        int row = slot * COLUMNS;
+        if (rows[row + STAMP] != Stamp.NONE && rows[row + BOOT_ID] != report.getBootId()) {
+            List<Lost> lost = lostBySlot.computeIfAbsent(slot, _ -> new ArrayList<>());
+            if (lost.size() < MAX_LOST_OF_A_UNIT) {
+                lost.add(new Lost(rows[row + BOOT_ID], rows[row + HEARD_MILLIS], cutShort(row)));
+            }
+            rows[row + STAMP] = Stamp.NONE;
+        }
+        if (report.getOpenRecord().hasCounters()) {
+            keep(row, report, heardMillis);
+        }
+        List<Lost> lost = lostBySlot.isEmpty() ? null : lostBySlot.get(slot);
+        if (lost == null) {
+            return report;
+        }
+        lost.removeIf(each -> isAccountedFor(stampOf(each.record()), report));
+        if (lost.isEmpty()) {
+            lostBySlot.remove(slot);
+            return report;
+        }
+        var records = new ArrayList<>(report.getRecordsList());
+        lost.stream()
+                .filter(each -> isShownLost(each, report, heardMillis))
+                .forEach(each -> records.add(each.record()));
+        records.sort(Comparator.comparingLong(OpenRecords::stampOf));
+        return report.toBuilder().clearRecords().addAllRecords(records).build();
+    }
+
+    private boolean isAccountedFor(long stamp, Report report) {
+        return past.has(report.getSlot(), stamp)
+                || stamp == stampOf(report.getOpenRecord())
+                || report.getRecordsList().stream().anyMatch(record -> stampOf(record) == stamp);
+    }
+
+    private static boolean isShownLost(Lost lost, Report report, long heardMillis) {
+        int listed = report.getRecordsCount();
+        boolean passedOver = listed > 0 && stampOf(report.getRecords(listed - 1)) > stampOf(lost.record());
+        boolean listsAll = report.hasRecordsHeld() && report.getRecordsHeld() == listed;
+        return passedOver
+                || (listsAll
+                        && report.getBootId() != lost.bootId()
+                        && heardMillis - lost.heardMillis() >= PATIENCE_MILLIS);
+    }
+
+    private void keep(int row, Report report, long heardMillis) {
+        DeliveryRecord open = report.getOpenRecord();
+        Counters counters = open.getCounters();
+        rows[row + BOOT_ID] = report.getBootId();
+        rows[row + HEARD_MILLIS] = heardMillis;
+        rows[row + STAMP] = stampOf(open);
+        rows[row + START_CLOCK_MILLIS] = counters.getStartClockMs();
+        rows[row + WATTS_AND_MILLIS] = pair(open.getDeliveredW(), open.getInForceMs());
+        rows[row + UP_AND_DOWN] = pair(counters.getUpJ(), counters.getDownJ());
+        rows[row + FALL_UP_AND_DOWN] = pair(counters.getFallUpJ(), counters.getFallDownJ());
+        rows[row + FLAGS] = (open.getFirstSinceBoot() ? FIRST_SINCE_BOOT : 0) | (counters.getBridged() ? BRIDGED : 0);
+    }
+
+    private DeliveryRecord cutShort(int row) {
+        long flags = rows[row + FLAGS];
+        return DeliveryRecord.newBuilder()
+                .setEpoch(Stamp.epoch(rows[row + STAMP]))
+                .setRevision(Stamp.revision(rows[row + STAMP]))
+                .setDeliveredW(first(rows[row + WATTS_AND_MILLIS]))
+                .setInForceMs((int) rows[row + WATTS_AND_MILLIS])
+                .setFirstSinceBoot((flags & FIRST_SINCE_BOOT) != 0)
+                .setCounters(Counters.newBuilder()
+                        .setStartClockMs(rows[row + START_CLOCK_MILLIS])
+                        .setUpJ(first(rows[row + UP_AND_DOWN]))
+                        .setDownJ((int) rows[row + UP_AND_DOWN])
+                        .setFallUpJ(first(rows[row + FALL_UP_AND_DOWN]))
+                        .setFallDownJ((int) rows[row + FALL_UP_AND_DOWN])
+                        .setBridged((flags & BRIDGED) != 0)
+                        .setCutShort(true))
+                .build();
+    }
+
+    private static long pair(int first, int second) {
+        return (long) first << Integer.SIZE | Integer.toUnsignedLong(second);
+    }
+
+    private static int first(long pair) {
+        return (int) (pair >> Integer.SIZE);
+    }
+
+    private static long stampOf(DeliveryRecord record) {
+        return Stamp.of(record.getEpoch(), record.getRevision());
+    }
+}

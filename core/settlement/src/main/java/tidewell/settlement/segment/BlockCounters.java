@@ -1,0 +1,40 @@
+package tidewell.settlement.segment;
+
+import tidewell.protocol.Counted;
+
+/** The counters of a block's records, by row. They take no memory until one record has any. */
+public final class BlockCounters {
+    private static final int COLUMNS = 6;
+
+    private final int rows;
+    private int[] values = {};
+
+    BlockCounters(int rows) {
+        this.rows = rows;
+    }
+
+    public boolean isEmpty() {
+        return values.length == 0;
+    }
+
+    public Counted get(int row) {
+        int at = row * COLUMNS;
+        return isEmpty() || values[at] == 0
+                ? Counted.NONE
+                : new Counted(
+                        values[at], values[at + 1], values[at + 2], values[at + 3], values[at + 4], values[at + 5]);
+    }
+
+    public void set(int row, Counted counted) {
+        if (counted.isPresent()) {
+            values = isEmpty() ? new int[rows * COLUMNS] : values;
+            int at = row * COLUMNS;
+            values[at] = counted.marks();
+            values[at + 1] = counted.startClockMillis();
+            values[at + 2] = counted.upJoules();
+            values[at + 3] = counted.downJoules();
+            values[at + 4] = counted.fallUpJoules();
+            values[at + 5] = counted.fallDownJoules();
+        }
+    }
+}
