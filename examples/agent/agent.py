@@ -28,7 +28,7 @@ import unit_pb2 as pb
 
 LEAST_PERIOD_MS, MAX_PERIOD_MS = 500, 10_000
 HELLO_PERIOD_S, TICK_S, LOST_AFTER_S, BROKER_HELLO_PERIOD_S = 1.0, 0.02, 5.0, 60.0
-RETRY_SAVE_MS, LINGER_S = 500, 3.0
+RETRY_SAVE_MS, LINGER_S, COUNT_PERIOD_MS, FALL_MS = 500, 3.0, 250, 10_000
 MAX_HOLD_MS, MAX_RECORDS_PER_REPORT, MAX_RECORDS_KEPT = 10_000, 64, 65_536
 
 
@@ -90,6 +90,7 @@ class Tally:
         self.summed_ms = self.moved_ms = self.counted_ms = self.suspect_until_ms = 0
         self.count, self.joules = math.nan, 0.0  # the counter as it last moved, and the total at that time
         self.read_j, self.bridging = 0.0, False  # what the readings have shown since, and whether that counts
+        self.readings_used = False
 
     def sum(self, now_ms: int) -> None:
         watts = sorted((0, self.watts, self.setpoint_w))[1]
@@ -105,7 +106,9 @@ class Tally:
             self.bridging = True
             return
         if count != self.count:
-            self.joules += count - self.count if self.credible(count - self.count, now_ms) else self.read_j
+            credible = self.credible(count - self.count, now_ms)
+            self.joules += count - self.count if credible else self.read_j
+            self.readings_used |= not credible
             self.count, self.moved_ms, self.read_j, self.bridging = count, now_ms, 0.0, False
         elif abs(self.read_j) > self.STEP_J:
             # It may only be coarse, and its next step is then no more to be believed.
@@ -122,24 +125,68 @@ class Tally:
             return abs(moved_j - self.read_j) <= self.STEP_J + 0.1 * abs(self.read_j)
         return not math.isnan(moved_j)
 
-    def change_to(self, setpoint_w: int, count: float, now_ms: int) -> float:
-        """Gives the total at which this setpoint takes over."""
-        self.counted(count, now_ms)
+    def change_to(self, setpoint_w: int, now_ms: int) -> None:
         self.setpoint_w, self.steered_span_w = setpoint_w, max(self.steered_span_w, 2 * abs(setpoint_w))
         if now_ms - self.counted_ms > 1_000:  # an older count would move energy from one record to the next
             self.count = math.nan
-        return self.joules + (self.read_j if self.bridging or now_ms < self.suspect_until_ms else 0)
+
+    def total(self, now_ms: int) -> tuple[float, bool]:
+        """With whether the readings have stood in for the counter since this was last asked."""
+        by_readings = self.bridging or now_ms < self.suspect_until_ms
+        bridged, self.readings_used = by_readings or self.readings_used, False
+        return self.joules + (self.read_j if by_readings else 0), bridged
+
+
+def counters_of(bridged: bool, start_ms: int, up_j: int, down_j: int, fall_up_j: int, fall_down_j: int) -> pb.Counters:
+    return pb.Counters(bridged=bridged, start_clock_ms=start_ms, up_j=up_j, down_j=down_j,
+                       fall_up_j=fall_up_j, fall_down_j=fall_down_j)
+
+
+class RecordMeter:
+    """Makes one boot's records out of the running total."""
+
+    def __init__(self) -> None:
+        self.stamp: tuple[int, int] | None = None
+        self.start_ms, self.fall_ends_ms, self.total_j, self.first_since_boot, self.bridged = 0, -1, 0.0, True, False
+        self.in_force_j, self.fall_j = [0.0, 0.0], [0.0, 0.0]  # up and down
+
+    def counting(self, now_ms: int) -> bool:
+        return self.stamp is not None or now_ms <= self.fall_ends_ms
+
+    def count(self, total_j: float, bridged: bool, now_ms: int) -> None:
+        moved_j, self.total_j = total_j - self.total_j, total_j
+        if self.counting(now_ms):
+            (self.in_force_j if self.stamp else self.fall_j)[moved_j < 0] += abs(moved_j)
+            self.bridged |= bridged
+
+    def so_far(self, now_ms: int) -> pb.DeliveryRecord | None:
+        if self.stamp is None:
+            return None
+        in_force_ms = now_ms - self.start_ms
+        up_j, down_j = self.in_force_j if in_force_ms else (0.0, 0.0)
+        mean_w = round((up_j - down_j) * 1000 / max(in_force_ms, 1))
+        whole_j = [min(round(joules), 2**32 - 1) for joules in (up_j, down_j, *self.fall_j)]
+        return pb.DeliveryRecord(
+            epoch=self.stamp[0], revision=self.stamp[1], in_force_ms=in_force_ms,
+            delivered_w=max(-2**31, min(mean_w, 2**31 - 1)), first_since_boot=self.first_since_boot,
+            counters=counters_of(self.bridged, self.start_ms, *whole_j))
+
+    def close(self, now_ms: int) -> pb.DeliveryRecord | None:
+        if record := self.so_far(now_ms):
+            self.stamp, self.fall_ends_ms, self.first_since_boot, self.bridged = None, now_ms + FALL_MS, False, False
+            self.in_force_j, self.fall_j = [0.0, 0.0], [0.0, 0.0]
+        return record
 
 
 class Journal:
-    """One pool's token and closed records. It appends 33 bytes for each, and a receipt costs no write.
+    """One pool's token and closed records. It appends 59 bytes for each, and a receipt costs no write.
 
     After a reboot some acknowledged records are sent again, which is harmless.
     """
 
-    HEADER = re.compile(rb"tidewell example journal (?:2|3 ([\w.-]*))\n")
-    ENTRY = struct.Struct("<QQIiI?")  # the token, and a record unless its epoch is 0
-    SIZE = ENTRY.size + 4
+    HEADER = re.compile(rb"tidewell example journal (?:2|([34]) ([\w.-]*))\n")
+    ENTRY_BEFORE_4 = struct.Struct("<QQIiI?")  # the token, and a record unless its epoch is 0
+    ENTRY = struct.Struct(ENTRY_BEFORE_4.format + "??Q4I")  # and whether that has counters, and those
     SPARE_ENTRIES = 4_096
 
     def __init__(self, path: Path, pool: str = "") -> None:
@@ -186,25 +233,32 @@ class Journal:
         header = self.HEADER.match(stored)
         if not header:
             sys.exit(f"{self.path} is not a journal")
-        self.pool = (header[1] or b"").decode() or self.pool
-        for at in range(header.end(), len(stored), self.SIZE):
-            body = stored[at:at + self.ENTRY.size]
-            if stored[at:at + self.SIZE] != self.sealed(body) or len(body) < self.ENTRY.size:
-                if at + self.SIZE < len(stored):  # a power cut tears only the last
+        self.pool = (header[2] or b"").decode() or self.pool
+        layout = self.ENTRY if header[1] == b"4" else self.ENTRY_BEFORE_4
+        size = layout.size + 4
+        for at in range(header.end(), len(stored), size):
+            body = stored[at:at + layout.size]
+            if stored[at:at + size] != self.sealed(body) or len(body) < layout.size:
+                if at + size < len(stored):  # a power cut tears only the last
                     sys.exit(f"{self.path} is damaged at byte {at}")
                 return
-            self.token, epoch, revision, watts, in_force_ms, first = self.ENTRY.unpack(body)
+            self.token, epoch, revision, watts, in_force_ms, first, counted, *counters = (
+                self.ENTRY.unpack(body.ljust(self.ENTRY.size, b"\0")))
             if epoch:
                 self.records[epoch, revision] = pb.DeliveryRecord(
-                    epoch=epoch, revision=revision, delivered_w=watts, in_force_ms=in_force_ms, first_since_boot=first)
+                    epoch=epoch, revision=revision, delivered_w=watts, in_force_ms=in_force_ms, first_since_boot=first,
+                    counters=counters_of(*counters) if counted else None)
 
     @staticmethod
     def sealed(body: bytes) -> bytes:
         return body + zlib.crc32(body).to_bytes(4, "little")
 
     def entry(self, record: pb.DeliveryRecord) -> bytes:
-        return self.sealed(self.ENTRY.pack(self.token, record.epoch, record.revision, record.delivered_w,
-                                           record.in_force_ms, record.first_since_boot))
+        counters = record.counters
+        return self.sealed(self.ENTRY.pack(
+            self.token, record.epoch, record.revision, record.delivered_w, record.in_force_ms, record.first_since_boot,
+            record.HasField("counters"), counters.bridged, counters.start_clock_ms,
+            counters.up_j, counters.down_j, counters.fall_up_j, counters.fall_down_j))
 
     def save_token(self, token: int) -> None:
         self.token = token
@@ -232,7 +286,7 @@ class Journal:
     def rewrite(self) -> None:
         entries = [self.entry(record) for record in (pb.DeliveryRecord(), *self.records.values())]
         draft = self.path.with_name(self.path.name + ".new")
-        self.write(draft, "wb", f"tidewell example journal 3 {self.pool}\n".encode() + b"".join(entries))
+        self.write(draft, "wb", f"tidewell example journal 4 {self.pool}\n".encode() + b"".join(entries))
         draft.replace(self.path)
         self.sync(self.path.parent)
         self.entries, self.sound = len(entries), True
@@ -263,8 +317,7 @@ class Agent:
         self.journal, self.save_due_ms = Journal.of_pool(journal, pool) if pool else Journal(journal), 0
         self.boot_id, self.recorded_before_boot = secrets.randbits(64) | 1, max(self.journal.records, default=(0, 0))
         self.applied, self.applied_ms = (0, 0), 0
-        self.tally, self.applied_joules = Tally(), 0.0
-        self.setpoint_w, self.first_since_boot = 0, True
+        self.tally, self.meter, self.count_due_ms, self.setpoint_w = Tally(), RecordMeter(), 0, 0
         self.hold_ends_ms: int | None = None
         self.command_gap_ms, self.gap_ends_ms = command_gap_ms, 0
         self.turn, self.turns_per_report, self.report_owed = secrets.randbits(32), 1, False
@@ -303,19 +356,21 @@ class Agent:
                 and self.steer(command.setpoint_w)):  # not tried again, which could carry it past its deadline
             turns = max(1, min(command.pace_ms, MAX_PERIOD_MS) // LEAST_PERIOD_MS)
             self.report_owed |= (command.setpoint_w, turns) != (self.setpoint_w, self.turns_per_report)
-            joules = self.tally.change_to(command.setpoint_w, self.counter(), now_ms)
-            self.close_record(now_ms, joules)
-            self.applied, self.applied_ms, self.applied_joules, self.turns_per_report = stamp, now_ms, joules, turns
-            self.setpoint_w, self.hold_ends_ms = command.setpoint_w, now_ms + min(command.hold_ms, MAX_HOLD_MS)
+            self.change_to(command.setpoint_w, now_ms)
+            self.applied, self.applied_ms, self.turns_per_report = stamp, now_ms, turns
+            self.meter.stamp, self.meter.start_ms = stamp, now_ms
+            self.hold_ends_ms = now_ms + min(command.hold_ms, MAX_HOLD_MS)
             if starts_gap:
                 self.gap_ends_ms = now_ms + self.command_gap_ms
 
     def expire(self, now_ms: int) -> None:
         if self.hold_ends_ms is not None and now_ms >= self.hold_ends_ms:
             self.steer(0)
-            self.close_record(now_ms, self.tally.change_to(0, self.counter(), now_ms))
+            self.change_to(0, now_ms)
         elif self.in_doubt:
             self.steer(self.setpoint_w)
+        if now_ms >= self.count_due_ms and self.meter.counting(now_ms):
+            self.count(now_ms)
         if not self.journal.sound and now_ms >= self.save_due_ms:
             self.save_due_ms = now_ms + RETRY_SAVE_MS
             self.journal.save_token(self.journal.token)
@@ -330,32 +385,36 @@ class Agent:
     def safe_to_exit(self) -> bool:
         return not self.in_doubt and (self.journal.sound or not self.journal.records)
 
-    def close_record(self, now_ms: int, joules: float) -> None:
-        if self.hold_ends_ms is None:
-            return
-        in_force_ms = now_ms - self.applied_ms
-        mean_w = round((joules - self.applied_joules) * 1000 / max(in_force_ms, 1))
-        self.journal.save_record(pb.DeliveryRecord(
-            epoch=self.applied[0], revision=self.applied[1], in_force_ms=in_force_ms,
-            delivered_w=max(-2**31, min(mean_w, 2**31 - 1)), first_since_boot=self.first_since_boot))
-        self.setpoint_w, self.hold_ends_ms, self.first_since_boot = 0, None, False
+    def count(self, now_ms: int) -> None:
+        self.count_due_ms = now_ms + COUNT_PERIOD_MS
+        self.tally.counted(self.counter(), now_ms)
+        self.meter.count(*self.tally.total(now_ms), now_ms)
+
+    def change_to(self, setpoint_w: int, now_ms: int) -> None:
+        """Counts the delivery up to where this setpoint takes over, and closes the record of the one in force."""
+        self.count(now_ms)
+        self.tally.change_to(setpoint_w, now_ms)
+        if record := self.meter.close(now_ms):
+            self.journal.save_record(record)
+        self.setpoint_w, self.hold_ends_ms = setpoint_w, None
 
     def take_turn(self) -> bool:
         """Called once in the shortest period. Says whether to report now."""
         due, self.report_owed = self.report_owed or self.turn % self.turns_per_report == 0, False
         self.turn += 1
-        self.tally.counted(self.counter(), clock_ms())
         return due
 
     def report(self, slot: int) -> pb.Report:
         now_ms = clock_ms()
         self.expire(now_ms)
+        self.count(now_ms)
         report = pb.Report(
             slot=slot, boot_id=self.boot_id, clock_ms=now_ms, epoch=self.applied[0], revision=self.applied[1],
             applied_age_ms=min(now_ms - self.applied_ms, 2**31 - 1) if self.applied[0] else 0,
             setpoint_w=self.setpoint_w, hold_left_ms=(self.hold_ends_ms or now_ms) - now_ms,
             period_ms=self.turns_per_report * LEAST_PERIOD_MS, least_period_ms=LEAST_PERIOD_MS,
             gap_left_ms=max(0, self.gap_ends_ms - now_ms),
+            open_record=self.meter.so_far(now_ms), records_held=len(self.journal.records),
             records=itertools.islice(self.journal.records.values(), MAX_RECORDS_PER_REPORT))
         report.MergeFrom(self.readings(now_ms))
         return report

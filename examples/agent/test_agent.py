@@ -84,6 +84,23 @@ class AgentTest(unittest.TestCase):
                 records = bench.play(self.path(), 30)[1].journal.records.values()
                 self.assertAlmostEqual(sum(record.delivered_w * record.in_force_ms / 1000 for record in records),
                                        bench.joules, delta=1_000)
+                self.assertTrue(any(record.counters.bridged for record in records))
+
+    def test_counters_have_each_direction_and_the_fall_and_outlast_a_restart(self) -> None:
+        bench, path = Bench(), self.path()
+        with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms):
+            unit = agent.Agent(bench, path, pool="north")
+            for epoch, powers_w in (1, [-800] + [2_000] * 3 + [1_500] + [0] * 19 + [900]), (2, [1_000]):
+                unit.handle(1, (epoch, 0), pb.Command(
+                    boot_id=unit.boot_id, apply_by_ms=bench.now_ms + 1, setpoint_w=2_000, hold_ms=2_000))
+                for watts in powers_w:
+                    bench.now_ms, bench.joules = bench.now_ms + 500, bench.joules + watts / 2
+                    unit.expire(bench.now_ms)
+            report = unit.report(0)
+        self.assertEqual([record.counters for record in agent.Journal(path).records.values()],
+                         [pb.Counters(start_clock_ms=1, up_j=3_000, down_j=400)])
+        self.assertEqual((report.records_held, report.open_record.in_force_ms, report.open_record.counters),
+                         (1, 500, pb.Counters(start_clock_ms=12_501, up_j=500, fall_up_j=750)))
 
     def released(self) -> Path:
         return Path(shutil.copy(Path(__file__).with_name("samples") / "0.4.0.journal", self.path()))

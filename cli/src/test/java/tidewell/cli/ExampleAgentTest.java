@@ -58,7 +58,7 @@ class ExampleAgentTest {
                         "--unit=garage",
                         "--journal={dir}/journal.db");
 
-        assertThat(output.toString()).contains("All 19 rules kept.", "kept      pace");
+        assertThat(output.toString()).contains("All 20 rules kept.", "kept      pace", "kept      counters");
         assertThat(status).isZero();
     }
 

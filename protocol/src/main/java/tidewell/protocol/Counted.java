@@ -30,6 +30,12 @@ public record Counted(
         }
     }
 
+    /** An agent may round its clock and a time in force apart. */
+    public static final int ROUNDING_MILLIS = 2;
+
+    /** A mean is in whole watts, and each counter in whole joules. */
+    private static final long ROUNDING_WATT_MILLIS = 2_000;
+
     private static final int PRESENT = 1;
     private static final int BRIDGED = 2;
     private static final int CUT_SHORT = 4;
@@ -88,6 +94,12 @@ public record Counted(
 
     public boolean isCutShort() {
         return (marks & CUT_SHORT) != 0;
+    }
+
+    /** Whether up less down is the energy of a record with this mean. */
+    public boolean fitsMean(int deliveredWatts, int inForceMillis) {
+        return Math.abs(inForce().net() - (long) deliveredWatts * inForceMillis)
+                <= inForceMillis + ROUNDING_WATT_MILLIS;
     }
 
     public BothWays inForce() {

@@ -36,12 +36,6 @@ record Command(
         }
     }
 
-    /** The mean is in whole watts, and each counter in whole joules. */
-    private static final long ROUNDING_WATT_MILLIS = 2_000;
-
-    /** An agent may round its clock and its time in force apart. */
-    private static final int ROUNDING_MILLIS = 2;
-
     /** One command may be this much longer on its way than the next. */
     private static final int JITTER_MILLIS = 500;
 
@@ -76,8 +70,7 @@ record Command(
     boolean hasSoundCounters() {
         return counted.isPresent()
                 && !counted.isBridged()
-                && Math.abs(counted.inForce().net() - (long) deliveredWatts * inForceMillis)
-                        <= inForceMillis + ROUNDING_WATT_MILLIS
+                && counted.fitsMean(deliveredWatts, inForceMillis)
                 && counted.inForce().gross() <= mostWattMillis(inForceMillis)
                 && counted.fall().gross() <= mostWattMillis(Commanding.LONGEST_HOLD_MILLIS);
     }
@@ -93,8 +86,11 @@ record Command(
     /** From the end of the unit's previous record to the start of this one, if its clock tells. */
     OptionalLong gapAfter(Command previous) {
         int millis = counted.startClockMillis() - previous.counted.startClockMillis() - previous.inForceMillis;
-        return continuesRecords() && counted.isPresent() && previous.counted.isPresent() && millis >= -ROUNDING_MILLIS
-                ? OptionalLong.of(millis <= ROUNDING_MILLIS ? 0 : millis)
+        return continuesRecords()
+                        && counted.isPresent()
+                        && previous.counted.isPresent()
+                        && millis >= -Counted.ROUNDING_MILLIS
+                ? OptionalLong.of(millis <= Counted.ROUNDING_MILLIS ? 0 : millis)
                 : OptionalLong.empty();
     }
 

@@ -119,7 +119,7 @@ final class RecordRules {
         probe.expect(probe.answerMillis(), report -> Probe.recordsIn(report).equals(stamps), otherwise);
     }
 
-    private static List<DeliveryRecord> recordsFrom(long first, Report report) {
+    static List<DeliveryRecord> recordsFrom(long first, Report report) {
         return report.getRecordsList().stream()
                 .filter(record -> Probe.stampOf(record) >= first)
                 .toList();

@@ -26,6 +26,7 @@ record Rule(String name, String statement, Test test) {
                     "keep-alive", "lets only a good keep-alive extend a lease, within the hold", LeaseRules::keepAlive),
             new Rule("standby", "keeps a link quiet only while every holder allows it", AbilityRules::standby),
             new Rule("records", "makes one record for each command, and repeats it", RecordRules::records),
+            new Rule("counters", "counts each direction, and reports its open record", CounterRules::counters),
             new Rule("receipts", "forgets just the records that a receipt covers", RecordRules::receipts),
             new Rule("backlog", "sends a backlog oldest first, 64 records at a time", RecordRules::backlog),
             new Rule("reboot", "keeps only its token and closed records through a power cut", RecordRules::reboot),

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.agent.DataSheet;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.Counters;
+import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 import tidewell.protocol.unit.Spread;
@@ -77,6 +79,11 @@ class ConformanceTest {
                             .setSpread(Spread.SPREAD_EVERY_HOLDER)
                             .build()),
             saying("records", "three records", Report.Builder::clearRecords),
+            saying("counters", "open_record is not", Report.Builder::clearOpenRecord),
+            saying("counters", "records_held", Report.Builder::clearRecordsHeld),
+            counting("energy in joules", counters -> counters.setUpJ(counters.getUpJ() + 100)),
+            counting("as it applied", counters -> counters.setStartClockMs(counters.getStartClockMs() + 500)),
+            counting("a fall before", counters -> counters.setFallUpJ(1)),
             hearing("receipts", "in a command that it refused", (_, command) -> command.clearStoredEpoch()),
             saying("backlog", "oldest 64", report -> {
                 if (report.getRecordsCount() > 0) {
@@ -136,9 +143,13 @@ class ConformanceTest {
                                 .containsExactly(Result.KEPT, expected, Result.KEPT)));
             }
         }
-        for (String ability : List.of("meter-age", "pace")) {
+        for (String ability : List.of("meter-age", "pace", "counters")) {
             var unit = new JavaUnit(folder.resolve(ability));
-            unit.saying = report -> report.clearMeterAgeMs().clearLeastPeriodMs();
+            unit.saying = report -> report.clearMeterAgeMs()
+                    .clearLeastPeriodMs()
+                    .clearOpenRecord()
+                    .getRecordsBuilderList()
+                    .forEach(DeliveryRecord.Builder::clearCounters);
             var verdicts = start(unit, ability);
             tests.add(dynamicTest(
                     "skips " + ability,
@@ -164,6 +175,14 @@ class ConformanceTest {
 
     private static Flaw saying(String rule, String finding, Consumer<Report.Builder> distort) {
         return new Flaw(rule, finding, unit -> unit.saying = distort);
+    }
+
+    private static Flaw counting(String finding, Consumer<Counters.Builder> distort) {
+        return saying(
+                "counters",
+                finding,
+                report ->
+                        report.getRecordsBuilderList().forEach(record -> distort.accept(record.getCountersBuilder())));
     }
 
     private static Flaw hearing(String rule, String finding, BiConsumer<Commands.Builder, Command.Builder> distort) {
