@@ -113,6 +113,10 @@ class CheckerTest {
                         "epoch 3",
                         h -> h.row("settlement", 3).set("delivered_w", "").set("in_force_ms", "")),
                 damage(SETTLED, "epoch 3", h -> h.remove("reports", 3)),
+                damage(SETTLED, "no unit recorded", h -> {
+                    h.rows("interrupted").add(h.row("reports", 3).set("in_force_ms", 1_500));
+                    h.remove("reports", 3);
+                }),
                 damage(
                         SETTLED,
                         "epoch 3",
@@ -251,6 +255,8 @@ class CheckerTest {
             h.remove("reports", 4);
             h.row("settlement", 4).set("delivered_w", "").set("in_force_ms", "");
             h.row("reports", 5).set("in_force_ms", 2000.4);
+            h.rows("interrupted").add(h.row("reports", 6));
+            h.remove("reports", 6);
             h.add("commands", "u1", "p1", 2, 9, 0, 2300, at(16.01), at(1), "lost", 1);
             addReplay(h);
             h.copy("commands", 2)

@@ -24,18 +24,21 @@ final class ModelHistory {
     static final int UNITS = 300;
     static final int EPOCHS = 15;
 
-    private static final Map<String, String> COLUMNS = Map.of(
-            "operator", "pool,seq,target_kw,due_us,sent_us,answered_us,node,answer,epoch",
-            "clocks", "node,simulator,at_us,ahead_us,error_us",
-            "notices", "pool,epoch,kind,kw,received_us",
-            "events", "do,node,pool,start_us,end_us,detail",
-            "nodes", "node,pools,cpu_s",
-            "epochs", "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,shard",
-            "power", "t_us,pool,delivered_kw,up_kw,down_kw,simulator",
-            "commands",
-                    "unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome,simulator,shard,shard_token",
-            "reports", "unit,pool,epoch,revision,delivered_w,in_force_ms,simulator",
-            "settlement", "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms");
+    private static final Map<String, String> COLUMNS = Map.ofEntries(
+            Map.entry("operator", "pool,seq,target_kw,due_us,sent_us,answered_us,node,answer,epoch"),
+            Map.entry("clocks", "node,simulator,at_us,ahead_us,error_us"),
+            Map.entry("notices", "pool,epoch,kind,kw,received_us"),
+            Map.entry("events", "do,node,pool,start_us,end_us,detail"),
+            Map.entry("nodes", "node,pools,cpu_s"),
+            Map.entry(
+                    "epochs", "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,shard"),
+            Map.entry("power", "t_us,pool,delivered_kw,up_kw,down_kw,simulator"),
+            Map.entry(
+                    "commands",
+                    "unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome,simulator,shard,shard_token"),
+            Map.entry("reports", "unit,pool,epoch,revision,delivered_w,in_force_ms,simulator"),
+            Map.entry("interrupted", "unit,pool,epoch,revision,delivered_w,in_force_ms,simulator"),
+            Map.entry("settlement", "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms"));
 
     final List<String> events = new ArrayList<>(List.of("{at_s: 21, do: partition, node: 2, for_s: 4}"));
 
@@ -227,7 +230,7 @@ final class ModelHistory {
         }
         for (String simulator : List.of("0", "1")) {
             Path machine = apart ? folder.resolve(simulator) : folder;
-            for (String table : List.of("power", "commands", "reports")) {
+            for (String table : List.of("power", "commands", "reports", "interrupted")) {
                 write(
                         table,
                         machine.resolve(table).resolve(simulator + ".csv"),

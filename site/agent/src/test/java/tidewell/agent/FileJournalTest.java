@@ -10,6 +10,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;
 
 class FileJournalTest {
@@ -91,6 +92,34 @@ class FileJournalTest {
                 assertThat(open().records()).containsExactly(record(1), record(3));
             }
         }
+    }
+
+    @Test
+    void theFirstRecordWithCountersConvertsTheFileAndAPowerCutLosesOnlyTheLastWrite() throws IOException {
+        var counters = Counters.newBuilder()
+                .setStartClockMs(1L << 40)
+                .setUpJ(-1)
+                .setDownJ(2)
+                .setFallUpJ(3)
+                .setFallDownJ(4)
+                .setBridged(true);
+        DeliveryRecord counted = record(2).toBuilder().setCounters(counters).build();
+        FileJournal journal = PoolJournals.open(file(), "north", 10).current();
+        journal.saveToken(7);
+        journal.append(record(1));
+        journal.append(counted);
+        int before = (int) Files.size(file());
+        journal.append(record(3));
+        byte[] whole = Files.readAllBytes(file());
+
+        assertThat(open().records()).containsExactly(record(1), counted, record(3));
+        for (int written = before; written < whole.length; written++) {
+            Files.write(file(), Arrays.copyOf(whole, written));
+            open().append(record(4));
+            assertThat(open().records()).containsExactly(record(1), counted, record(4));
+        }
+        assertThat(open().token()).isEqualTo(7);
+        assertThat(open().pool()).isEqualTo("north");
     }
 
     @Test

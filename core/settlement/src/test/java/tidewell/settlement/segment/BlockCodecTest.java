@@ -7,9 +7,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.protocol.Counted;
 
 class BlockCodecTest {
     private static final int[] EDGES = {0, 1, -1, Integer.MAX_VALUE, Integer.MIN_VALUE};
@@ -23,6 +25,9 @@ class BlockCodecTest {
             IntSupplier values =
                     () -> random.nextInt(9) == 0 ? EDGES[random.nextInt(EDGES.length)] : random.nextInt() >> shift;
             Block block = block(random, 1 + random.nextInt(seed % 50 == 0 ? Block.MAX_UNITS : 20), revisions, values);
+            if (seed % 2 == 1) {
+                addCounters(block, random, values);
+            }
 
             Block decoded = BlockCodec.decode(BlockCodec.encode(block, revisions), revisions);
 
@@ -36,12 +41,16 @@ class BlockCodecTest {
     @ParameterizedTest
     @CsvSource({
         "1, 5c4781e8ce3cdfe9faa826585581304a80cebd36c6ce9a1606761453a11d65f8",
+        "3, 7c07906639fcb09163c0b9a49f2434d8527f933996787c71fd5df1bf595ccd68",
         "2, 6f0730a04dcfd6154be166ae66d695af85b21823ad605f2d37b9dc35ec85e0b7"
     })
     void aCodingNeverChanges(byte version, String hash) throws IOException {
         var random = new Random(1);
         Revisions revisions = revisions(200, () -> 300_000 + random.nextInt(400_000));
         Block block = block(random, 50, revisions, () -> 1_000 + 10 * random.nextInt(300));
+        if (version == 3) {
+            addCounters(block, random, () -> random.nextInt(4) * random.nextInt(5_000));
+        }
 
         byte[] coded = BlockCodec.encode(block, revisions, version);
 
@@ -80,6 +89,26 @@ class BlockCodecTest {
         return block;
     }
 
+    private static void addCounters(Block block, Random random, IntSupplier values) {
+        int endMillis = 0;
+        for (int row = 0; row < block.rows(); row++) {
+            if (block.report()[row] != Block.NO_RECORD && random.nextInt(8) > 0) {
+                int startMillis = random.nextBoolean() ? endMillis : values.getAsInt();
+                endMillis = startMillis + block.inForceMillis()[row];
+                block.counters()
+                        .set(
+                                row,
+                                new Counted(
+                                        1 | random.nextInt(8),
+                                        startMillis,
+                                        values.getAsInt(),
+                                        values.getAsInt(),
+                                        values.getAsInt(),
+                                        values.getAsInt()));
+            }
+        }
+    }
+
     private static Object[] columns(Block block) {
         return new Object[] {
             block.starts(),
@@ -88,7 +117,8 @@ class BlockCodecTest {
             block.holdMillis(),
             block.report(),
             block.deliveredWatts(),
-            block.inForceMillis()
+            block.inForceMillis(),
+            IntStream.range(0, block.rows()).mapToObj(block.counters()::get).toList()
         };
     }
 }

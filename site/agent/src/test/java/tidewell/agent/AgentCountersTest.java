@@ -1,0 +1,104 @@
+package tidewell.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Counters;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+/** The unit has no link, so nothing but its looks at the meter makes the agent count. */
+class AgentCountersTest implements Inverter {
+    private final MemoryJournal journal = new MemoryJournal(10);
+    private double joules = 1e9;
+    private long nowMillis = 7_000;
+    private final Agent agent = new Agent(1, this, journal);
+
+    private void command(long epoch, int holdMillis) {
+        var command = Command.newBuilder()
+                .setBootId(1)
+                .setApplyByMs(Long.MAX_VALUE)
+                .setSetpointW(2_000)
+                .setHoldMs(holdMillis);
+        assertThat(agent.handle(1, Stamp.of(epoch, 0), command.build(), nowMillis))
+                .isEqualTo(Outcome.APPLIED);
+    }
+
+    private void give(int watts, int millis) {
+        for (int passed = 0; passed < millis; passed += 500) {
+            nowMillis += 500;
+            joules += watts / 2.0;
+            agent.expire(nowMillis);
+            agent.look(nowMillis);
+        }
+    }
+
+    @Test
+    void eachDirectionIsCountedAndTheNextRecordHasTenSecondsOfTheFall() {
+        command(1, 3_000);
+        give(-800, 500);
+        give(2_560, 2_500);
+        give(1_500, 1_000);
+        give(-10, 30_000);
+        command(2, 10_000);
+        give(1_000, 1_000);
+        command(3, 10_000);
+
+        assertThat(journal.records()).extracting(DeliveryRecord::getDeliveredW).containsExactly(2_000, 1_000);
+        assertThat(journal.records())
+                .extracting(DeliveryRecord::getCounters)
+                .containsExactly(
+                        Counters.newBuilder()
+                                .setStartClockMs(7_000)
+                                .setUpJ(6_400)
+                                .setDownJ(400)
+                                .build(),
+                        Counters.newBuilder()
+                                .setStartClockMs(41_000)
+                                .setUpJ(1_000)
+                                .setFallUpJ(1_500)
+                                .setFallDownJ(90)
+                                .build());
+    }
+
+    @Test
+    void aReportHasTheOpenRecordAsItWouldBeClosed() {
+        command(1, 10_000);
+        give(2_000, 1_000);
+        nowMillis += 100;
+        joules += 200;
+        Report running = agent.report(0, nowMillis);
+        agent.stop(nowMillis);
+        Report stopped = agent.report(0, nowMillis);
+
+        assertThat(running.getOpenRecord().getCounters().getUpJ()).isEqualTo(2_200);
+        assertThat(stopped.getRecordsList()).containsExactly(running.getOpenRecord());
+        assertThat(stopped.hasOpenRecord()).isFalse();
+        assertThat(stopped.getRecordsHeld()).isOne();
+    }
+
+    @Test
+    void onlyTheRecordInWhichTheCounterResetIsMarked() {
+        for (int epoch = 1; epoch <= 3; epoch++) {
+            command(epoch, 2_000);
+            joules = epoch == 2 ? 0 : joules;
+            give(2_000, 2_000);
+        }
+        assertThat(journal.records())
+                .extracting(record -> record.getCounters().getBridged())
+                .containsExactly(false, true, false);
+    }
+
+    @Override
+    public void steer(int setpointWatts) {}
+
+    @Override
+    public double deliveredJoules() {
+        return joules;
+    }
+
+    @Override
+    public void read(Report.Builder report) {}
+}
