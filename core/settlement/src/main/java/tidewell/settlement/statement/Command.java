@@ -1,8 +1,10 @@
 package tidewell.settlement.statement;
 
+import java.io.IOException;
 import java.util.OptionalLong;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
+import tidewell.protocol.log.Allocation;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
@@ -11,11 +13,13 @@ import tidewell.settlement.segment.RecordLimits;
 /**
  * A command that its unit applied or may have applied, apart from the segment that it was read from.
  *
+ * @param commonDelayMillis how late nearly all of the pool's commands were then, as far as the revision shows
  * @param report as in {@link Block}. An impossible record counts as none
  * @param payee takes the energy of its record, and then that of the fall after it
  */
 record Command(
         long proposedMillis,
+        int commonDelayMillis,
         int setpointWatts,
         int holdMillis,
         byte report,
@@ -36,17 +40,20 @@ record Command(
         }
     }
 
+    private static final int LEAST_USUAL_FENCE_MILLIS = 1_500;
+
     /** One command may be this much longer on its way than the next. */
     private static final int JITTER_MILLIS = 500;
 
-    /** Few leases are shorter. A shorter record mostly shows that commands which were late have caught up. */
+    /** Few leases are shorter. Unless all are late, a shorter record mostly shows that late commands have caught up. */
     private static final int SHORT_LEASE_MILLIS = 1_000;
 
-    static Command of(Slice slice, int unit, int row, Outcome outcome, Payee payee) {
+    static Command of(Slice slice, int unit, int row, Outcome outcome, Payee payee) throws IOException {
         Block block = slice.block();
         boolean metered = outcome == Outcome.APPLIED && slice.impossible(row).isEmpty();
         return new Command(
                 slice.revisions().proposedMicros()[block.revision()[row]] / 1_000,
+                commonDelayMillis(slice, row),
                 block.setpointWatts()[row],
                 block.holdMillis()[row],
                 metered ? block.report()[row] : Block.NO_RECORD,
@@ -55,6 +62,23 @@ record Command(
                 slice.spanWatts(unit, row),
                 metered ? block.counters().get(row) : Counted.NONE,
                 payee);
+    }
+
+    /** A pool widens its fence window only while nearly all commands need the whole of the usual one, or more. */
+    private static int commonDelayMillis(Slice slice, int row) throws IOException {
+        Allocation revision =
+                slice.revisions().all().get(slice.block().revision()[row]).getAllocation();
+        int windowMillis = revision.getFenceMs() - revision.getCommitAllowanceMs() - revision.getWithheldFenceMs();
+        if (windowMillis <= LEAST_USUAL_FENCE_MILLIS) {
+            return 0;
+        }
+        int usualMillis = Math.max(LEAST_USUAL_FENCE_MILLIS, slice.settings(row).getFenceMs());
+        return windowMillis > usualMillis ? usualMillis : 0;
+    }
+
+    /** When it would arrive at a unit that is as late as the rest. */
+    long expectedMillis() {
+        return proposedMillis + commonDelayMillis;
     }
 
     boolean hasRecord() {
@@ -98,12 +122,14 @@ record Command(
      * Whether its record ended with its hold or its lease, and not because another command came. A lease is in no row:
      * that it ran out shows in a record that ended before the next command could have replaced it.
      */
-    boolean ranOutBefore(long nextProposedMillis) {
-        long jitterMillis = inForceMillis < SHORT_LEASE_MILLIS ? Arrivals.LATEST_ARRIVAL_MILLIS : JITTER_MILLIS;
+    boolean ranOutBefore(long nextExpectedMillis) {
+        long jitterMillis = inForceMillis < SHORT_LEASE_MILLIS && commonDelayMillis == 0
+                ? Arrivals.LATEST_ARRIVAL_MILLIS
+                : JITTER_MILLIS;
         return hasRecord()
                 && !counted.isCutShort()
                 && (inForceMillis >= holdMillis
                         || (holdMillis == Commanding.LONGEST_HOLD_MILLIS
-                                && nextProposedMillis > proposedMillis + inForceMillis + jitterMillis));
+                                && nextExpectedMillis > expectedMillis() + inForceMillis + jitterMillis));
     }
 }
