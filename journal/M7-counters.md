@@ -1,17 +1,44 @@
-# M7: A record has no time, a gap has no meter, and a trip loses the open record
+# M7: A record had no time, a gap no meter, and a trip lost the open record
 
-Open. `StatedEnergyThroughFaultsTest` shows it: lost links, late commands and trips are each paid about 1% too little. In two audits on real nodes, pools were paid from 1.6% too little to 0.7% too much. Under overload the records themselves were 10 to 19% off.
-No reader of today's records can mend that, and the fix below was not begun, since half of it would be a format with no use.
+**Showed.** Lost links, late commands and trips were each paid about 1% too little, and single owners over a tenth. No reader of those records could mend that.
 
-## The design
+**Fix.** A record may carry `Counters`: its start on the unit's clock, its energy up and down, and the same for the fall before it. Every report repeats the open record.
+Each replica keeps the last in `OpenRecords`, and after a reboot puts it among the unit's records once the unit's list shows that it was never closed.
+`Arrivals` carries a run of records across its gaps by the clock. `UnitPower` pays the counters, and `Outline` scales each direction of the model to them.
 
-Calculated from each unit's true counter on 23 recorded pools, it came within about 0.4% of the meters.
+| choice | why |
+| --- | --- |
+| Counters of each record, and no totals since boot | A row can be checked and paid alone, and the mean predicts nearly all of it. |
+| A whole open record in each report | The leader does no arithmetic, and stores it by the usual path. |
+| `records_held`, and 15 s of patience | A stored record is final. A list that is left out, or a straggler from an earlier boot, must not put a part in place of a closed record. |
+| Always in the log, and in a segment only if its cut allows format 4 | 0.4.0 passes over the fields, so dispatch needs no gate. |
+| In the leaf by way of its salt | Proofs keep their format, and earlier verifiers their use. |
 
-1. A record gains `start_clock_ms`, and the counters `up_j` and `down_j` since boot, read as it closes. They run on for 10 s after a hold ends, so the difference between two records is the fall, metered.
-2. A reader dates a boot's clock by its promptest command, allowing for 0.1% of drift. In `Arrivals` that replaces the chaining by lengths. No node keeps state, so records may be days late.
-3. Every report repeats the counters. When a boot id changes, the leader logs the last pair as the closing record. A unit whose link is down as it trips needs the pair in its journal.
-4. For such units `UnitPower` neither deducts nor models falls, and the model only places energy in time. Owners are paid the counters. A difference that is negative, beyond the ratings or far from the record's mean is marked, and that record is paid as today.
-5. A new column shows the energy that still rests on the model. Programs add `estimated_*` to the delivery, so that will not do.
+**Tests.** `CountedEnergyTest`, `CountersTest`, `OpenRecordsTest`, `AgentCountersTest`, `test_agent.py`, and the rule `counters` of `conformance`. The drill's checker and the seeded
+runs take a record that was never closed only if the unit reported just that one before it tripped.
 
-All fields are optional. They touch `unit.proto`, both agents and their journals, the simulator, `Deliveries`, the row coding, the leaf hash and the proof's verifier.
-A replica of 0.4.0 would build a segment without them, so they need a format of their own, cut only once `common_format` in the log allows it. Until then the leader must leave them out of `Deliveries`.
+Error against the meters, over four seeds of 120 units on sharp targets for 300 s, in virtual time, on ideal and real hardware:
+
+| run | pool, with counters | pool, without | each unit, without |
+| --- | --- | --- | --- |
+| no fault | -0.16 to 0% | -0.21 to 0% | median -0.4 to -1.3% |
+| all commands 1.8 s late for 100 s | -0.15 to 0% | -0.51 to +0.16% | the same |
+| links down half the time | -0.46 to +0.44% | -1.9 to +0.5% | median -1.2 to -4.4%, some lose over half |
+| four trips of a third | -0.41 to -0.07% | -1.6 to -0.1% | median -1%, worst -24% |
+| commits of up to 2 s | -0.43 to 0% | | |
+
+With counters the median unit is 0.1 to 0.5% low, since the meters were split by sign five times as often as the agent does.
+
+**Tried.** A fall as one net figure: slow batteries reverse within it, and single owners lost up to a fifth. Adding a record's miss evenly, as is done without counters: real hardware on flapping links was 0.8% low.
+
+**Cost.** A report grows by 30 bytes, which is 5 MB a day to each holder. A sealed row grows by 0.3 to 0.7 bytes, about 25 kB for a unit's day at 0.8 commands a second.
+A journal entry grows by 24 bytes, and 26 in the example. Each replica keeps 128 bytes more for a unit.
+
+**Open.**
+- A trip loses what followed the last report that was heard: up to the unit's period, or its whole open record if it could not be heard or never returns. An owner of one unit lost up to 3.4% in the runs with trips. Noting the open record in the journal would end most of that, for about twice the writes to flash. It was not built.
+- A unit's last fall is modelled if no record follows within ten minutes in the same boot.
+- Agents without counters keep the errors above.
+
+`CountedEnergyTest` and `StatedEnergyThroughFaultsTest` expect the first and the last to fail.
+
+**With 0.4.0.** Its every query and `verify` end with "is in format 4, which needs a newer release", before any row. So a replica of a pool that has not been upgraded cannot answer for a shard whose replicas all have.

@@ -8,6 +8,6 @@
 
 **Test.** `FaultyCounterTest` and `examples/agent/test_agent.py`.
 
-**Not done.** Using the readings whenever the two differ by a tenth: a late, stuck or wrong power reading beside a sound counter is at least as common. No node compares a unit's records with its reports, so other makers' agents gain nothing, and a bridged record is not marked in the statement.
+**Not done.** Using the readings whenever the two differ by a tenth: a late, stuck or wrong power reading beside a sound counter is at least as common. No node compares a unit's records with its reports, so other makers' agents gain only the checks of [M7](M7-counters.md), which also marks a bridged record in the statement.
 
 **Cost.** If the counter and the power reading freeze together, the setpoint is claimed until the pool takes the load off that stuck meter.
