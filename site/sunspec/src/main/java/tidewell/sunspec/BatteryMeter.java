@@ -2,6 +2,7 @@ package tidewell.sunspec;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -11,6 +12,9 @@ enum BatteryMeter {
     AC_TERMINALS,
     STORAGE_PORTS,
     BATTERY_BANK;
+
+    /** The two parts of the power at the AC terminals. */
+    record Reading(double batteryWatts, double sunWatts) {}
 
     private static final int PV_PORT = 0;
     private static final int STORAGE_PORT = 1;
@@ -37,8 +41,8 @@ enum BatteryMeter {
         return AC_TERMINALS;
     }
 
-    /** At the AC terminals. Empty if the device does not show it, or shows what it cannot do. */
-    OptionalDouble read(Device device) throws IOException {
+    /** Empty if the device does not show the battery's power, or shows what it cannot do. */
+    Optional<Reading> read(Device device) throws IOException {
         device.refresh(Point.W.model);
         OptionalDouble acWatts = device.get(Point.W);
         OptionalDouble watts = switch (this) {
@@ -58,6 +62,7 @@ enum BatteryMeter {
                 .orElse(Double.POSITIVE_INFINITY);
         return watts.stream()
                 .filter(value -> Math.abs(value) <= BEYOND_RATING * ratedWatts)
+                .mapToObj(value -> new Reading(value, acWatts.orElseThrow() - value))
                 .findAny();
     }
 

@@ -80,6 +80,9 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--command-gap-ms", description = "The maker's least time between two new setpoints.")
     private int commandGapMillis;
 
+    @Option(names = "--wset-without-sun", description = "On this hybrid inverter, WSet is the battery's power alone.")
+    private boolean wsetWithoutSun;
+
     private final Map<String, Long> complainedMillis = new ConcurrentHashMap<>();
     private final LongSupplier clockMillis =
             Files.isReadable(UPTIME) ? SunSpecCommand::uptimeMillis : () -> System.nanoTime() / 1_000_000;
@@ -91,7 +94,8 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
         var inverter = new SunSpecInverter(
                 new ModbusTcp(address("--inverter", server, MODBUS_PORT), modbusId, timeoutMillis),
                 clockMillis,
-                settleMillis);
+                settleMillis,
+                !wsetWithoutSun);
         try {
             awaitBaseline(inverter);
         } catch (IOException unfit) {

@@ -26,8 +26,12 @@ final class Bench {
     private long epoch;
 
     Bench(ModelledInverter device) {
+        this(device, true);
+    }
+
+    Bench(ModelledInverter device, boolean setpointHasSun) {
         this.device = device;
-        inverter = new SunSpecInverter(device, () -> device.nowMillis, 5_000);
+        inverter = new SunSpecInverter(device, () -> device.nowMillis, 5_000, setpointHasSun);
         unit = new DirectUnit("u0", inverter, journal, () -> device.nowMillis);
         unit.receive(Downlink.newBuilder()
                 .setWelcome(Welcome.newBuilder()

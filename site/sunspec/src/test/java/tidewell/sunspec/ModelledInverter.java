@@ -25,6 +25,11 @@ final class ModelledInverter implements Bus {
     long nowMillis;
     int ownWatts = 300;
     int sunWatts;
+    /** WSet is the power at the AC terminals, so the battery gives what the sun does not. */
+    boolean setpointHasSun;
+    /** As after a reboot, while the battery's own controller is not up. */
+    boolean hidesBattery;
+
     int batteryWatts = 300;
     int lagMillis;
     /** The battery's, less what it would have done for its owner. */
@@ -91,7 +96,7 @@ final class ModelledInverter implements Bus {
         if (nowMillis >= revertsMillis) {
             leaveRemoteControl();
         }
-        int wanted = steered() ? (short) words[SETPOINT] : ownWatts;
+        int wanted = steered() ? (short) words[SETPOINT] - (setpointHasSun ? sunWatts : 0) : ownWatts;
         changedMillis = wanted == goalWatts ? changedMillis : nowMillis;
         goalWatts = wanted;
         batteryWatts = nowMillis >= changedMillis + lagMillis ? goalWatts : batteryWatts;
@@ -129,7 +134,8 @@ final class ModelledInverter implements Bus {
         if (address == METER && count > 2) {
             words[METER + 10] = meter.applyAsInt(batteryWatts + sunWatts) & 0xFFFF;
         }
-        words[batteryAt] = (int) Math.round(batteryWatts + 0.03 * Math.abs(batteryWatts)) & 0xFFFF;
+        words[batteryAt] =
+                hidesBattery ? 0x8000 : (int) Math.round(batteryWatts + 0.03 * Math.abs(batteryWatts)) & 0xFFFF;
         words[TIMER + 2] = steered() ? Math.clamp((revertsMillis - nowMillis) / 1_000, 0, 0xFFFF) : 0;
         return Arrays.copyOfRange(words, address, address + count);
     }

@@ -46,7 +46,7 @@ class SunSpecInverterTest {
     }
 
     private SunSpecInverter polled(Bus bus) throws IOException {
-        var inverter = new SunSpecInverter(bus, () -> nowMillis, 5_000);
+        var inverter = new SunSpecInverter(bus, () -> nowMillis, 5_000, true);
         inverter.poll();
         return inverter;
     }

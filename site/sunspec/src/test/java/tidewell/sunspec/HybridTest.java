@@ -1,0 +1,60 @@
+package tidewell.sunspec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The sun gives 2 kW from before the agent starts, and the battery 300 W for its house. */
+class HybridTest {
+    private final ModelledInverter device = new ModelledInverter();
+
+    private Bench inTheSun(int model, boolean setpointHasSun) {
+        if (model == 714) {
+            device.addPorts(1);
+        } else {
+            device.addBatteryModel();
+        }
+        device.sunWatts = 2_000;
+        device.setpointHasSun = setpointHasSun;
+        var bench = new Bench(device, setpointHasSun);
+        bench.pass(8_000);
+        return bench;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"714, true, 1000", "714, true, -1000", "802, true, 1000", "714, false, 1000", "802, false, -1000"})
+    void theBatteryMovesByItsSetpoint(int model, boolean setpointHasSun, int watts) {
+        Bench bench = inTheSun(model, setpointHasSun);
+        bench.keep(watts, 60_000);
+        assertThat(device.batteryWatts).isCloseTo(300 + watts, within(10));
+
+        bench.pass(12_000);
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(2));
+    }
+
+    @Test
+    void whatTheSunTakesOfTheInverterIsNotOffered() {
+        Bench bench = inTheSun(714, true);
+        assertThat(bench.report.getDischargeLimitW()).isCloseTo(3_000, within(10));
+
+        bench.keep(5_000, 4_000);
+        assertThat(device.batteryWatts + device.sunWatts).isEqualTo(5_000);
+    }
+
+    @Test
+    void aBatteryThatIsHiddenAtAReconnectIsNotReadTogetherWithTheSun() {
+        Bench bench = inTheSun(802, true);
+        device.hidesBattery = true;
+        device.failingFrom = device.calls + 1;
+        device.failingCalls = 1;
+        bench.pass(3_000);
+        device.hidesBattery = false;
+        bench.pass(8_000);
+
+        assertThat(bench.report.getBaselineW()).isCloseTo(300, within(10));
+    }
+}
