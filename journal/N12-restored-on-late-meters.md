@@ -1,15 +1,18 @@
 # N12: `restored` comes late, or never, on late meters
 
-**Showed.** Sixty real units kept to one standing target for 100 s, and got 29 warnings and no `restored`. Under a target every 2 s it came 10 to 63 s after power was back, or never.
+**Showed.** Sixty real units kept to one standing target for 100 s, and got 29 warnings and no `restored`.
 
 **Cause.** So small a pool's margins are too wide for its newest seconds, so each repeat and most targets were a new alarm, and no proof was ever newer than the last alarm.
 
-**Fix.** A standing target's doubt only awaits meters while the pool is calm and readings keep proving older seconds. A lapse ends with the first proof of a time since which the pool has been calm, whatever was doubted later.
+**Fix.** A standing target's doubt only awaits meters while the pool is calm and readings keep proving older seconds.
 
-**Tests.** `RestoredTest`, `StaysUsefulTest.soIsARealOne`.
+**Test.** `RestoredTest`.
 
-**Still open.** In 30 runs of 60 to 500 real units, `restored` now came with the first `met`: after 7 to 27 s, and within the aim of 12 s in 11. The slowest meters describe a time 9.5 s ago, their repeats wait for a record,
-and at 60 units their steps alone are as wide as the band. An earlier `restored` would rest on a prediction. `StaysUsefulTest.soIsOneWhoseReadingsProveNothingForLonger` is expected to fail.
+**Still open.** Under a target every 2 s, in 30 runs of 60 to 500 real units, `restored` came 10 to 63 s after power was back, and once not within a minute. The aim is 12 s, and `StaysUsefulTest.soIsARealOne` is expected to fail.
+The first proof of any kind came after 7 to 27 s, and within 12 s in only 11 runs. The slowest meters describe a time 9.5 s ago, and their repeats wait for a record.
+
+**Tried and undone.** Ending a lapse with that first proof if the pool had been calm since, whatever was doubted later. A doubt is the first sign of a second fault, so in 50,000 targets five `restored`
+then followed a true alarm (`RestoredTest.aLateProofEndsNoAlarmOfANewerFault`).
 
 ## A deadline of 2 s
 

@@ -20,7 +20,7 @@ The limit predicted the reading, so the repeats before it counted as borne out. 
 
 **Sweep.** 50,000 targets on new seeds, in 2,000 runs of 60 to 180 units: ideal, real, or with meters up to 7 s late, an eighth with shards, each with one or two faults that froze, drained, derated, delayed, tripped or ignored.
 There was no false `met`, silent miss or untold lapse. Of 1,833 `short`, 21 were for targets that were reached [once stated limits rose](N10-short-by-bounds.md), and one for a target that had held for 0.15 s before it was lost for good.
-Six of 2,463 `restored` came over 4 s into a new fault that late meters had not yet shown.
+Six of 2,463 `restored` came over 4 s into a new fault that late meters had not yet shown. A second sweep, after the last change to `short`, differed only in those figures: 32 such `short`, and none of another sort.
 
 **Cost.** In the lab, seeds 101 to 105, of the targets that were reached, before and after:
 

@@ -176,11 +176,6 @@ final class Notices {
         }
     }
 
-    /** Whether power is believed to be inside the corridor. */
-    void believed(boolean calm) {
-        trouble.believed(calm, world.nowMillis());
-    }
-
     /** No target is in force any more, so no warning stands. */
     void targetRanOut() {
         trouble.end();

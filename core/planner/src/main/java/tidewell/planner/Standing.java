@@ -6,12 +6,7 @@ package tidewell.planner;
  *
  * @param insideMillis the latest time at which the meters prove that power was inside, or {@link #NEVER}
  * @param otherwise the shortfall or the doubt to tell of, should that be too long ago
- * @param calm power is believed to be inside now, on units that answer. That proves nothing
  */
-public record Standing(long insideMillis, Outlook otherwise, boolean calm) {
+public record Standing(long insideMillis, Outlook otherwise) {
     public static final long NEVER = Long.MIN_VALUE;
-
-    public Standing(long insideMillis, Outlook otherwise) {
-        this(insideMillis, otherwise, false);
-    }
 }

@@ -68,24 +68,18 @@ class StaysUsefulTest {
 
     @Test
     void anIdealPoolThatRecoversIsRestoredInTwelveSeconds() {
-        assertRestoredInTime(101, "ideal");
-    }
-
-    @Test
-    void soIsARealOne() {
-        assertRestoredInTime(101, "real");
+        assertRestoredInTime("ideal");
     }
 
     @Test
     @ExpectedToFail("N12")
-    void soIsOneWhoseReadingsProveNothingForLonger() {
-        assertRestoredInTime(103, "real");
+    void soIsARealOne() {
+        assertRestoredInTime("real");
     }
 
-    private static void assertRestoredInTime(int seed, String hardware) {
+    private static void assertRestoredInTime(String hardware) {
         Hearing run = Hearing.of(
-                        "seed: " + seed + ", units: 60, duration_s: 60, hardware: " + hardware + ", " + DERATE,
-                        _ -> 0.6)
+                        "seed: 101, units: 60, duration_s: 60, hardware: " + hardware + ", " + DERATE, _ -> 0.6)
                 .run();
         long backMillis = run.recording.samples.stream()
                         .filter(sample -> sample.micros() > 31_300_000
