@@ -14,7 +14,8 @@ LOGGING_S = 1
 HEARTBEAT_S = 1.3
 # For a commit to reach every replica.
 SPREAD_S = 0.5
-ZERO_S = 7 + SPREAD_S
+# From the end of the ramp until every setpoint is zero: as 0.4.0 promised, and as the docs allow now.
+ZERO_S, LAST_LOAD_S = 7, 30
 
 
 def band_kw(history: History, pool: str, target_kw: float) -> float:
@@ -156,16 +157,22 @@ def notices_are_recorded(history: History) -> Cases:
 
 
 def silence_ends_at_zero(history: History) -> Cases:
-    """After its last target a pool says that the operator is silent, and every setpoint is zero 7 s after the ramp."""
+    """After its last target a pool says that the operator is silent, and comes to rest."""
     for pool, taken in grouped(targets(history), lambda each: each.pool).items():
         last = max(taken, key=lambda each: each.epoch)
         told = [each.received - last.due for each in history.notices
                 if (each.pool, each.epoch, each.kind) == (pool, last.epoch, "operator_silent")]
         final_kw = next(each.true_kw for each in reversed(history.samples) if each.pool == pool)
         yield bool(told) and abs(final_kw) <= band_kw(history, pool, 0), (last, "told after", told, "ends at", final_kw)
+    yield from setpoints_end(history, LAST_LOAD_S)
+
+
+def setpoints_end(history: History, after_ramp_s: float = ZERO_S) -> Cases:
+    for pool, taken in grouped(targets(history), lambda each: each.pool).items():
+        last = max(taken, key=lambda each: each.epoch)
         late = [each for each in history.rows if each.pool == pool and each.setpoint_w
-                and each.proposed > last.due + KEEP_S + RAMP_DOWN_S + ZERO_S]
-        yield not late, (last, late[-1:])
+                and each.proposed > last.due + KEEP_S + RAMP_DOWN_S + after_ramp_s + SPREAD_S]
+        yield not late, (last, len(late), late[-1:])
 
 
 def silence_is_true(history: History) -> Cases:

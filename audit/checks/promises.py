@@ -236,6 +236,8 @@ PROMISES = [
             notices.streams_have_a_heartbeat, _heartbeats_skip),
     Promise("silence", "A pool whose operator falls silent says so, and goes to zero",
             notices.silence_ends_at_zero, _changed("samples", true_kw=100)),
+    Promise("zero", "Every setpoint is zero 7 s after the ramp",
+            notices.setpoints_end, _changed("rows", proposed=FAR_FUTURE)),
     Promise("stray", "On the way there, power strays by under 1% of what was sold",
             power.winding_down_does_not_stray, _changed("samples", true_kw=1e6)),
     Promise("stream", "An operator hears only of its own pools",
