@@ -43,14 +43,14 @@ def _lapses(history: History, taken: list[Attempt]) -> Iterator[tuple[float, flo
             yield times[0], times[-1]
 
 
-def _lapses_while_kept(history: History, taken: list[Attempt]) -> Iterator[tuple[float, float]]:
-    """Each ends where the operator's target runs out, if that is sooner."""
+def _lapses_while_kept(history: History, taken: list[Attempt], less_s: float = 0) -> Iterator[tuple[float, float]]:
+    """Each less its last seconds, or until the operator's target runs out if that is sooner."""
     sent = [each for each in taken if each.reason != CARRIED_ON]
     for start, end in _lapses(history, taken):
         during = _in_force(sent, start, end)
         outs = (until for each, later in zip(during, [*(each.due for each in during[1:]), inf])
                 if (until := kept_until(history, each)) < later)
-        if (end := min([end, *outs])) > start:
+        if (end := min([end - less_s, *outs])) > start:
             yield start, end
 
 
@@ -122,8 +122,8 @@ def alarms_are_not_taken_back(history: History) -> Cases:
     """Once a lapse has had its alarm, no repeat says that the meters are expected to show all well, while it lasts."""
     repeats = [each for each in without_repeats(history.verdicts) if each.kind in WARNINGS and each.repeat]
     for pool, taken in targets_by_pool(history).items():
-        for start, end in _lapses_while_kept(history, taken):
-            told = [each for each in repeats if each.pool == pool and start < said_at(each) < end - DEADLINE_S]
+        for start, end in _lapses_while_kept(history, taken, DEADLINE_S):
+            told = [each for each in repeats if each.pool == pool and start < said_at(each) < end]
             for earlier, later in pairwise(told):
                 if earlier.seq == later.seq and not earlier.awaiting_meters and said_at(later) > start + DEADLINE_S:
                     yield not later.awaiting_meters, ("off its target from", start, "to", end, earlier, later)
