@@ -7,12 +7,17 @@ import tidewell.protocol.log.PoolSettings;
  * What a pool is steered to: an operator's target, and the power of the {@link EnergySchedule} on top of it.
  *
  * @param scheduleAlone the target has run out, and the schedule goes on
+ * @param atLimit the target was cut to the pool's award, which power should not pass
  */
-public record Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone) {
+public record Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone, boolean atLimit) {
     public static final Aim REST = new Aim(0, 0);
 
     public Aim(long targetWatts, long scheduledWatts) {
         this(targetWatts, scheduledWatts, false);
+    }
+
+    public Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone) {
+        this(targetWatts, scheduledWatts, scheduleAlone, false);
     }
 
     /** All that a revision was asked for, which its allocated, held and short power sum to. */
@@ -35,6 +40,6 @@ public record Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone) 
     /** A share of this, for a shard that is one of so many. Under a schedule their bands add up to the pool's. */
     public Aim share(long shareWatts, int shards) {
         long partWatts = scheduledWatts == 0 ? shareWatts : targetWatts / shards;
-        return new Aim(partWatts, shareWatts - partWatts);
+        return new Aim(partWatts, shareWatts - partWatts, false, atLimit);
     }
 }

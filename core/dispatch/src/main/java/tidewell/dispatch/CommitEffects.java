@@ -39,13 +39,14 @@ final class CommitEffects {
         target.committed(
                 entry.getAllocation(),
                 arrival.map(Uncommitted.Arrival::atMillis).orElse(nowMillis));
-        if (running == null) {
-            planner.commandsMissed(nowMillis);
-            return false;
-        }
-        if (arrival.isPresent()) {
+        if (running != null && arrival.isPresent()) {
             acceptance.committed(entry.getAllocation(), running.peers().roundTripMillis());
         }
-        return running.commander().committed(entry);
+        boolean commanded = running != null && running.commander().committed(entry);
+        if (!commanded) {
+            planner.commandsMissed(nowMillis);
+            planner.charge(Leases.planned(entry.getAllocation().getSetpoints()), target.proposedByMillis());
+        }
+        return commanded;
     }
 }

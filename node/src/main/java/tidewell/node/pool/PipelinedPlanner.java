@@ -80,6 +80,16 @@ final class PipelinedPlanner implements Planner {
     }
 
     @Override
+    public void charge(Setpoints setpoints, long leftByMillis) {
+        tell(() -> planner.charge(setpoints, leftByMillis));
+    }
+
+    @Override
+    public void chargeInFull(long leftByMillis) {
+        tell(() -> planner.chargeInFull(leftByMillis));
+    }
+
+    @Override
     public float[] lessons(int fromSlot, int toSlot, int step) {
         return caughtUp().lessons(fromSlot, toSlot, step);
     }
@@ -117,6 +127,11 @@ final class PipelinedPlanner implements Planner {
     @Override
     public Aggregate aggregate(long nowMillis) {
         return caughtUp().aggregate(nowMillis);
+    }
+
+    @Override
+    public double[] lingeringWatts(int stepMillis) {
+        return caughtUp().lingeringWatts(stepMillis);
     }
 
     @Override

@@ -42,7 +42,7 @@ public final class LabCommand implements Subcommand, Runnable {
             names = "--planners",
             split = ",",
             paramLabel = "NAME",
-            description = "Any of first, proportional, at_once, at_hold_end, no_reserve and tidewell (the default).")
+            description = "Any of first, proportional, at_once, no_reserve and tidewell (the default).")
     List<String> plannerNames = List.of("tidewell");
 
     @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: ${DEFAULT-VALUE}.")
@@ -170,7 +170,7 @@ public final class LabCommand implements Subcommand, Runnable {
                 .filter(contender -> Words.of(contender).equalsIgnoreCase(name))
                 .findFirst()
                 .orElseThrow(() -> new InputException("--planners: " + name
-                        + " is not a planner. Use first, proportional, at_once, at_hold_end, no_reserve or tidewell."));
+                        + " is not a planner. Use first, proportional, at_once, no_reserve or tidewell."));
     }
 
     private static void requireWithin(String option, int value, int most) {

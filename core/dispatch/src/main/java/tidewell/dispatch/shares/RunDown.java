@@ -7,7 +7,7 @@ import tidewell.protocol.log.Setpoints;
 
 /** How a shard's setpoints will run out if it sends no more. The coordinator covers for a lost shard by this. */
 public final class RunDown {
-    static final int STEP_MILLIS = 250;
+    public static final int STEP_MILLIS = 250;
 
     /** More than the longest hold. */
     private static final int STEPS = 64;
@@ -37,7 +37,7 @@ public final class RunDown {
     }
 
     /** What is in force now and at each later step, until nothing is. */
-    public List<Long> watts(long nowMillis) {
+    List<Long> watts(long nowMillis) {
         advanceTo(nowMillis);
         var watts = new ArrayList<Long>();
         long sumWatts = 0;
@@ -48,6 +48,25 @@ public final class RunDown {
             }
         }
         return watts.reversed();
+    }
+
+    /**
+     * The same for power, which outlasts the setpoints of slow units.
+     *
+     * @param lingeringWatts what would be left at each step, if all setpoints ended at once
+     */
+    public List<Long> watts(long nowMillis, double[] lingeringWatts) {
+        List<Long> inForce = watts(nowMillis);
+        double[] watts = new double[inForce.isEmpty() ? 0 : inForce.size() + lingeringWatts.length];
+        double allWatts = (double) Arrays.stream(endingWatts).map(Math::abs).sum();
+        for (int ends = 0; ends < inForce.size(); ends++) {
+            watts[ends] += (double) inForce.get(ends);
+            double share = (double) Math.abs(endingWatts[index(step + ends)]) / allWatts;
+            for (int after = 0; after < lingeringWatts.length; after++) {
+                watts[ends + 1 + after] += share * lingeringWatts[after];
+            }
+        }
+        return Arrays.stream(watts).mapToObj(Math::round).toList();
     }
 
     /** Reads such a list some time after it was made. */

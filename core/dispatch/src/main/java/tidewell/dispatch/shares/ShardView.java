@@ -250,6 +250,12 @@ final class ShardView {
         return Aggregates.read(sums, nowMillis - summedMillis);
     }
 
+    /** How much more than this it expects to deliver at a time to come. Both count in the direction of the sign. */
+    long wattsBeyond(long shareWatts, int sign, long atMillis) {
+        List<Long> forecast = aggregate(atMillis).forecastWatts();
+        return forecast.isEmpty() ? 0 : Math.max(0, sign * forecast.getFirst() - shareWatts);
+    }
+
     private long utmostWatts(int sign) {
         return side(sign).getAvailableW() + side(sign).getAbsentW() + side(sign).getDoubtedW();
     }

@@ -17,6 +17,12 @@ final class Sharing {
     /** A hold counts from when its command is applied, so it ends later than its shard says. Substitutes come no sooner. */
     private static final int LAG_MILLIS = 250;
 
+    /** About when the quick units of a shard deliver what its share was raised by. */
+    private static final int ANSWER_MILLIS = 1_000;
+
+    /** Shards may then still deliver this much of the band beyond their shares. Less would wait for ordinary units. */
+    private static final double LAGGING_BANDS = 0.5;
+
     /** So much of the band may be counted on twice for a moment, or each drift of the weights would cost a round. */
     private static final double DOUBLED_BANDS = 0.5;
 
@@ -83,17 +89,22 @@ final class Sharing {
 
     /**
      * The shares that may be granted now. Each is lowered at once, but raised only into power that no other shard may
-     * still be steering to, so that shards which are slow to follow never deliver the same power twice.
+     * still be steering to or delivering, so that shards which are slow to follow never deliver the same power twice.
      */
     Map<Integer, Long> grantable(long targetWatts, double bandWatts, long nowMillis) {
         int sign = Long.signum(targetWatts);
         var steered = new HashMap<Integer, Long>();
         double roomWatts = (double) sign * targetWatts + DOUBLED_BANDS * bandWatts;
+        long laggingWatts = 0;
         for (ShardView view : table.steering()) {
-            OptionalLong watts = table.isLost(view, nowMillis) ? OptionalLong.empty() : view.mostSteeredWatts(sign);
+            boolean lost = table.isLost(view, nowMillis);
+            OptionalLong watts = lost ? OptionalLong.empty() : view.mostSteeredWatts(sign);
             watts.ifPresent(most -> steered.put(view.number, most));
-            roomWatts -= (double) watts.orElse(sign * wattsOf(view));
+            long shareWatts = watts.orElse(sign * wattsOf(view));
+            roomWatts -= (double) shareWatts;
+            laggingWatts += lost ? 0 : view.wattsBeyond(shareWatts, sign, nowMillis + ANSWER_MILLIS);
         }
+        roomWatts -= Math.max(0, (double) laggingWatts - LAGGING_BANDS * bandWatts);
         if (roomWatts < 0) {
             // A shard that was lost still names its old share, which the others may have taken over.
             grantedByShard.forEach(

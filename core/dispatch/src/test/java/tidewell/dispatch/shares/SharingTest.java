@@ -91,11 +91,14 @@ class SharingTest {
         pass(1_400, 100_000, 100_000, SILENT);
         assertThat(shares()).containsExactly(40_000L, 40_000L, 40_000L);
         pass(1_800, 100_000, 100_000, SILENT);
-        assertThat(shares().getLast()).isEqualTo(10_000L);
-        assertThat(shares().subList(0, 2)).allMatch(watts -> watts > 54_900 && watts <= 55_000);
+        // The last 120 W of this step are too few to move any share for, until the shares are next drawn up.
+        assertThat(shares()).containsExactly(54_940L, 54_940L, 10_000L);
+        sharing.drawUp(1, TARGET_WATTS, nowMillis);
+        assertThat(shares()).containsExactly(55_000L, 55_000L, 10_000L);
         pass(2_000, 100_000, 100_000, SILENT);
-        assertThat(shares().getLast()).isZero();
-        assertThat(shares().subList(0, 2)).allMatch(watts -> watts > 59_900 && watts <= 60_000);
+        assertThat(shares()).containsExactly(59_980L, 59_980L, 0L);
+        sharing.drawUp(1, TARGET_WATTS, nowMillis);
+        assertThat(shares()).containsExactly(60_000L, 60_000L, 0L);
     }
 
     @Test
@@ -107,6 +110,14 @@ class SharingTest {
         pass(40_000, 100_000, 100_000, 100_000);
         sharing.drawUp(3, TARGET_WATTS, nowMillis);
         assertThat(shares().get(2)).isBetween(39_000L, 40_000L);
+    }
+
+    @Test
+    void thePowerOfSlowUnitsOutlastsTheirHolds() {
+        var holds = Setpoints.newBuilder().addSlots(0).addWatts(300).addHoldMs(0);
+        runDown.commanded(holds.addSlots(1).addWatts(100).addHoldMs(250).build(), nowMillis);
+
+        assertThat(runDown.watts(nowMillis, new double[] {200, 40})).containsExactly(400L, 250L, 80L, 10L);
     }
 
     @Test

@@ -22,6 +22,7 @@ final class Readying {
     private final double mostTryingWatts;
     private double lackingWatts;
     private double budgetWatts;
+    private double unforeseenWatts;
 
     Readying(Survey survey, Targets.Target target, double soldWatts) {
         table = survey.table;
@@ -29,8 +30,33 @@ final class Readying {
         sign = target.watts >= 0 ? 1 : -1;
         lackingWatts = Math.max(READY_SHARE_OF_SOLD * soldWatts, READY_SHARE_OF_TARGET * Math.abs(target.watts))
                 - survey.readySoonWatts(sign);
-        mostTryingWatts = soldWatts > 0 && survey.untriedShare() > BEARABLE_UNTRIED_SHARE ? target.bandWatts / 2 : 0;
+        mostTryingWatts = survey.untriedShare() > BEARABLE_UNTRIED_SHARE ? target.bandWatts / 2 : 0;
         budgetWatts = READYING_BANDS * target.bandWatts;
+        unforeseenWatts = survey.unforeseenWatts();
+    }
+
+    /**
+     * Units that were asked together wake together. Until one has shown when, their loads are turned against each other,
+     * so that they come to nothing.
+     */
+    void balance(Tier tier, Draft draft) {
+        for (int i = 0; i < draft.commandedCount(); i++) {
+            int row = draft.commandedRow(i);
+            int slot = tier.slots[row];
+            double setpointWatts = table.value(slot, UnitTable.SETPOINT_WATTS);
+            if (leeway.isWaiting(slot)
+                    && !tier.is(row, Tier.LOCKED)
+                    && setpointWatts != 0
+                    && table.unit(slot).wakesUnforeseen()) {
+                int side = setpointWatts > 0 ? 1 : -1;
+                boolean turns = side * unforeseenWatts > 2 * Math.abs(setpointWatts);
+                if (turns || leeway.waitsInVain(slot)) {
+                    double watts = leeway.readyingWatts(slot, turns ? -side : side);
+                    draft.change(row, watts);
+                    unforeseenWatts += watts - setpointWatts;
+                }
+            }
+        }
     }
 
     /** Returns how far that moves the tier's level. */

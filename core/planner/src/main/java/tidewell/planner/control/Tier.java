@@ -215,6 +215,13 @@ final class Tier {
                 1 - Decay.after(movingSeconds / tauSeconds()), 2 * movingSeconds * rampWattsPerSecond / swingWatts);
     }
 
+    /** What is left of its load this long after the holds have nominally ended. */
+    double lingeringWatts(double seconds) {
+        double leftWatts = Response.approach(
+                Math.abs(loadWatts()), 0, Math.max(0, seconds - delaySeconds()), tauSeconds(), rampWattsPerSecond);
+        return Math.copySign(leftWatts, loadWatts());
+    }
+
     double tauSeconds() {
         return tauWeighted / swingWatts;
     }

@@ -16,13 +16,17 @@ final class Trim {
     /** Away from zero, so that it keeps its meaning when the target turns. */
     private double bands;
 
-    /** Returns what to add to the forecast. */
-    double watts(Survey survey, Targets targets) {
+    /**
+     * Returns what to add to the forecast.
+     *
+     * @param clearWatts how far power is kept short of the target on purpose
+     */
+    double watts(Survey survey, Targets targets, double clearWatts) {
         Targets.Target target = targets.newest();
         double nowSeconds = survey.nowSeconds();
         double seconds = Math.min(1, nowSeconds - observedSeconds);
         observedSeconds = nowSeconds;
-        double watts = survey.watts()[0];
+        double watts = survey.watts()[0] + clearWatts;
         double offWatts = Math.max(0, watts - targets.edgeWatts(1, 0, nowSeconds))
                 + Math.min(0, watts - targets.edgeWatts(-1, 0, nowSeconds));
         double off = Math.signum(target.watts) * offWatts / target.bandWatts;

@@ -368,6 +368,11 @@ final class Stalls {
         return atSeconds > SLEEP_SECONDS && maySleepUnseen(atSeconds);
     }
 
+    /** It is waking, and none of its kind has yet shown how long that takes. */
+    boolean wakesUnforeseen() {
+        return pause == Pause.WAKING && isOpen() && wake.most() == Double.POSITIVE_INFINITY;
+    }
+
     /** Whether the pause that a reading for this time of the schedule has shown is too long to be one. */
     boolean hasOutlastedAnyPause(double onScheduleSeconds) {
         return pause != Pause.NONE

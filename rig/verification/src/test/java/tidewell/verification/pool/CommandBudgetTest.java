@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Allocation;
-import tidewell.testkit.ExpectedToFail;
 
 /** A unit gets at most 5 commands at once and 1.4 a second. */
 class CommandBudgetTest {
@@ -23,7 +22,6 @@ class CommandBudgetTest {
     }
 
     @Test
-    @ExpectedToFail("N19")
     void fromASuccessorThatHasJustStarted() {
         int second = (scene.coordinator() + 1) % 3;
         scene.timeline.after(10_000, () -> scene.pool().crash(second));
@@ -36,7 +34,6 @@ class CommandBudgetTest {
     }
 
     @Test
-    @ExpectedToFail("N19")
     void fromASuccessorThatWasPaused() {
         int second = (scene.coordinator() + 1) % 3;
         scene.timeline.after(7_000, () -> scene.pool().replica(second).life.pause(5_000));
