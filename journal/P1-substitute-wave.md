@@ -1,4 +1,4 @@
-# P1: The substitute wave overshot by a quarter
+# P1: The substitute wave overshot by a quarter (partly open)
 
 **Showed.** A maker's cloud lost its units and kept its link: 25% overshoot. Links that failed after two trips gave 15%, commands that were 1.2 s late 8%, and a paused shard 12%.
 
@@ -8,7 +8,12 @@
 
 **Tests.** `CloudOutageOvershootTest`. Three tests that asserted a presumed trip now ask for cover at the holds' end, and for no overshoot.
 
-**Still open.** The paused shard. Its holds are taken to end without the units' delay, and it gets its share back while the others still carry it.
+**The paused shard.** It was replaced as its setpoints ended, though slow units deliver for seconds more: 7.3% on a slow fleet. A shard's run-down now includes what lingers of each tier's load
+(`Planner.lingeringWatts`), which leaves 1.7% at most in 80 runs. [P2c](P2c-load-that-lingers.md) has its return. Test: `norWhileItsSlowUnitsComeToRest`.
+
+**Still open.** When 60% of the units get their commands 1.2 s late, which is at the end of the fence window, 4 of 8 seeds overshoot by 3 to 6%. As their late reports come in, the forecast has them a fifth lower than they
+turn out to be, and substitutes are sent for that. Most likely commands are given up or dated too early; no fix has been tried. Test: `evenAtTheWorstPhase`, expected to fail.
 
 **Cost.** A maker's trip is outside the corridor for 3.7 s, where it was under 1.9 s, and repeated trips for 3.1 s, where they were under 2.3 s. A target that is due just as its coordinator is lost waits for up to the whole
 window of 1.5 s, where it was under 0.45 s. With shards it waits 1.1 s, where it was under 0.7 s.
+A lost shard of slow units is covered later. In runs of 56 s with two of five shards paused for 8 s, the real fleet delivers 72% where it did 84%, and a slow one 76% where it did 83%.

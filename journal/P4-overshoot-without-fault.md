@@ -1,7 +1,15 @@
-# P4: Overshoot with no fault, and beyond the award
+# P4: Overshoot with no fault, and beyond the award (partly open)
 
-**Open.** Units that wake with a load overshoot a small target by up to 44%, and the real fleet a jump by up to 18%. With `limit_to_award`, reversals carry the real fleet up to 4.4% beyond the award.
+| showed | cause | fix |
+| --- | --- | --- |
+| With `limit_to_award`, reversals carried the real fleet 5.8% beyond the award, and ideal units were over it for 44% of the time. | The award was steered to as a target. | A cut target is a limit (`Aim.atLimit`). `Clearance` keeps half a band inside it, and a tenth of what late meters have lately had on its way. |
+| Sleepers overshot by 44% as they woke. | All 500 had been asked within 5 s. Their readying loads came at once, at a time that nothing foretold, and after the target had turned. | Until one of a kind has woken, those loads are turned against each other. |
+| The real fleet overshot a jump by up to 18%. | Homes whose meters are 2 to 3 s late make a third of the jump unseen. The forecast is off by 3 to 4% of the jump, which is several bands of a small target. | Steering stays short by 15% of what they have on its way, less a band. |
 
-**Cause.** The award is steered to as a target, and not as a limit. A kind that has not been seen to sleep gets full loads, which all come at once when it wakes. The jump is not traced. No fix has been tried.
+**Tests.** `OvershootWithoutFaultTest`.
 
-**Test.** `OvershootWithoutFaultTest`, expected to fail. Which of its scenes show it shifts with any change to the planner, so each test has several.
+**Still open.** The jump. Of 40 sharp runs of 1,000 real units, 3 overshoot by over 3%, where 6 did, and the worst by 18%. The error is as large at the deadline as before it, so staying further short misses the target instead:
+22% cost 1.4 points and still left 8%. Only meters that are read sooner, or a better model of each unit, can mend that. Sleepers that wake together still overshoot by up to 3.2%, on the way to their first target.
+
+**Cost.** A cut target is delivered 1.5% short of the award, and by more for some seconds after a reversal of the real fleet. One that is less than a band beyond the award may so be missed; it is told, as before.
+On those 40 runs delivery went from 94.9 to 95.0%, and with sleepers it stayed at 74%.
