@@ -185,6 +185,7 @@ final class ShardReporter {
         Sums.Builder sums = Aggregates.of(planner.aggregate(nowMillis), proof);
         var news = ShardNews.newBuilder()
                 .setSums(sums.setWantedFenceMs(Math.max(sums.getWantedFenceMs(), wantedGrantMillis))
+                        .setLingeringW(Aggregates.lingeringWatts(planner))
                         .addAllRunDownW(runDown.watts(nowMillis, planner.lingeringWatts(RunDown.STEP_MILLIS))));
         if (nowMillis >= statusDueMillis) {
             statusDueMillis = nowMillis + STATUS_AFTER_MILLIS;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tidewell.dispatch.wire.Sums;
 import tidewell.planner.Aggregate;
+import tidewell.planner.Planner;
 import tidewell.planner.Proof;
 
 /** A planner's sums on their way to the pool, and back. */
@@ -33,6 +34,12 @@ public final class Aggregates {
                 .setAvailableW(side.availableWatts())
                 .setAbsentW(side.absentWatts())
                 .setDoubtedW(side.doubtedWatts());
+    }
+
+    /** See {@code Sums.lingering_w}. */
+    public static long lingeringWatts(Planner planner) {
+        double[] watts = planner.lingeringWatts(1_000);
+        return watts.length > 1 ? Math.round(watts[1]) : 0;
     }
 
     /** The forecast begins so much later than it did when it was made. */

@@ -250,10 +250,15 @@ final class ShardView {
         return Aggregates.read(sums, nowMillis - summedMillis);
     }
 
-    /** How much more than this it expects to deliver at a time to come. Both count in the direction of the sign. */
+    /**
+     * How much more than this it will deliver at a time to come, both in the direction of the sign. Its forecast may be
+     * older than that share, so only the part of the excess that slow units carry is counted.
+     */
     long wattsBeyond(long shareWatts, int sign, long atMillis) {
         List<Long> forecast = aggregate(atMillis).forecastWatts();
-        return forecast.isEmpty() ? 0 : Math.max(0, sign * forecast.getFirst() - shareWatts);
+        long watts = forecast.isEmpty() ? 0 : sign * forecast.getFirst();
+        double slowShare = Math.clamp((double) (sign * sums.getLingeringW()) / (double) Math.max(1, watts), 0, 1);
+        return Math.round(slowShare * (double) Math.max(0, watts - shareWatts));
     }
 
     private long utmostWatts(int sign) {

@@ -156,7 +156,7 @@ final class Tuning {
     /** A shorter stall is put down to a slow unit. */
     static final double UNANSWERED_SECONDS = 3;
 
-    /** No unit is held to a command sooner than this. Its reports may all have missed a shorter dead time. */
+    /** No unit that was at rest is held to a command sooner than this. Its reports may all have missed a shorter dead time. */
     static final double SOONEST_DUE_SECONDS = 0.3;
 
     /** Any unit that is free to has started this long after its kind's dead time. */
