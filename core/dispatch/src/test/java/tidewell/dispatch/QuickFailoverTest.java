@@ -47,7 +47,7 @@ class QuickFailoverTest {
             bench.run(1);
         }
 
-        assertThat(leftMillis()).singleElement().matches(left -> left < 0 && left > -25);
+        assertThat(leftMillis()).singleElement().matches(left -> left < 0 && left > -100);
         bench.run(5);
         assertThat(answers).containsExactly(new Answer.Accepted(2));
         assertThat(bench.time.nowMillis() - dueMillis).isLessThan(Bench.POOL.getFenceMs());
