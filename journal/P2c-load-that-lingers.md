@@ -1,13 +1,15 @@
-# P2c: Load was handed over while slow units still carried it
+# P2c: Load was handed over while slow units still carried it (partly open)
 
 **Showed.** A split of the real fleet at 90% overshot by 4.8%, and so did the return of a paused shard.
 
 **Cause.** A share was raised as soon as the giver had committed a lower one. The giver's load was on slow units, and the taker's quick ones were there seconds sooner.
 
-**Fix.** `Sharing.grantable` also holds back what the shards' own forecasts say that they will deliver beyond their shares a second later, less half a band.
+**Fix.** Each shard says how much of its power is slow to go (`lingering_w`). `Sharing.grantable` holds back that part of what the shards' forecasts show beyond their shares a second later, less half a band.
 
 **Test.** `CloudOutageOvershootTest.theShardsOfASplitTakeNoLoadThatSlowUnitsStillCarry`. Eight seeds of that split had no overshoot.
 
-**Tried.** Without the half band, splits of the ideal fleet lost 2.5 points. With a whole band, slow links between nodes still overshot by 3.9%.
+**Tried.** Holding back all of the excess. A forecast can be older than the share that was just lowered, so a split of quick units then missed 8 targets.
 
-**Cost.** On eight seeds: a split of the ideal fleet 100 to 98.2%, of the real one 92.1 to 94.3%, and a pause of 3 s on the real one 88.1 to 85.0%.
+**Still open.** Shards whose nodes were 0.7 s apart for 12 s overshoot as they recover, by 4.3% in one of eight seeds (`norDoShardsThatRecoverFromSlowLinks`, expected to fail). Holding back all of the excess had left 2.2%.
+
+**Cost.** On eight seeds, a pause of 3 s on the real fleet went from 88.1 to 85.6%. A split of it went from 92.1 to 94.3%, and one of the ideal fleet stayed at 100%.
