@@ -84,6 +84,7 @@ class Tally:
     """
 
     STEP_J = 3_600  # the last digit of a usual counter
+    LATEST_COUNTER_S = 10
 
     def __init__(self) -> None:
         self.setpoint_w = self.steered_span_w = self.rated_span_w = self.watts = 0
@@ -91,6 +92,7 @@ class Tally:
         self.count, self.joules = math.nan, 0.0  # the counter as it last moved, and the total at that time
         self.read_j, self.bridging = 0.0, False  # what the readings have shown since, and whether that counts
         self.readings_used = False
+        self.ahead_j = 0.0  # what the total has, and a counter that is only late may still show
 
     def sum(self, now_ms: int) -> None:
         watts = sorted((0, self.watts, self.setpoint_w))[1]
@@ -106,9 +108,7 @@ class Tally:
             self.bridging = True
             return
         if count != self.count:
-            credible = self.credible(count - self.count, now_ms)
-            self.joules += count - self.count if credible else self.read_j
-            self.readings_used |= not credible
+            self.take(count - self.count, now_ms)
             self.count, self.moved_ms, self.read_j, self.bridging = count, now_ms, 0.0, False
         elif abs(self.read_j) > self.STEP_J:
             # It may only be coarse, and its next step is then no more to be believed.
@@ -116,13 +116,23 @@ class Tally:
             warn("the energy counter stands still, so the power readings are used")
         self.counted_ms = now_ms
 
-    def credible(self, moved_j: float, now_ms: int) -> bool:
+    def take(self, moved_j: float, now_ms: int) -> None:
+        if not self.possible(moved_j, now_ms):
+            self.joules, self.readings_used = self.joules + self.read_j, True
+            return
+        new_j = moved_j - sorted((0, moved_j - self.read_j, self.ahead_j))[1]
+        suspect = now_ms < self.suspect_until_ms or (self.bridging and self.read_j)
+        if suspect and abs(new_j - self.read_j) > self.STEP_J + 0.1 * abs(self.read_j):
+            new_j, self.readings_used = self.read_j, True
+        self.joules += new_j
+        most_j = self.steered_span_w / 2 * self.LATEST_COUNTER_S
+        self.ahead_j = max(-most_j, min(self.ahead_j + new_j - moved_j, most_j))
+
+    def possible(self, moved_j: float, now_ms: int) -> bool:
         most_j = 1.25 * max(self.rated_span_w, self.steered_span_w) * min(now_ms - self.moved_ms, MAX_HOLD_MS) / 1000
         if abs(moved_j) > most_j + self.STEP_J:
             warn("the energy counter jumped, so the power readings are used")
             return False
-        if now_ms < self.suspect_until_ms or (self.bridging and self.read_j):
-            return abs(moved_j - self.read_j) <= self.STEP_J + 0.1 * abs(self.read_j)
         return not math.isnan(moved_j)
 
     def change_to(self, setpoint_w: int, now_ms: int) -> None:

@@ -86,6 +86,22 @@ class AgentTest(unittest.TestCase):
                                        bench.joules, delta=1_000)
                 self.assertTrue(any(record.counters.bridged for record in records))
 
+    def test_a_counter_that_is_behind_the_readings_is_not_counted_twice(self) -> None:
+        bench = Bench()
+        with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms), mock.patch.object(agent, "warn"):
+            unit, totals = agent.Agent(bench, self.path(), pool="north"), [0.0] * 20
+            for step in range(500):
+                unit.expire(bench.now_ms)
+                if step % 20 == 0:
+                    unit.handle(1, (step + 1, 0), pb.Command(boot_id=unit.boot_id, apply_by_ms=bench.now_ms + 1,
+                                                             setpoint_w=5_000 * (step // 100 % 2), hold_ms=2_500))
+                unit.report(0)
+                totals.append(totals[-1] + bench.watts / 10)
+                bench.now_ms, bench.joules = bench.now_ms + 100, totals[-20]
+        records = unit.journal.records.values()
+        self.assertAlmostEqual(sum(record.delivered_w * record.in_force_ms / 1000 for record in records),
+                               totals[-1], delta=1_000)
+
     def test_counters_have_each_direction_and_the_fall_and_outlast_a_restart(self) -> None:
         bench, path = Bench(), self.path()
         with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms):

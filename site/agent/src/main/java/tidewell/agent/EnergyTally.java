@@ -17,6 +17,8 @@ final class EnergyTally {
     /** A counter that stood still may only be coarse, and its next step is then no more to be believed. */
     private static final int SUSPECT_MILLIS = 600_000;
 
+    private static final int LATEST_COUNTER_SECONDS = 10;
+
     private final Warnings warnings = new Warnings();
     private int setpointWatts;
     private double steeredSpanWatts;
@@ -35,6 +37,9 @@ final class EnergyTally {
 
     /** What the readings have shown since then, and whether that is part of the total. */
     private double readJoules;
+
+    /** What the total has and the counter has not shown, as far as a counter that is only late may still show it. */
+    private double aheadJoules;
 
     private boolean bridging;
     private boolean readingsUsed;
@@ -65,9 +70,7 @@ final class EnergyTally {
             return;
         }
         if (counter != count) {
-            boolean credible = isCredible(counter - count, nowMillis);
-            joules += credible ? counter - count : readJoules;
-            readingsUsed |= !credible;
+            take(counter - count, nowMillis);
             count = counter;
             movedMillis = nowMillis;
             readJoules = 0;
@@ -94,17 +97,32 @@ final class EnergyTally {
         readingsUsed = false;
     }
 
-    private boolean isCredible(double movedJoules, long nowMillis) {
-        if (Double.isNaN(movedJoules)) {
-            return false;
+    private void take(double movedJoules, long nowMillis) {
+        if (!isPossible(movedJoules, nowMillis)) {
+            joules += readJoules;
+            readingsUsed = true;
+            return;
         }
+        double caughtUpJoules =
+                Math.clamp(movedJoules - readJoules, Math.min(0, aheadJoules), Math.max(0, aheadJoules));
+        double newJoules = movedJoules - caughtUpJoules;
+        boolean suspect = nowMillis < suspectUntilMillis || (bridging && readJoules != 0);
+        if (suspect && Math.abs(newJoules - readJoules) > STEP_JOULES + AGREEMENT * Math.abs(readJoules)) {
+            newJoules = readJoules;
+            readingsUsed = true;
+        }
+        joules += newJoules;
+        double mostAheadJoules = steeredSpanWatts / 2 * LATEST_COUNTER_SECONDS;
+        aheadJoules = Math.clamp(aheadJoules + newJoules - movedJoules, -mostAheadJoules, mostAheadJoules);
+    }
+
+    private boolean isPossible(double movedJoules, long nowMillis) {
         double seconds = Math.min(nowMillis - movedMillis, Agent.MAX_HOLD_MILLIS) / 1_000.0;
         if (Math.abs(movedJoules) > MARGIN * Math.max(ratedSpanWatts, steeredSpanWatts) * seconds + STEP_JOULES) {
             warnings.failed("follow the energy counter", "it jumped, so the power readings are used");
             return false;
         }
-        boolean suspect = nowMillis < suspectUntilMillis || (bridging && readJoules != 0);
-        return !suspect || Math.abs(movedJoules - readJoules) <= STEP_JOULES + AGREEMENT * Math.abs(readJoules);
+        return !Double.isNaN(movedJoules);
     }
 
     private void sum(long nowMillis) {
