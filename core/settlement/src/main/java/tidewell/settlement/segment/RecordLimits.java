@@ -21,7 +21,7 @@ public final class RecordLimits {
     /** Meters err by a few percent, and inverters overshoot. */
     private static final double MARGIN = 1.25;
     /** One watt-hour: the last digit of an energy counter, which gives a very short record any mean at all. */
-    private static final double COUNTER_STEP_WATT_MILLIS = 3.6e6;
+    public static final double COUNTER_STEP_WATT_MILLIS = 3.6e6;
     /** An agent notices the end of a hold a little late. */
     private static final long LATE_END_MILLIS = 1_000;
     /** Format 1 has no nameplates. This is that of a large commercial battery. */
@@ -55,8 +55,11 @@ public final class RecordLimits {
 
     /** The most that a record of this length may hold. The first two are as in {@link #check}. */
     public static double mostWattMillis(int spanWatts, long largestSetpointWatts, double millis) {
-        return MARGIN * (double) Math.max(ratedWatts(spanWatts), largestSetpointWatts) * millis
-                + COUNTER_STEP_WATT_MILLIS;
+        return mostWatts(spanWatts, largestSetpointWatts) * millis + COUNTER_STEP_WATT_MILLIS;
+    }
+
+    public static double mostWatts(int spanWatts, long largestSetpointWatts) {
+        return MARGIN * (double) Math.max(ratedWatts(spanWatts), largestSetpointWatts);
     }
 
     /** The span, or what stands in for one that is not known. */

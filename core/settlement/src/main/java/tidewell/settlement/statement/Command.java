@@ -103,7 +103,7 @@ record Command(
         return counted.isPresent() && !hasSoundCounters();
     }
 
-    long mostWattMillis(double millis) {
+    private long mostWattMillis(double millis) {
         return (long) RecordLimits.mostWattMillis(spanWatts, Math.abs((long) setpointWatts), millis);
     }
 
