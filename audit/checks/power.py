@@ -44,14 +44,17 @@ def _lapses(history: History, taken: list[Attempt]) -> Iterator[tuple[float, flo
 
 
 def _lapses_while_kept(history: History, taken: list[Attempt], less_s: float = 0) -> Iterator[tuple[float, float]]:
-    """Each less its last seconds, or until the operator's target runs out if that is sooner."""
-    sent = [each for each in taken if each.reason != CARRIED_ON]
+    """Each less its last seconds, in the parts for which an operator's target was kept."""
+    kept: list[list[float]] = []
+    for each in taken:
+        if each.reason != CARRIED_ON:
+            if not kept or kept[-1][1] < each.due:
+                kept.append([each.due, each.due])
+            kept[-1][1] = kept_until(history, each)
     for start, end in _lapses(history, taken):
-        during = _in_force(sent, start, end)
-        outs = (until for each, later in zip(during, [*(each.due for each in during[1:]), inf])
-                if (until := kept_until(history, each)) < later)
-        if (end := min([end - less_s, *outs])) > start:
-            yield start, end
+        for since, until in kept:
+            if max(start, since) < min(end - less_s, until):
+                yield max(start, since), min(end - less_s, until)
 
 
 def _heard_again(history: History, node: int, after: float) -> float:
