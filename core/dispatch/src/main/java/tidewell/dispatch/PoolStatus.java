@@ -21,6 +21,7 @@ import tidewell.protocol.log.PoolSettings;
  * @param trouble the shortfall or doubt that stands now, or that was told in the last few seconds
  * @param operatorSilent the last target has run out, so the pool is ramping to zero or at rest
  * @param targetStands the pool is steering to all of it. A restart of all replicas drops it, however young
+ * @param atRest it has wound down or never had an epoch, so it commands nothing. Only its coordinator hears the shards
  * @param wallSeconds when it was taken
  */
 public record PoolStatus(
@@ -43,6 +44,7 @@ public record PoolStatus(
         Optional<Notice> trouble,
         boolean operatorSilent,
         boolean targetStands,
+        boolean atRest,
         long wallSeconds) {
 
     public Award award() {

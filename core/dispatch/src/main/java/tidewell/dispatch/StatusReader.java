@@ -29,6 +29,7 @@ final class StatusReader {
         long nowMillis = world.nowMillis();
         Allocation last = state.last();
         long wallAgeMillis = last.getEpoch() == 0 ? 0 : (world.clock().wallMicros() - last.getDueUs()) / 1_000;
+        long epochAgeMillis = nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis);
         return Optional.of(new PoolStatus(
                 state.settings(),
                 parts.planner().shards().enrolmentVersion(state.roster().version()),
@@ -46,7 +47,7 @@ final class StatusReader {
                 state.lastTargetWatts(),
                 target.isFollowed(nowMillis) ? state.meanTargetWatts() : 0,
                 last.getScheduledW(),
-                nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis) + last.getKeptMs(),
+                epochAgeMillis + last.getKeptMs(),
                 feed.unitsWithUnstoredRecords() + parts.planner().shards().unstoredUnits(),
                 new BesideSchedule(
                                 state.settings(),
@@ -56,6 +57,7 @@ final class StatusReader {
                 parts.notices().trouble(),
                 state.hasHadTarget() && target.hasRunOut(nowMillis),
                 state.hasHadTarget() && target.isFollowed(nowMillis),
+                last.getEpoch() == 0 || Rest.hasBegun(parts, last, epochAgeMillis, nowMillis),
                 world.clock().wallSeconds()));
     }
 

@@ -126,6 +126,7 @@ class ConditionTest {
                 trouble,
                 silent,
                 epoch > 0 && !silent,
+                false,
                 second);
     }
 }

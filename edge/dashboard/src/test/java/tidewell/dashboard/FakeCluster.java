@@ -92,6 +92,7 @@ final class FakeCluster implements Site {
                 trouble.map(kind -> notice(pool, kind, 7, 0).notice()),
                 silent,
                 !silent,
+                false,
                 0);
         return new Seen(status, ageMillis);
     }

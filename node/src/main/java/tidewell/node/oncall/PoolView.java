@@ -28,6 +28,7 @@ import tidewell.replication.ReplicaStatus;
  * @param waitingFor the nodes whose answer the restart rule still needs
  * @param voters a dead replica is none until it is back. A node of 0.3.0 does not say.
  * @param targetStands the pool follows its last target. A node of 0.4.0 does not say.
+ * @param atRest the pool has wound down, and commands nothing. A node of 0.4.0 does not say.
  * @param whole the replica holds every sealed segment
  */
 public record PoolView(
@@ -51,6 +52,7 @@ public record PoolView(
         double soldKw,
         double targetKw,
         @Nullable Boolean targetStands,
+        @Nullable Boolean atRest,
         double meanTargetKw,
         double scheduledKw,
         long targetAgeMs,
@@ -150,6 +152,7 @@ public record PoolView(
                 kilo(settings.getSoldW()),
                 kilo(targetWatts),
                 status.filter(PoolStatus::targetStands).isPresent(),
+                status.filter(PoolStatus::atRest).isPresent(),
                 kilo(status.map(PoolStatus::meanTargetWatts).orElse(0L)),
                 kilo(status.map(PoolStatus::scheduledWatts).orElse(0L)),
                 status.map(PoolStatus::targetAgeMillis).orElse(0L),

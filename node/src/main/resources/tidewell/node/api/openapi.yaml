@@ -1148,6 +1148,7 @@ components:
         sold_kw: {type: number}
         target_kw: {type: number}
         target_stands: {type: boolean, description: "False once that target has run out, or a restart of all replicas has dropped it."}
+        at_rest: {type: boolean, description: "It has wound down, or never had an epoch. Only the coordinator knows so of the shards."}
         mean_target_kw: {type: number, description: "Over about the last hour, or 0 while no target stands."}
         scheduled_kw: {type: number, description: "The energy schedule in force. It counts as baseline, and not as delivery."}
         target_age_ms: {type: integer, format: int64}

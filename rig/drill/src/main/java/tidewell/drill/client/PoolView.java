@@ -19,7 +19,7 @@ public record PoolView(
         int unstoredUnits,
         long epoch,
         double targetKw,
-        long targetAgeMillis,
+        boolean atRest,
         double deliveredKw) {
 
     static PoolView of(JsonNode json) {
@@ -34,7 +34,7 @@ public record PoolView(
                 json.path("unstored_units").asInt(0),
                 json.path("epoch").asLong(0),
                 json.path("target_kw").asDouble(0),
-                json.path("target_age_ms").asLong(0),
+                json.path("at_rest").asBoolean(false),
                 json.path("delivered_kw").asDouble(0));
     }
 }

@@ -15,9 +15,6 @@ public final class RemoteCluster implements AutoCloseable {
     /** A few units are always in a random silence, and a scenario may have many more. */
     private static final double ENOUGH_ANSWERING = 0.95;
 
-    /** By default a pool keeps its last target for 10 s and ramps down for 4 s. Its last command follows at once. */
-    private static final long AT_ZERO_AFTER_MILLIS = 15_000;
-
     private final Scenario scenario;
     private final List<NodeClient> nodes;
     private final ClusterWatch watch;
@@ -77,7 +74,7 @@ public final class RemoteCluster implements AutoCloseable {
     }
 
     private static boolean atRest(PoolView view) {
-        return (view.epoch() == 0 || view.targetAgeMillis() > AT_ZERO_AFTER_MILLIS) && view.unstoredUnits() == 0;
+        return view.atRest() && view.unstoredUnits() == 0;
     }
 
     private Optional<String> lack(String state, Predicate<PoolView> test) {

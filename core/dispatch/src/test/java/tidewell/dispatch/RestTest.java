@@ -1,0 +1,39 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.log.Entry;
+
+class RestTest {
+    private final Bench bench = new Bench(Bench.POOL);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000})
+    void aPoolSaysThatItIsAtRestOnlyOnceItRevisesNoMore(int opposedWatts) {
+        assertThat(bench.node(0).status().atRest()).isTrue();
+        bench.answer(0, 1, 50_000);
+        bench.nodes.forEach(node -> node.planner.heldWatts = opposedWatts);
+
+        int seconds = 0;
+        while (!bench.node(0).status().atRest()) {
+            reviseFor(1_000);
+            assertThat(++seconds).isLessThan(60);
+        }
+        long atRest = revisions();
+        reviseFor(20_000);
+
+        assertThat(revisions()).isEqualTo(atRest);
+        assertThat(seconds).isEqualTo(opposedWatts == 0 ? 23 : 46);
+    }
+
+    private void reviseFor(int millis) {
+        bench.nodes.forEach(node -> node.planner.revisionsDue = 1);
+        bench.run(millis);
+    }
+
+    private long revisions() {
+        return bench.log().stream().filter(Entry::hasAllocation).count();
+    }
+}
