@@ -29,6 +29,9 @@ Error against the meters, over four seeds of 120 units on sharp targets for 300 
 
 With counters the median unit is 0.1 to 0.5% low, since the meters were split by sign five times as often as the agent does.
 
+**A bug of this fix.** A boot that began while all commands were late had no prompt one to date its clock by, and seemed to pull against the rest: up to 2.2% low, and 3.2% on real nodes.
+Such a boot is now dated as in [M1b](M1b-all-commands-late.md), until its clock reaches a time with the usual fence. Six such runs are 0.06 to 0.7% low, two directions of them over 0.5%.
+
 **Tried.** A fall as one net figure: slow batteries reverse within it, and single owners lost up to a fifth. Adding a record's miss evenly, as is done without counters: real hardware on flapping links was 0.8% low.
 
 **Cost.** A report grows by 30 bytes, which is 5 MB a day to each holder. A sealed row grows by 0.3 to 0.7 bytes, about 25 kB for a unit's day at 0.8 commands a second.

@@ -53,6 +53,16 @@ class CountedEnergyTest {
         expectEachPaid(expectPaid("hardware: " + hardware + ", " + ALL_LATE, pool -> pool));
     }
 
+    /** These boots have had no prompt command to date their clocks by. */
+    @Test
+    void throughTripsWhileAllCommandsAreLate() throws IOException {
+        expectPaid("""
+                events: [{at_s: 100, for_s: 150, do: delay, direction: down, delay_s: 1.8},
+                  {at_s: 105, for_s: 4, do: trip, units: {share: 0.33}},
+                  {at_s: 135, for_s: 4, do: trip, units: {share: 0.33, draw: 1}},
+                  {at_s: 165, for_s: 4, do: trip, units: {share: 0.33, draw: 2}}]""", pool -> pool);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ideal", "real"})
     void throughLinksThatAreDownHalfTheTimeAndASealEverySixSeconds(String hardware) throws IOException {
