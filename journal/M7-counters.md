@@ -31,6 +31,7 @@ With counters the median unit is 0.1 to 0.5% low, since the meters were split by
 
 **A bug of this fix.** A boot that began while all commands were late had no prompt one to date its clock by, and seemed to pull against the rest: up to 2.2% low, and 3.2% on real nodes.
 Such a boot is now dated as in [M1b](M1b-all-commands-late.md), until its clock reaches a time with the usual fence. Six such runs are 0.06 to 0.7% low, two directions of them over 0.5%.
+A unit's last fall was dropped if a command followed that had come too late, and no record after it: 0.9% of an overloaded run. With counters it is now modelled.
 
 **Tried.** A fall as one net figure: slow batteries reverse within it, and single owners lost up to a fifth. Adding a record's miss evenly, as is done without counters: real hardware on flapping links was 0.8% low.
 

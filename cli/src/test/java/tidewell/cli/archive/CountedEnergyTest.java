@@ -90,8 +90,10 @@ class CountedEnergyTest {
     /** The same cause: with one unit, a few trips in five minutes are over 1%. */
     @Test
     @ExpectedToFail("M7")
-    void anOwnerOfOneUnitThatReportsSeldomThroughTrips() throws IOException {
-        expectEachPaid(expectPaid("columns: {sim_report_ms: 2000}, " + TRIPS, pool -> pool));
+    void anOwnerOfOneUnitThroughTrips() throws IOException {
+        assertThat(expectPaid("hardware: real, " + TRIPS, pool -> pool))
+                .filteredOn(unit -> unit.meteredKwh() > 10 * NOISE_KWH)
+                .allSatisfy(unit -> assertThat(unit.paidKwh()).isCloseTo(unit.meteredKwh(), withinPercentage(1)));
     }
 
     private List<Unit> expectPaid(String keys, UnaryOperator<VirtualPool> conditions) throws IOException {

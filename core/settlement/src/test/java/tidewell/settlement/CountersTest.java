@@ -77,6 +77,8 @@ class CountersTest {
         Books books = books();
         books.command(1, 0, 3_000, 2_000);
         books.report(0, 1, 2_000, 3_000, true, FIRST);
+        // It came too late, and only a later record could show that.
+        books.command(2, 2_000, 3_000, 2_000);
 
         double modelledJoules = books.sum(STATEMENT, "modelled_kwh") * 3.6e6;
         assertThat(modelledJoules).isBetween(1_000.0, 2_000.0);
