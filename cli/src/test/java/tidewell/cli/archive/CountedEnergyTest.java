@@ -36,7 +36,7 @@ class CountedEnergyTest {
     private static final int UNITS_OF_AN_OWNER = 10;
 
     /** One unit's energy, up and down together, by which its owner's share is found. */
-    private record Unit(String name, double meteredKwh, double paidKwh) {}
+    private record Unit(String name, double meteredKwh, double paidKwh, double recordedKwh, double countedKwh) {}
 
     @TempDir
     Path archive;
@@ -108,12 +108,16 @@ class CountedEnergyTest {
         Map<String, Stated> byUnit = ArchiveFigures.statedByOwner(chain);
         List<Unit> units = new TreeMap<>(pool.byMeter())
                 .entrySet().stream()
-                        .map(unit -> new Unit(
-                                unit.getKey(),
-                                total(unit.getValue()),
-                                byUnit.containsKey(unit.getKey())
-                                        ? total(byUnit.get(unit.getKey()).delivered())
-                                        : 0))
+                        .map(unit -> {
+                            Stated paid = byUnit.get(unit.getKey());
+                            double paidKwh = paid == null ? 0 : total(paid.delivered());
+                            return new Unit(
+                                    unit.getKey(),
+                                    total(unit.getValue()),
+                                    paidKwh,
+                                    total(pool.byMeterUntilLastRecord(unit.getKey())),
+                                    paidKwh - (paid == null ? 0 : paid.modelledKwh()));
+                        })
                         .toList();
 
         assertThat(stated.delivered().upKwh()).isCloseTo(pool.byMeters().upKwh(), withinPercentage(0.5));
@@ -127,10 +131,11 @@ class CountedEnergyTest {
         return units;
     }
 
+    /** But for its last fall, which is modelled. */
     private static void expectEachPaid(List<Unit> units) {
         assertThat(units)
-                .allSatisfy(unit -> assertThat(unit.paidKwh())
-                        .isCloseTo(unit.meteredKwh(), within(0.01 * unit.meteredKwh() + NOISE_KWH)));
+                .allSatisfy(unit -> assertThat(unit.countedKwh())
+                        .isCloseTo(unit.recordedKwh(), within(0.01 * unit.recordedKwh() + NOISE_KWH)));
     }
 
     private static double total(Truth energy) {
