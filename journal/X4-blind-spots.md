@@ -23,8 +23,7 @@ read no log. Its faults had no single link, hung disk, change of `replicas`, los
 That run ends with 2, since the forked record also fails one of the audit's own requests.
 `links --seed 8113` ends with 1: false `short` notices behind one cut link (`3i`), `restored` with no `seq` (`3m`), a refused setpoint that took effect (`iec-void`), and nodes that were ready on hung disks (`full`).
 
-**Not taken.** The size of an `unconfirmed` is not judged, since the docs make it a bound. `3p` judges only revision 0 of a pool with one log: between
-revisions the record does not show which commands had arrived.
+**Not taken.** The size of an `unconfirmed` is not judged, since the docs make it a bound. `3p` judges only pools with one log.
 
 **Still blind.** Real power loss, separate machines and pools of more than a few hundred units, but with `remote`. Meters that freeze or read low. A lost pool, and a restore of schedules.
 

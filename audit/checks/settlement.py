@@ -111,7 +111,7 @@ def receipts_are_for_records(history: History) -> Cases:
 
 def allocations_are_what_units_were_told(history: History) -> Cases:
     """
-    In each revision 0 that has commands, of a pool with one log. A unit that may not have been under its last command
+    In each revision that has commands, of a pool with one log. A unit that may not have been under its last command
     counts for anything that it was lately told.
     """
     rows = grouped(history.rows, lambda row: (row.pool, row.epoch, row.revision))
@@ -120,7 +120,7 @@ def allocations_are_what_units_were_told(history: History) -> Cases:
         for revision in sorted(each for each in history.revisions if each.pool == pool):
             for row in rows.get(revision[:3], []):
                 told[row.unit].append(row)
-            if revision.revision or revision[:3] not in rows:
+            if revision[:3] not in rows:
                 continue
             spans_w = [_span_w(each, revision.proposed) for each in told.values()]
             band = band_kw(history, pool, revision.target_kw)

@@ -62,7 +62,7 @@ class Standing:
             start = now()
             with self.harm.span("trip", [[]], partial(self._trip, LAPSE_S)):
                 time.sleep(LAPSE_S - 1)
-                self._probe_conditions("every unit has tripped", {"short", "unconfirmed"})
+                self._probe_conditions("every unit has tripped", self._conditions(), {"short", "unconfirmed"})
             self._probe_repeats(target, start, "every unit has tripped")
 
     def restart_all(self) -> None:
@@ -73,7 +73,9 @@ class Standing:
             start = now()
             time.sleep(HOLD_S)
             self._probe_repeats(target, start, "all nodes have restarted")
-            self._probe_conditions("all nodes have restarted", {"short", "unconfirmed"})
+            asked, conditions = now(), self._conditions()
+            told = {each.kind for each in self._heard(target, asked - DEADLINE_S, {"short", "unconfirmed"})}
+            self._probe_conditions("all nodes have restarted", conditions, told)
 
     def lose_a_maker(self) -> None:
         """Its cloud loses its link, then its units, and then they trip. Substitutes must not overshoot."""
@@ -131,7 +133,7 @@ class Standing:
         start = now()
         time.sleep(LAPSE_S)
         self._probe_repeats(target, start, why)
-        self._probe_conditions(why, {"short"})
+        self._probe_conditions(why, self._conditions(), {"short"})
         lack_kw = target.kw - powers_kw(self.history, target.pool, now() - 1, now())[-1]
         last = self._heard(target, start, {"short"})[-1:]
         self.probe(f"when {why}, {last} gives the lack of {lack_kw:.0f} kW", True,
@@ -156,8 +158,9 @@ class Standing:
         self.probe(f"when {why}, a warning comes each deadline (the longest wait was {longest_s:.2f} s)", True,
                    longest_s <= DEADLINE_S)
 
-    def _probe_conditions(self, why: str, any_of: set[str]) -> None:
-        nodes, name = self.run.nodes, self.pool.name
+    def _conditions(self) -> dict[str, list[str]]:
+        """By where they are shown."""
+        nodes, name, shown = self.run.nodes, self.pool.name, {}
         for node, address in nodes.http.items():
             metrics = nodes.admin.get(address, "/metrics").body.decode()
             measured = [re.findall(r'condition="(\w+)"', line)[0] for line in metrics.splitlines()
@@ -165,8 +168,13 @@ class Standing:
                         and float(line.split()[-1])]
             for where, said in [("/metrics", measured), *((path, nodes.view(name, node, path).get("conditions", []))
                                                           for path in ["/v1/status", "/v1/overview"])]:
-                self.history.probe("status", f"when {why}, {where} of node {node} says {said}: one of {any_of}", True,
-                                   bool(any_of & {*said}) and "normal" not in said)
+                shown[f"{where} of node {node}"] = said
+        return shown
+
+    def _probe_conditions(self, why: str, shown: dict[str, list[str]], any_of: set[str]) -> None:
+        for where, said in shown.items():
+            self.history.probe("status", f"when {why}, {where} says {said}: one of {any_of}", True,
+                               bool(any_of & {*said}) and "normal" not in said)
 
     def _weaken(self, share: float, admitted: bool) -> None:
         for unit in self.units:
