@@ -124,10 +124,17 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 ### The log and the catalog
 
 - [L1: A true vouch lost accepted targets](L1-true-vouch.md)
+- [L1b: A true word for a disk founded a pool a second time](L1b-word-for-a-copy.md)
+- [L1c: A voter that was given up could merge back through 0.4.0](L1c-given-up-among-releases.md)
+- [L1d: Giving voters up lost entries that a running voter held](L1d-voter-that-had-not-answered.md)
 - [L2: A group that grew from one replica led alone](L2-grown-from-one.md)
+- [L2b: A sole voter waited for ever for a former member](L2b-caller-that-left.md)
+- [L2c: A drained founder on an old disk led alone while the others ran](L2c-drained-founder.md)
 - [L3: A pool that grew to five accepted targets with three dead](L3-two-of-five.md)
 - [L4: A node of the old cluster overwrote a restored one](L4-old-node-after-restore.md)
 - [L5: One death during a move stopped all mending](L5-death-during-a-move.md)
+- [L5b: A pool that shrank to one replica never let its only voter go](L5b-only-voter-leaves.md)
+- [L5c: Draining all nodes of a pool at once never ended](L5c-all-replicas-leave.md)
 - [L6: An empty disk never rejoined once the other founders were replaced](L6-empty-disk.md)
 - [L7: Losing one site during a move stopped the pool](L7-site-lost-in-a-move.md)
 - [L8: vouch refused the deadlock that it is for](L8-vouch-refused.md)
@@ -144,48 +151,70 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 
 - [N1: One report of one unit stopped every replica of its pool](N1-one-report.md)
 - [N2: `repeat` numbers were used again](N2-repeats.md)
+- [N2b: An alarm was dropped as the copy of a marked notice](N2b-marked-and-alarm.md)
+- [N2c: "The schedule is not followed" had the key of a verdict](N2c-schedule-and-verdict.md)
 - [N3: Replicas that were behind warned of nothing](N3-blind-replicas.md)
+- [N3b: A waiting replica's first warning came late](N3b-first-warning.md)
+- [N3c: An old `met` ended the warning of a replica that was behind](N3c-old-met.md)
 - [N4: A schedule that ran alone was not watched](N4-schedule-alone.md)
 - [N5: A split took a standing target to zero](N5-split-under-a-target.md)
 - [N6: Raising `keep_target_ms` brought a target back](N6-run-out.md)
+- [N6b: A target that ran out with no revision could come back](N6b-run-out-unlogged.md)
 - [N7: A coarse meter that froze gave false `met` and silent misses](N7-frozen-coarse-meter.md)
 - [N8: `met` was said on a prediction](N8-predicted-met.md)
 - [N9: Meters that began to read 5% low gave a lasting false `met`](N9-meters-read-low.md)
 - [N10 to N12: What the replicas made of the planner's word](N10-roles.md)
 - [N10: The planner said `short` without proof](N10-short-by-bounds.md)
+- [N10b: False `short` from units that no shard counted](N10b-short-with-shards.md)
+- [N10c: Notices of a target that is cut to its award](N10c-awards.md)
+- [N10d: A follower raised an alarm ahead of a sound coordinator](N10d-follower-spoke-first.md)
+- [N10e: A test expected a `short` that readings could not prove](N10e-a-short-by-chance.md)
 - [N11: A notice gave as little as 1% of the lack](N11-size-of-a-notice.md)
 - [N12: `restored` comes late, or never, on late meters](N12-restored-on-late-meters.md)
+- [N12b: A pool whose units had all tripped only awaited meters](N12b-marked-in-a-blackout.md)
 - [N13: `accepted` came before a shard had stored its setpoints](N13-accepted-waits.md)
 - [N14: "Was sent before" was false, and not in the record](N14-reminders.md)
+- [N14b: The record showed marked notices as alarms](N14b-marked-in-the-record.md)
 - [N15: Notices that were owed waited for a new target](N15-owed-notices.md)
 - [N16: One unit with a wrong epoch made every target `unconfirmed`](N16-false-epoch.md)
 - [N17: After a restore the planner confused neighbouring revisions](N17-stamps.md)
 - [N18: A standing target grew a full record](N18-full-record.md)
-- [N19: Late answers, `unknown` on a one-way cut, and bursts (partly open)](N19-answers-and-bursts.md)
+- [N18b: With no majority, setpoints lasted for up to 13 s](N18b-baseline-in-ten-seconds.md)
+- [N19: Late answers, `unknown` on a one-way cut, and bursts](N19-answers-and-bursts.md)
 - [N20: Slow links, a target's age, and a suspend (partly open)](N20-slow-links-age-suspend.md)
 - [N21: One cut link took a shard out, and splits closed makers' connections](N21-one-cut-link.md)
 
 ### Power
 
-- [P1: The substitute wave overshot by a quarter](P1-substitute-wave.md)
+- [P1: The substitute wave overshot by a quarter (partly open)](P1-substitute-wave.md)
 - [P2: Shards delivered the same power twice](P2-same-power-twice.md)
-- [P3: Power strays as a pool winds down](P3-stray-power.md)
-- [P4: Overshoot with no fault, and beyond the award](P4-overshoot-without-fault.md)
+- [P2b: Shards kept shares that cancelled each other](P2b-shares-that-cancel.md)
+- [P2c: Load was handed over while slow units still carried it (partly open)](P2c-load-that-lingers.md)
+- [P3: Power strayed as a pool wound down (partly open)](P3-stray-power.md)
+- [P3b: A drill exported its record while the pool still wound down](P3b-export-before-rest.md)
+- [P4: Overshoot with no fault, and beyond the award (partly open)](P4-overshoot-without-fault.md)
 - [P5: A meter's lag of over 10 s was accepted and cut](P5-very-late-meters.md)
-- [P6: `covered` and the power in time offer power that is not there](P6-power-in-time.md)
+- [P6: `covered` and the power in time offered power that was not there](P6-power-in-time.md)
 - [P7: The list of troubles named sound units, and missed broken ones](P7-troubles.md)
+- [P7b: A sound unit was listed on its way to a higher setpoint](P7b-listed-on-its-way.md)
+- [P7b: Two ways in which a sound unit was taken to have failed](P7b-sound-units-failed.md)
+- [P7c: Sound units were still listed as not following](P7c-listed-on-one-reading.md)
 - [P8: One log was given more units than it could steer](P8-size-of-one-log.md)
 - [P9: False reports drew a setpoint of four times the nameplate](P9-claimed-setpoint.md)
 
 ### Money
 
 - [M1: A checkpoint lowered what is paid](M1-one-stream.md)
+- [M1b: With all commands late, the fix of M1 paid less than before](M1b-all-commands-late.md)
 - [M2: Energy was paid that no meter showed](M2-no-invented-energy.md)
+- [M2b: A watt-hour beyond the ratings was paid for each record and each fall](M2b-a-digit-for-each-record.md)
 - [M3: Records that got their receipt vanished if the unit had a new slot](M3-former-slot.md)
 - [M4: A seal just after a restart paid a future owner](M4-no-format-one.md)
 - [M5: After a move, the new pool billed the old pool's deliveries, or dropped them](M5-journal-knows-its-pool.md)
 - [M6: Giving one unit another maker cut off its old maker's other units](M6-change-of-maker.md)
-- [M7: A record has no time, a gap has no meter, and a trip loses the open record](M7-counters.md)
+- [M6b: A former maker's records were not stored after a split, a restore or a new slot](M6b-former-maker-after-a-split.md)
+- [M6c: A maker that got a unit back lost the records of its earlier time](M6c-given-back.md)
+- [M7: A record had no time, a gap no meter, and a trip lost the open record](M7-counters.md)
 - [M8: Under a schedule, owners' energy was far from the pool's](M8-owners-under-a-schedule.md)
 - [M9: Under a schedule, missing records were paid as delivery](M9-missing-records.md)
 - [M10: Later settings rewrote earlier quarters](M10-settings-of-their-time.md)
@@ -199,9 +228,14 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R2: A restore lost awards, schedules, moved units and retirements](R2-whole-fleet.md)
 - [R3: After a restore, a pool that was split gave too few rows](R3-split-restore.md)
 - [R4: `backup` overwrote the fleet with an empty table](R4-empty-table.md)
+- [R4b: What 0.4.0's `backup` added to a listed folder was not restored](R4b-earlier-release-on-a-listed-folder.md)
 - [R5: `restore` undid the fleet of an idle cluster](R5-idle-cluster.md)
 - [R6: One lost or splitting pool stopped all backups, and came back empty](R6-lost-pool.md)
+- [R6b: A shard that was restored alone stopped its pool's backups](R6b-shard-restored-alone.md)
+- [R6c: Restoring one log changed the tokens in the record of the others](R6c-tokens-after-a-leap.md)
+- [R6d: A backup without the catalog forgot a move that the folder had](R6d-backup-without-the-catalog.md)
 - [R7: Tables of awards and trades were misread](R7-misread-schedules.md)
+- [R7b: Some ranges of times were still read as offsets](R7b-ranges-with-seconds.md)
 - [R8: `verify` passed altered and incomplete folders](R8-verify.md)
 - [R9: Answers of 200 lacked notices and availability](R9-notices-by-period.md)
 - [R10: Raising `retention_days` left every node unready](R10-retention-raised.md)
@@ -217,20 +251,29 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S3: An inverter that was back under its own control was billed](S3-own-control.md)
 - [S4: A setpoint outlived a dead `tidewell sunspec`, or ended early](S4-revert-timer.md)
 - [S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery](S5-house-and-sun.md)
+- [S5b: A hybrid inverter in the sun moved its battery the wrong way](S5b-setpoint-and-sun.md)
 - [S6: An orderly stop of `tidewell sunspec` lost the open record](S6-orderly-stop.md)
 - [S7: A counter that reset killed the example agent, and one that stuck paid nothing](S7-faulty-counter.md)
+- [S7b: A counter that was behind the power readings was counted twice](S7b-late-counter.md)
 
 ### Interfaces
 
 - [I1: An older IEC 104 setpoint replaced a newer one](I1-setpoint-order.md)
+- [I1b: Setpoints were refused with no fault](I1b-setpoints-refused-with-no-fault.md)
 - [I2: A held target came back](I2-hold-revived.md)
+- [I2b: A slow master's setpoint was not held](I2b-hold-for-a-slow-master.md)
 - [I3: A master heard of a miss after 4.3 to 4.7 s](I3-late-points.md)
 - [I4: Reads within the limits ended a node with OutOfMemoryError](I4-readers-memory.md)
+- [I4b: Other requests within the limits ended a node](I4b-more-ways-to-fill-the-heap.md)
 - [I5: A confirmed setpoint was not followed, and a refused one took effect](I5-true-confirmations.md)
+- [I5b: A setpoint in force could be refused during an upgrade](I5b-retry-across-releases.md)
 - [I6: With `hold`, a master that only read fought an HTTP operator](I6-hold-only-setpoints.md)
+- [I6b: An upgrade dropped a held setpoint](I6b-hold-through-an-upgrade.md)
 - [I7: One home could take the MQTT port, and bare sockets kept the operator off IEC 104](I7-places-by-identity.md)
+- [I7b: One identity could take every place for requests](I7b-places-for-requests.md)
 - [I8: A revoked admin's open request still took effect](I8-revoked-request.md)
 - [I9: A pool that could commit nothing was ready](I9-one-readiness.md)
+- [I9b: A replica that was not ready still exported its figures](I9b-stale-metrics.md)
 - [I10: The dashboard and the status showed what was no longer true](I10-true-views.md)
 - [I11: A flood got no reason, and an operator could confirm a guess of the owners](I11-flood-and-guess.md)
 - [I11: A name could become a formula](I11-formula-in-a-name.md)
@@ -239,3 +282,6 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 
 - [X1: Tests that could fail by chance](X1-chance-failures.md)
 - [X2: The stored sample of 0.4.0 was not the release's](X2-samples-of-the-release.md)
+- [X3: Checks of the audit that had been loosened](X3-loosened-checks.md)
+- [X3: `ReleasedDataTest` failed once on the digest of `notices.csv`](X3-new-notice-in-old-data.md)
+- [X4: What the audit could not see](X4-blind-spots.md)
