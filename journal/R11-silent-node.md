@@ -8,6 +8,6 @@
 
 **Test.** `NodeClientTest`.
 
-**What failed.** With 4 minutes, a relay that cut one connection and passed the checks still held the lock when the reproduction ended, after 200 s. So it did with 150 s, since `backup` waited that long for each of its downloads. A node that has fallen silent once now gets 15 s within any later body.
+**What failed.** With 4 minutes, a relay that cut one connection and passed the checks still held the lock after 200 s. So it did with 150 s, since `backup` waited that long for each of its downloads. A node that has fallen silent once now gets 15 s within any later body.
 
 **Cost.** A scan that sends nothing for 150 s is given up. It has 120 s for its first bytes.

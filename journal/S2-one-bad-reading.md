@@ -4,7 +4,7 @@
 
 **Cause.** Each single reading was the baseline, and was summed into the energy.
 
-**Fix.** A reading beyond 1.25 times the rating is none. The baseline is the median of 21 readings, and the power that of three. Five for the baseline, as first proposed, are too few: a register that is refreshed once a second shows its wrong value at ten looks.
+**Fix.** A reading beyond 1.25 times the rating is none. The baseline is the median of 21 readings, and the power that of three. Five for the baseline are too few: a register that is refreshed once a second shows its wrong value at ten looks.
 
 **Test.** `TrueDeliveryTest.aWrongReading*`.
 

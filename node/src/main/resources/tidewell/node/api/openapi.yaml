@@ -25,8 +25,8 @@ paths:
       x-access: operate
       summary: Sends a target
       description: >-
-        Any node takes it. Sending the same seq and value again, to any node, is safe and gives the same epoch.
-        Only `refused` promises that this attempt never takes effect.
+        Any node takes it. Sending the same seq and value again, to any node, is safe, and for the last 2,048 targets
+        gives the same epoch. Only `refused` promises that this attempt never takes effect.
       parameters:
         - $ref: "#/components/parameters/pool"
       requestBody:
