@@ -20,4 +20,7 @@
 | D13 | A second node that restarts waits for the first. | It goes on, unless the two went down together. | The runbook says so in both places. |
 | D14 | The catalog is stuck if all its members lose their disks. | A majority was enough. | It now rebuilds itself. The two cases that are left are a known issue ([L13](L13-majority-without-a-coordinator.md)). |
 
+Two more were found. The runbook quoted a finding that `status` does not have, and expected `short` in a maker's outage, where silent units give `unconfirmed`.
+The HTTP reference showed a cause that no node gives.
+
 **Test.** `PagesTest` checks links and commands, and `WalkthroughTest` runs them. No test reads the prose: [the audit](../audit/promises.md) checks what it promises.
