@@ -100,7 +100,7 @@ public final class Scan {
         new NoticeScan(record.own(), selection).visit(visitor);
     }
 
-    /** Only for verifying older exports. It may lack some of a period's. */
+    /** Those that are stored with the selected revisions, as older exports have them. It may lack some of a period's. */
     public void noticesOfRevisions(Visitor<Notice> visitor) throws IOException {
         scanOf(record.own().name()).notices(visitor);
     }

@@ -1,10 +1,13 @@
 package tidewell.settlement.statement;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import tidewell.protocol.Award;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.settlement.segment.Revisions;
@@ -12,12 +15,20 @@ import tidewell.settlement.segment.Revisions;
 /** What a pool was asked for, under the settings of the time. */
 final class Requests {
     /** A target, in force until the next is due, the settings change, or the pool stops keeping it. */
-    record Request(long fromMicros, long toMicros, long watts, long scheduledWatts, PoolSettings settings) {}
+    record Request(long fromMicros, long toMicros, long watts, long scheduledWatts, PoolSettings settings) {
+        private Request endedBy(long micros) {
+            return new Request(fromMicros, Math.min(toMicros, micros), watts, scheduledWatts, settings);
+        }
+    }
+
+    /** An epoch's last revision, and the place of its last request. */
+    private record Latest(long proposedMicros, int request) {}
 
     private final List<Request> all = new ArrayList<>();
     /** Each that the pool had, oldest first. */
     private final List<PoolSettings> settingsSeen = new ArrayList<>();
 
+    private final Map<Long, Latest> byEpoch = new HashMap<>();
     private long epoch;
 
     /** Takes the revisions of the pool's own log, in order. The first of a standing target need not be among them. */
@@ -32,6 +43,21 @@ final class Requests {
             add(revision, fromMicros, fromMicros);
         } else if (changed && revision.getProposedUs() < all.getLast().toMicros()) {
             add(revision, endLast(revision.getProposedUs(), settings), revision.getDueUs());
+        }
+        byEpoch.put(epoch, new Latest(revision.getProposedUs(), all.size() - 1));
+    }
+
+    /**
+     * After all revisions. A target that cannot be followed gets none, so only its notice shows when a change of settings
+     * made it run out.
+     */
+    void add(Notice notice) {
+        Latest latest = byEpoch.get(notice.getEpoch());
+        if (notice.getKind() == Notice.Kind.OPERATOR_SILENT
+                && latest != null
+                && notice.getRaisedUs() > latest.proposedMicros() + Revisions.CLOCK_STEP_MICROS) {
+            Request request = all.get(latest.request());
+            all.set(latest.request(), request.endedBy(Math.max(request.fromMicros(), notice.getRaisedUs())));
         }
     }
 
@@ -80,12 +106,7 @@ final class Requests {
                 atMicros < last.fromMicros() - settings.getDeadlineMs() * 1_000L - Revisions.CLOCK_STEP_MICROS;
         long nextMicros = wentBack ? atMicros : Math.max(atMicros, last.fromMicros());
         long endMicros = wentBack ? last.fromMicros() + settings.getPeriodMs() * 1_000L : nextMicros;
-        all.add(new Request(
-                last.fromMicros(),
-                Math.min(last.toMicros(), endMicros),
-                last.watts(),
-                last.scheduledWatts(),
-                last.settings()));
+        all.add(last.endedBy(endMicros));
         return nextMicros;
     }
 }
