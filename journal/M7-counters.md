@@ -40,9 +40,9 @@ A journal entry grows by 24 bytes, and 26 in the example. Each replica keeps 128
 
 **Open.**
 - A trip loses what followed the last report that was heard: up to the unit's period, or its whole open record if it could not be heard or never returns. An owner of one unit lost up to 3.4% in the runs with trips. Noting the open record in the journal would end most of that, for about twice the writes to flash. It was not built.
-- A unit's last fall is modelled if no record follows within ten minutes in the same boot. On real hardware that was 4.5 Wh, or 3%, off for one unit, so `CountedEnergyTest` leaves it out for single units.
+- A unit's last fall is modelled if no record follows within ten minutes in the same boot. On real hardware that was 4.5 Wh, or 3%, off for one unit, and 19 Wh for one whose meter is 3 s late.
 - Agents without counters keep the errors above.
 
-`CountedEnergyTest` and `StatedEnergyThroughFaultsTest` expect the first and the last to fail.
+`CountedEnergyTest` and `StatedEnergyThroughFaultsTest` expect each of these to fail.
 
 **With 0.4.0.** Its every query and `verify` end with "is in format 4, which needs a newer release", before any row. So a replica of a pool that has not been upgraded cannot answer for a shard whose replicas all have.

@@ -7,6 +7,7 @@ import static tidewell.cli.archive.StatedEnergyThroughFaultsTest.ALL_LATE;
 import static tidewell.cli.archive.StatedEnergyThroughFaultsTest.TRIPS;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ class CountedEnergyTest {
     @ParameterizedTest
     @ValueSource(strings = {"ideal", "real"})
     void throughLateCommands(String hardware) throws IOException {
-        expectEachPaid(expectPaid("hardware: " + hardware + ", " + ALL_LATE, pool -> pool));
+        expectEachCounted(hardware, expectPaid("hardware: " + hardware + ", " + ALL_LATE, pool -> pool));
     }
 
     /** These boots have had no prompt command to date their clocks by. */
@@ -66,7 +67,8 @@ class CountedEnergyTest {
     @ParameterizedTest
     @ValueSource(strings = {"ideal", "real"})
     void throughLinksThatAreDownHalfTheTimeAndASealEverySixSeconds(String hardware) throws IOException {
-        expectEachPaid(
+        expectEachCounted(
+                hardware,
                 expectPaid("hardware: " + hardware + ", " + LINKS_DOWN_HALF_THE_TIME, pool -> pool.sealedEvery(6_000)));
     }
 
@@ -94,6 +96,17 @@ class CountedEnergyTest {
         assertThat(expectPaid("hardware: real, " + TRIPS, pool -> pool))
                 .filteredOn(unit -> unit.meteredKwh() > 10 * NOISE_KWH)
                 .allSatisfy(unit -> assertThat(unit.paidKwh()).isCloseTo(unit.meteredKwh(), withinPercentage(1)));
+    }
+
+    /** No counter that the pool gets has a unit's last fall, and its model is far off where the meter is late. */
+    @Test
+    @ExpectedToFail("M7")
+    void anOwnerOfOneUnitOnRealHardwareWithItsLastFall(@TempDir Path folder) throws IOException {
+        for (String keys :
+                List.of("columns: {sim_meter_ms: 5000, sim_meter_lag_ms: 3000}", ALL_LATE, LINKS_DOWN_HALF_THE_TIME)) {
+            archive = Files.createTempDirectory(folder, "run");
+            expectEachPaid(expectPaid("hardware: real, " + keys, pool -> pool));
+        }
     }
 
     private List<Unit> expectPaid(String keys, UnaryOperator<VirtualPool> conditions) throws IOException {
@@ -131,8 +144,17 @@ class CountedEnergyTest {
         return units;
     }
 
-    /** But for its last fall, which is modelled. */
     private static void expectEachPaid(List<Unit> units) {
+        assertThat(units)
+                .allSatisfy(unit -> assertThat(unit.paidKwh())
+                        .isCloseTo(unit.meteredKwh(), within(0.01 * unit.meteredKwh() + NOISE_KWH)));
+    }
+
+    /** On real hardware without its last fall, which is modelled. */
+    private static void expectEachCounted(String hardware, List<Unit> units) {
+        if (hardware.equals("ideal")) {
+            expectEachPaid(units);
+        }
         assertThat(units)
                 .allSatisfy(unit -> assertThat(unit.countedKwh())
                         .isCloseTo(unit.recordedKwh(), within(0.01 * unit.recordedKwh() + NOISE_KWH)));
