@@ -1,4 +1,4 @@
-# P2c: Load was handed over while slow units still carried it (partly open)
+# P2c: Load was handed over while slow units still carried it
 
 **Showed.** A split of the real fleet at 90% overshot by 4.8%, and so did the return of a paused shard.
 
@@ -10,6 +10,6 @@
 
 **Tried.** Holding back all of the excess. A forecast can be older than the share that was just lowered, so a split of quick units then missed 8 targets.
 
-**Still open.** Shards whose nodes were 0.7 s apart for 12 s overshoot as they recover, by 4.3% in one of eight seeds (`norDoShardsThatRecoverFromSlowLinks`, expected to fail). Holding back all of the excess had left 2.2%.
+Shards that recovered from slow links overshot for another reason: [P2d](P2d-a-share-that-has-moved.md).
 
 **Cost.** On eight seeds, a pause of 3 s on the real fleet went from 88.1 to 85.6%. A split of it went from 92.1 to 94.3%, and one of the ideal fleet stayed at 100%.

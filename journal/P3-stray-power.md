@@ -13,6 +13,7 @@ stray by under 0.4%, and the coordinator rests once none is loaded. The clock is
 **Tried.** A longer settling time alone, and shedding sooner. Shedding by each tier's net load left the units within a tier opposed. Shedding slow tiers only as far as the settled forecast allowed stalled them.
 
 **Still open.** A shard that is paused while its units oppose each other: the quick ones stop first, and nobody can command the rest. That strays by up to 3.3% (`StrayPowerTest`, expected to fail).
+Small pools stray with no fault too: 120 units that are all slow did by 2.4% (`alsoWithNoQuickUnits`, expected to fail). On starved nodes five shards strayed by 1.3%.
 The measure also counts the 10 s for which the last target is kept, when a unit that drops out moves power within its band.
 
 **Cost.** No target is affected. After a jump, setpoints that cancel each other last up to 30 s beyond the ramp, where all were zero after 7 s.

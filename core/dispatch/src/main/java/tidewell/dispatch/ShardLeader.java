@@ -176,6 +176,7 @@ final class ShardLeader implements Leader {
         Aim aim = TargetInForce.followed(shard, share.grant().getRevision())
                 .share(share.grant().getShareW(), shard.getShard().getModulus());
         boolean newAim = parts.target().aim(share.epoch(), aim, share.dueMillis());
+        parts.planner().aimedAtShare(aim, Aim.of(share.grant().getRevision()).watts());
         // A share of zero stays as it is when the pool winds down, but the planner must still learn of that.
         int keepMillis =
                 TargetInForce.settingsFor(shard, share.grant().getRevision()).getKeepTargetMs();

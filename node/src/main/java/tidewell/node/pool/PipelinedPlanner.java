@@ -110,6 +110,11 @@ final class PipelinedPlanner implements Planner {
     }
 
     @Override
+    public void giveUpEarlierAims() {
+        tell(planner::giveUpEarlierAims);
+    }
+
+    @Override
     public Plan plan(long nowMillis) {
         return caughtUp().plan(nowMillis);
     }

@@ -134,6 +134,10 @@ final class ShardView {
      */
     private double follow(double weight, long watts, long gapMillis) {
         if (gapMillis > ShardTable.LONGEST_GRANT_MILLIS) {
+            if (number == Shards.NONE && summedMillis == NEVER) {
+                // It had the whole load until its first heir took over.
+                return watts;
+            }
             // Only a shard that was heard before has been away. The pool's own log is heard just when it is needed.
             return summedMillis == NEVER || number == Shards.NONE ? watts * keptPart : 0;
         }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import tidewell.protocol.Shards;
 
 /**
  * The shares of the target in force. They are drawn up anew for each target, and changed within one only when a shard
@@ -98,7 +99,7 @@ final class Sharing {
         long laggingWatts = 0;
         for (ShardView view : table.steering()) {
             boolean lost = table.isLost(view, nowMillis);
-            OptionalLong watts = lost ? OptionalLong.empty() : view.mostSteeredWatts(sign);
+            OptionalLong watts = lost ? OptionalLong.empty() : mostSteeredWatts(view, sign);
             watts.ifPresent(most -> steered.put(view.number, most));
             long shareWatts = watts.orElse(sign * wattsOf(view));
             roomWatts -= (double) shareWatts;
@@ -120,6 +121,13 @@ final class Sharing {
                         view -> wattsOf(view)
                                 - sign * Math.round(withheld * (double) raises.getOrDefault(view.number, 0L))));
         return grantedByShard;
+    }
+
+    /** The pool's own log takes a lower share in the same revision, but waits for a higher one as any shard does. */
+    private OptionalLong mostSteeredWatts(ShardView view, int sign) {
+        return view.number == Shards.NONE && grantedByShard.containsKey(Shards.NONE)
+                ? OptionalLong.of(Math.min(sign * wattsOf(view), sign * grantedByShard.getOrDefault(Shards.NONE, 0L)))
+                : view.mostSteeredWatts(sign);
     }
 
     private static long sum(Map<Integer, Long> wattsByShard) {

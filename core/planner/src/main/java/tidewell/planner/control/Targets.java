@@ -46,6 +46,7 @@ public final class Targets {
     private boolean newestAmended;
     private double firstWatts;
     private int lastSign = 1;
+    private long firstSoughtEpoch = AT_REST;
 
     public void add(Target target) {
         newestAmended = targets.removeIf(known -> known.epoch >= target.epoch);
@@ -58,6 +59,15 @@ public final class Targets {
             targets.removeFirst();
         }
         targets.add(target);
+    }
+
+    public void giveUpEarlier() {
+        firstSoughtEpoch = newest().epoch;
+    }
+
+    /** Whether power should still be taken to it, if it has not been there. */
+    boolean isSought(Target target) {
+        return target.epoch >= firstSoughtEpoch;
     }
 
     /** Whether the newest aim replaced an earlier one of the same epoch. */
