@@ -96,11 +96,12 @@ class Run:
         self.await_ready()
         self._try_refusals()
         for _ in range(MAX_FETCHES):
-            seen = self._fetch_at_rest()
+            seen, views = self._fetch_at_rest(), History()
+            for pool in self.fleet.pools:
+                self.records.compare_views(pool, views)
             if len(seen.commands) == len(self.history.commands):
                 break
-        for pool in self.fleet.pools:
-            self.records.compare_views(pool)
+        self.history.probes += views.probes
         self.desk.compare_slots()
         self.records.compare_nodes()
         self.records.verify_copies()

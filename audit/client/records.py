@@ -101,13 +101,13 @@ class Records:
         document = self.nodes.get(f"/v1/pools/{pool}/proof.json?unit={unit}&seal=true").body.decode()
         return Proof(pool, unit, document, fields(first.read_text())["key"])
 
-    def compare_views(self, pool: str) -> None:
+    def compare_views(self, pool: str, seen: History) -> None:
         """Of a pool at rest."""
         def view(query: str, selects: Callable[[dict[str, str]], bool]) -> None:
             got = sorted(tuple(row.values()) for row in self.nodes.get(f"/v1/pools/{pool}/{query}").table())
             wanted = sorted(tuple(row.values()) for row in whole if selects(row))
-            self.history.probe("views", f"{query} of {pool}: its rows, and those that differ", (len(wanted), []),
-                               (len(got), sorted({*got} ^ {*wanted})[:2]))
+            seen.probe("views", f"{query} of {pool}: its rows, and those that differ", (len(wanted), []),
+                       (len(got), sorted({*got} ^ {*wanted})[:2]))
 
         whole = self.nodes.get(f"/v1/pools/{pool}/settlement.csv").table()
         view("unreported.csv", lambda row: row["outcome"] == "unheard")
