@@ -9,6 +9,9 @@ import tidewell.protocol.log.PoolSettings;
 
 /** Works out a pool's figures for the people who watch it. */
 final class Census {
+    /** An idle unit that is this near to falling asleep is not offered. */
+    private static final double DOZING_SECONDS = 30;
+
     private static final double DROPOUT_CHANCE = 0.01;
     private static final double PROBATION_DROPOUT_CHANCE = 0.25;
 
@@ -72,7 +75,8 @@ final class Census {
         private double reachedWatts(TrackedUnit unit, double watts) {
             boolean reverses = sign * (unit.watts() + unit.charge.baselineWatts()) < 3 * unit.response.noiseWatts();
             double stallSeconds = Math.max(unit.wakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
-            if (Leeway.isLong(stallSeconds) || unit.maySleepUnseen(nowSeconds)) {
+            if (Leeway.isLong(Math.max(stallSeconds, unit.wakeSeconds(nowSeconds + DOZING_SECONDS)))
+                    || unit.maySleepUnseen(nowSeconds)) {
                 return 0;
             }
             double waitSeconds = Math.max(0, unit.commands.changeFromSeconds() - nowSeconds)

@@ -16,6 +16,9 @@ final class Readying {
     /** Cover can do without this share of the power, which spares its units a trial. */
     private static final double BEARABLE_UNTRIED_SHARE = 0.15;
 
+    /** A pool at rest has no load to take off when sleepers wake, so those on their way may have only this much. */
+    private static final double PENDING_BANDS_AT_REST = 0.25;
+
     private final UnitTable table;
     private final Leeway leeway;
     private final int sign;
@@ -32,6 +35,9 @@ final class Readying {
                 - survey.readySoonWatts(sign);
         mostTryingWatts = survey.untriedShare() > BEARABLE_UNTRIED_SHARE ? target.bandWatts / 2 : 0;
         budgetWatts = READYING_BANDS * target.bandWatts;
+        if (Math.abs(target.watts) <= target.bandWatts) {
+            budgetWatts = Math.min(budgetWatts, PENDING_BANDS_AT_REST * target.bandWatts - survey.pendingWatts());
+        }
         unforeseenWatts = survey.unforeseenWatts();
     }
 
