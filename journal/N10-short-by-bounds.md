@@ -14,6 +14,6 @@ This is the planner's part. Which replica may say it is the dispatcher's.
 and a target beyond the rest is `unconfirmed` at once. The others were late verdicts on expected bounds, for seconds that no meter had shown. Those now need readings. A margin of two bands on them left a lasting lack of four bands with no `short` at all, so it is a tenth of their movement.
 `FalseShortTest` has a case of each. Late meters never rule out the newest second, so a standing target is also short if readings have ruled out an older one since their last proof.
 
-**Limit.** A pool that is derated for good and one whose limits rise a second later have sent the same bytes. Both get `short` at once: 21 of the 50,000 targets of [the sweep](N7-frozen-coarse-meter.md) were then reached.
+**Limit.** A pool that is derated for good and one whose limits rise a second later have sent the same bytes. See [N10f](N10f-limits-that-rise.md).
 
 **Cost.** Behind late meters a hidden fault is `short` only 6 to 25 s after it began, and `unconfirmed` until then. A target that is lost because units have tripped or gone silent is `unconfirmed`, just as early. They may hear, so nothing rules it out. A shard of 0.4.0 sends no `absent_w`, so its silent units count as before until it is upgraded.
