@@ -75,6 +75,25 @@ class LateVerdictTest {
     }
 
     @Test
+    void readingsThatProveOneTargetAndRefuteTheNextBringNoRestored() {
+        say(new Outlook.Unconfirmed(2_000, "wide bounds"));
+        bench.nodes.forEach(node -> node.planner.outlookByEpoch.put(3L, AWAITING));
+        bench.nodes.forEach(node -> node.planner.proofAgeMillis = 3_000);
+        for (int seq = 1; seq <= 3; seq++) {
+            bench.answer(0, seq, 50_000);
+            bench.run(2_000);
+        }
+        bench.run(2_500);
+        bench.heard.clear();
+
+        bench.nodes.forEach(node -> node.planner.outlookByEpoch.put(2L, new Outlook.Met()));
+        bench.nodes.forEach(node -> node.planner.outlookByEpoch.put(3L, new Outlook.Shortfall(9_000, "derated")));
+        bench.run(1_000);
+
+        assertThat(bench.heard).extracting(Notice::getKind).containsExactlyInAnyOrder(SHORT, MET);
+    }
+
+    @Test
     void aStandingTargetAwaitsItsMetersForOnlySoLong() {
         bench.answer(0, 1, 50_000);
         bench.run(10_000);

@@ -1,7 +1,9 @@
 package tidewell.dispatch;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.Aggregate;
@@ -24,6 +26,7 @@ final class ScriptedPlanner implements Planner {
     final List<Report> heard = new ArrayList<>();
     final List<Integer> closed = new ArrayList<>();
     Outlook outlook = new Outlook.Met();
+    final Map<Long, Outlook> outlookByEpoch = new HashMap<>();
     /** Null while power is proved to be inside the corridor. */
     @Nullable
     Outlook lapse;
@@ -97,7 +100,7 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
-        return outlook;
+        return outlookByEpoch.getOrDefault(epoch, outlook);
     }
 
     @Override

@@ -1,0 +1,38 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tidewell.planner.Outlook;
+
+/** The size of the doubt about a target whose first setpoints leave 5 kW out. */
+class UnallocatedTargetTest {
+    private final Bench bench = new Bench();
+
+    @Test
+    void inASoundPoolItIsWhatTheyLeaveOut() {
+        assertThat(wattsToldOfTheNextTarget()).isEqualTo(5_000);
+    }
+
+    @Test
+    void inAPoolThatLacksMoreItIsThatLack() {
+        bench.node(0).planner.outlook = new Outlook.Shortfall(20_000, "not following");
+        bench.answer(0, 1, 50_000);
+        bench.run(2_000);
+        bench.node(0).planner.lapse = bench.node(0).planner.outlook;
+
+        assertThat(wattsToldOfTheNextTarget()).isEqualTo(20_000);
+    }
+
+    private long wattsToldOfTheNextTarget() {
+        bench.heard.clear();
+        bench.node(0).planner.outlook = new Outlook.Open();
+        bench.node(0).planner.heldWatts = 5_000;
+        bench.answer(0, 2, 50_000);
+        bench.run(200);
+        assertThat(bench.heard)
+                .singleElement()
+                .matches(notice -> notice.getCause().contains("do not sum"));
+        return bench.heard.getFirst().getWatts();
+    }
+}
