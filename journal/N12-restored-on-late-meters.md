@@ -18,4 +18,6 @@ then followed a true alarm (`RestoredTest.aLateProofEndsNoAlarmOfANewerFault`).
 
 A proof keeps half a second clear on each side of a tick, its newest reading is half a second old, and the last call comes 0.35 s early. Short deadlines now get their proofs afresh, but with prompt meters a sound standing target
 still got 20 to 32 marked notices a minute at 2 s, and up to 7 at 2.5 s. So a new `deadline_ms` under 3,000 is refused. A stored one stays, and raises no alarm (`MarkedNoticeTest`, `ShortestDeadlineTest`, `FleetDeskTest`).
-An exact meter repeats one value until a record bears it out, and needs 4.5 s.
+
+**Still open.** An exact meter repeats one value until a record bears it out, and a steady unit closes a record only when its hold is renewed. So a standing target on such meters gets marked notices under a deadline of 4.5 s,
+the default among them (`ShortestDeadlineTest.norDoesAnyThatCanBeSet`, expected to fail). A fix needs a proof from the open record, which was not tried.
