@@ -28,7 +28,7 @@ public final class Directory {
     private final Map<Integer, NodeAddress> founders;
     private final SortedMap<Integer, NodeRow> nodes;
     private final SortedMap<String, PoolRow> pools;
-    private final Origin origin;
+    private final Optional<NodeRow> originRow;
     private @Nullable Recent recent;
 
     /** The rows, newest first. Every node asks the leader for each change, and must not cost it a pass over all rows. */
@@ -43,11 +43,8 @@ public final class Directory {
         this.founders = founders;
         this.nodes = nodes;
         this.pools = pools;
-        origin = nodes.values().stream()
-                .filter(row -> row.getClusterId() != 0)
-                .map(row -> new Origin(row.getClusterId(), row.getClusterIdVersion()))
-                .findFirst()
-                .orElse(new Origin(0, version));
+        originRow =
+                nodes.values().stream().filter(row -> row.getClusterId() != 0).findFirst();
     }
 
     /** Version 0, which every node derives from its configuration. */
@@ -75,7 +72,18 @@ public final class Directory {
     }
 
     public Origin origin() {
-        return origin;
+        return originRow
+                .map(row -> new Origin(row.getClusterId(), row.getClusterIdVersion()))
+                .orElse(new Origin(0, version));
+    }
+
+    /** The row that has the cluster's id and the authors. */
+    Optional<NodeRow> originRow() {
+        return originRow;
+    }
+
+    Authors authors() {
+        return new Authors(originRow.map(NodeRow::getAuthorsList).orElse(List.of()));
     }
 
     public Optional<NodeAddress> node(int id) {

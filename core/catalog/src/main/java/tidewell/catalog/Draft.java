@@ -93,11 +93,25 @@ final class Draft {
         return row.getUnit().getStanding() == Unit.Standing.RETIRED;
     }
 
-    /** Gives a cluster that has no id this one. An empty cluster gets it with its first change, and is not changed for it. */
-    void identify(long id) {
+    /**
+     * Names the author of a change, and gives a cluster that has no id the author's. An empty cluster gets it with its first
+     * change, and is not changed for it.
+     */
+    void sign(long author) {
         var directory = base.directory();
-        if (directory.origin().id() == 0 && (directory.version() > 0 || !nodes.isEmpty() || !pools.isEmpty())) {
-            node(directory.nodeRows().getFirst().getId()).setClusterId(id).setClusterIdVersion(version());
+        boolean unnamed = directory.originRow().isEmpty();
+        boolean changes = !nodes.isEmpty() || !pools.isEmpty() || (unnamed && directory.version() > 0);
+        if (!changes || directory.authors().of(directory.version()) == author) {
+            return;
+        }
+        var row = node(directory
+                .originRow()
+                .orElseGet(() -> directory.nodeRows().getFirst())
+                .getId());
+        row.clearAuthors()
+                .addAllAuthors(directory.authors().with(author, version()).latest());
+        if (unnamed) {
+            row.setClusterId(author).setClusterIdVersion(version());
         }
     }
 

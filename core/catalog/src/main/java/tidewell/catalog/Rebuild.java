@@ -18,6 +18,7 @@ import tidewell.catalog.wire.Page;
 import tidewell.catalog.wire.PageQuery;
 import tidewell.catalog.wire.PageRows;
 import tidewell.catalog.wire.Pages;
+import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.Shards;
@@ -85,6 +86,7 @@ final class Rebuild {
     Optional<String> obstacle(Census census) {
         Directory reached = base.directory().with(goal.since(base.directory().version()));
         if (!rows(reached).equals(rows(goal))
+                || census.polls().values().stream().anyMatch(this::partsFromBase)
                 || census.polls().values().stream()
                         .flatMap(poll -> poll.getReplicasList().stream())
                         .anyMatch(report -> report.getEnrolmentVersion() > goal.version())) {
@@ -122,6 +124,14 @@ final class Rebuild {
                                     .toByteString())));
         }
         return delta.build();
+    }
+
+    /** The goal itself cannot show this: a member adds the later rows to its own copy, whatever they follow on. */
+    private boolean partsFromBase(Poll poll) {
+        long version = base.directory().version();
+        return poll.getVersion() > version
+                && new Authors(poll.getAuthorsList()).of(version)
+                        != base.directory().authors().of(version);
     }
 
     private IntStream outdated(PoolRow pool) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +86,78 @@ class RebuildTest {
         assertThat(change().getStatus()).isEqualTo(Outcome.Status.DONE);
     }
 
+    /** It starts between two of the leader's calls, and so is heard before it is asked. */
+    @Test
+    void itBeginsThoughTheOnlyNodeThatKnowsMoreStartsLate() {
+        rollBackUnseen(() -> cluster.insist(0, Edits.pools(8000, 7001)));
+        cluster.kill(3);
+        cluster.cutOff = Set.of();
+        cluster.run(6_050 - cluster.nowMillis() % 1_000);
+
+        cluster.start(3);
+        cluster.run(30_000);
+
+        assertThat(cluster.ask(0, Edits.pools(8000, 7001)).getCountsMap()).isEqualTo(Map.of("unchanged", 2));
+    }
+
+    @Test
+    void itFollowsOnFromOldDisksThoughOtherLeadersMadeTheLostVersions() {
+        rollBackUnseen(() -> {
+            for (String name : List.of("lost1", "lost2")) {
+                int leader = cluster.leader();
+                cluster.kill(leader);
+                cluster.insist(3, enrolment(name));
+                cluster.start(leader);
+                cluster.run(10_000);
+            }
+        });
+
+        cluster.cutOff = Set.of();
+        cluster.run(30_000);
+
+        assertThat(names()).contains("lost1", "lost2");
+    }
+
+    @Test
+    void aChangeThatWasConfirmedOnTheOldDisksIsNotOverwritten() {
+        rollBackUnseen("lost1", "lost2", "lost3");
+        cluster.insist(0, enrolment("since"));
+
+        cluster.cutOff = Set.of();
+        cluster.run(30_000);
+
+        assertThat(change().getProblem()).contains("not of one history", "restore");
+    }
+
+    /** The steward's note of the silent node has taken the number of the version that enrolled the unit. */
+    @Test
+    void aVersionWithTwoMeaningsIsNotTakenForOne() {
+        rollBackUnseen(() -> {
+            cluster.insist(0, enrolment("lost"));
+            cluster.insist(0, Edits.pools(8000, 7001));
+            cluster.insist(0, Edits.pools(8000, 7002));
+        });
+        cluster.run(25_000);
+
+        cluster.cutOff = Set.of();
+        cluster.run(30_000);
+
+        assertThat(change().getProblem()).contains("not of one history", "restore");
+    }
+
+    @Test
+    @ExpectedToFail("L13")
+    void aCatalogThatHasOvertakenItsLostVersionsUnseenFindsOut() {
+        rollBackUnseen("lost");
+        cluster.insist(0, enrolment("since1"));
+        cluster.insist(0, enrolment("since2"));
+
+        cluster.cutOff = Set.of();
+        cluster.run(30_000);
+
+        assertThat(change().getStatus()).isEqualTo(Outcome.Status.UNAVAILABLE);
+    }
+
     @Test
     void aPoolWhoseUnitsNoNodeRemembersIsNamedAndNothingChanges() {
         restartTheLastHost();
@@ -98,6 +171,47 @@ class RebuildTest {
         restartTheLastHost();
 
         assertThat(change().getStatus()).isEqualTo(Outcome.Status.DONE);
+    }
+
+    @Test
+    @ExpectedToFail("L13")
+    void aGroupThatHasChangedItsMembersComesBackFromEmptyDisks() {
+        cluster.start(4);
+        cluster.insist(0, Edits.replace(0, 4));
+        cluster.await(() -> EveryJobEndsTest.settled(cluster), 600_000);
+        cluster.kill(0);
+        cluster.run(3_000);
+        List<Integer> members = cluster.directory().seats();
+
+        members.forEach(cluster::kill);
+        members.forEach(cluster::wipe);
+        members.forEach(cluster::start);
+        cluster.run(60_000);
+
+        assertThat(cluster.ask(1, Edits.pools(1, 2, 3)).getStatus()).isEqualTo(Outcome.Status.DONE);
+    }
+
+    private void rollBackUnseen(String... lostUnits) {
+        rollBackUnseen(() -> Stream.of(lostUnits).forEach(name -> cluster.insist(0, enrolment(name))));
+    }
+
+    /** The members go back to before the changes, and do not hear node 3. */
+    private void rollBackUnseen(Runnable changes) {
+        List<Runnable> oldDisks = MEMBERS.stream().map(cluster::copyDisk).toList();
+        changes.run();
+        cluster.run(3_000);
+        cluster.cutOff = Set.of(3);
+        MEMBERS.forEach(cluster::kill);
+        oldDisks.forEach(Runnable::run);
+        MEMBERS.forEach(cluster::start);
+    }
+
+    private static CatalogRequest.Builder enrolment(String name) {
+        return Edits.units(Stream.of(Edits.unit(name, "p1")));
+    }
+
+    private List<String> names() {
+        return units().stream().map(unit -> unit.getRow().getUnit().getName()).toList();
     }
 
     private void restartTheLastHost() {
