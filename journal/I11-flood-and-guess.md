@@ -20,4 +20,6 @@
 
 **Test.** `OperatorsEvidenceTest.itCannotConfirmARightGuessOfTheOwners`.
 
-**Cost.** Every segment that names an owner is of format 4 once all replicas of its log are upgraded, and 0.4.0 cannot read it. Older segments keep their hashes, which checkpoints have signed.
+**Cost.** Every segment that names an owner is of format 4 once all replicas of its log are upgraded, and 0.4.0 cannot read it.
+
+**Open.** Older segments still confirm a guess. Their hashes cannot change, since checkpoints have signed them, and the operator needs their salts to check its rows. `OperatorsEvidenceTest.norOneOfTheOwners...` shows it.

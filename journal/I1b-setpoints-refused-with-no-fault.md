@@ -10,4 +10,4 @@
 **Tests.** `FirstSeenTest`, `SetpointTest.anAbsurdOneLeavesTheOneBeforeItAlone`, the far replica of `LastTargetTest`, `ClusterPlantTest.aFirstReplyIsAwaitedForLongerThanABetterOne`.
 
 **Cost.** In the first case the first try is still refused. A read that the network loses is repeated after 1.5 s, and no longer after 0.5 s.
-At 950 ms a node without a replica still refused one of three as too old.
+At 950 ms a node without a replica still refuses one of three. By way of a follower the setpoint may be 3.5 s old at the coordinator, which refuses a target of that age however it came.

@@ -8,4 +8,5 @@
 
 **Test.** `HoldTest.aTargetThatCameOverHttpIsNotHeld`.
 
-**Cost.** A target that passed through a node of 0.4.0 has no mark, and is held whichever way it came (I6b).
+**Open.** A target that passed through a node of 0.4.0 has no mark, and is held whichever way it came. Its entry is the same as a master's setpoint, which must be held (I6b), so nothing can tell them apart.
+`HoldTest.aTargetThatCameOverHttpIsNotHeldUnderTheReleaseBefore` shows it.

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -19,6 +20,7 @@ import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.Shard;
+import tidewell.testkit.ExpectedToFail;
 
 /** A job is asked for, and any one node dies for good at a drawn step of it. {@code -Djobs.seeds} runs more seeds. */
 class EveryJobEndsTest {
@@ -45,6 +47,22 @@ class EveryJobEndsTest {
 
     static Stream<Arguments> cases() {
         return Stream.of(Job.values()).flatMap(job -> seeds().mapToObj(seed -> Arguments.of(job, seed)));
+    }
+
+    @Test
+    @ExpectedToFail("L7")
+    void aMoveToANodeOfTheReleaseBeforeEnds() {
+        var cluster = new Cluster(root, 4, 1);
+        cluster.realLogs = true;
+        cluster.insist(0, Edits.pools(4000));
+        cluster.await(() -> settled(cluster), 60_000);
+        List<Integer> replicas = cluster.directory().poolRow("p0").orElseThrow().getReplicasList();
+        cluster.nodes().forEach(node -> node.readyOnlyAsVoter = !replicas.contains(node.id));
+
+        cluster.insist(0, Edits.state(replicas.getLast(), State.DRAINING));
+        cluster.run(120_000);
+
+        assertThat(cluster.directory().poolRow("p0").orElseThrow().hasMove()).isFalse();
     }
 
     @ParameterizedTest(name = "{0} {1}")

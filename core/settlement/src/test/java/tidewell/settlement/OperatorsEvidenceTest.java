@@ -23,6 +23,7 @@ import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.segment.SegmentHasher;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Withholding;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;
@@ -86,7 +87,16 @@ class OperatorsEvidenceTest {
 
     @Test
     void itCannotConfirmARightGuessOfTheOwners() throws IOException {
-        long number = evidence().highest();
+        assertThatARightGuessIsNotConfirmed(evidence().highest());
+    }
+
+    @Test
+    @ExpectedToFail("I11")
+    void norOneOfTheOwnersInASegmentOfAnEarlierRelease() throws IOException {
+        assertThatARightGuessIsNotConfirmed(1);
+    }
+
+    private void assertThatARightGuessIsNotConfirmed(long number) throws IOException {
         SegmentFile given = evidence().open(number);
         Names guess = given.names(0).toBuilder()
                 .addAllOwners(replicas.folder(0).open(number).names(0).getOwnersList())

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.Offer;
+import tidewell.testkit.ExpectedToFail;
 
 /** A master that sends only on a change. */
 class HoldTest {
@@ -128,6 +129,13 @@ class HoldTest {
         int repeats = plant.accepted.size();
         slow.run(30_000);
         assertThat(plant.accepted).hasSize(repeats);
+    }
+
+    @Test
+    @ExpectedToFail("I6")
+    void aTargetThatCameOverHttpIsNotHeldUnderTheReleaseBefore() {
+        plant.logsIds = false;
+        aTargetThatCameOverHttpIsNotHeld();
     }
 
     @Test
