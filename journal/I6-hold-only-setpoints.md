@@ -6,7 +6,7 @@
 
 **Fix.** The log marks a target that came over HTTP, and no connection repeats that.
 
-**Test.** `HoldTest.aTargetThatCameOverHttpIsNotHeld`.
+**Tests.** `HoldTest.aTargetThatCameOverHttpIsNotHeld`, and on real nodes `MasterFailoverTest.aTargetThatCameOverHttpRunsOut...`.
 
 **Open.** A target that passed through a node of 0.4.0 has no mark, and is held whichever way it came. Its entry is the same as a master's setpoint, which must be held (I6b), so nothing can tell them apart.
 `HoldTest.aTargetThatCameOverHttpIsNotHeldUnderTheReleaseBefore` shows it.

@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -33,6 +34,7 @@ import org.openmuc.j60870.Connection;
 import org.openmuc.j60870.ConnectionEventListener;
 import org.openmuc.j60870.ie.IeQualifierOfSetPointCommand;
 import org.openmuc.j60870.ie.IeShortFloat;
+import tidewell.input.InputException;
 import tidewell.input.Table;
 import tidewell.input.TextFiles;
 import tidewell.web.NodeClient;
@@ -46,10 +48,13 @@ class MasterFailoverTest {
     private static final int NODES = 4;
 
     private static final int ECHO = 104;
+    private static final long OWN_SEQ = 1_000;
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final Identity OPERATOR = new Identity(Role.OPERATOR, "tso", Set.of("north", "held"));
 
-    record PoolSeen(int coordinator) {}
+    record PoolSeen(int coordinator, long seq, List<String> conditions) {}
+
+    record Reply(String answer) {}
 
     record Status(List<PoolSeen> pools) {}
 
@@ -214,6 +219,40 @@ class MasterFailoverTest {
                         });
             }
             assertThat(targets).containsOnly(1_100.0);
+        }
+    }
+
+    @Test
+    void aTargetThatCameOverHttpRunsOutThoughAMasterHolds() throws Exception {
+        try (var client = admin(0);
+                var operator = new NodeClient(cluster.address(0), authority.credentials(OPERATOR));
+                var master = new Master(3)) {
+            byte[] pools =
+                    "pool,sold_kw,period_ms,keep_target_ms\nheld,2000,1000,2000\n".getBytes(StandardCharsets.UTF_8);
+            client.call("POST", "/v1/pools", "text/csv", pools, Object.class);
+            while (!master.offer(300, 1.1f)) {
+                Thread.sleep(200);
+            }
+            Eventually.holds("the target is accepted", () -> isAccepted(operator, "held"));
+
+            PoolSeen seen;
+            do {
+                Thread.sleep(100);
+                seen = client.get("/v1/status", Status.class).pools().getFirst();
+            } while (seen.seq() < OWN_SEQ
+                    || (seen.seq() == OWN_SEQ && !seen.conditions().contains("operator_silent")));
+            assertThat(seen.seq()).isEqualTo(OWN_SEQ);
+        }
+    }
+
+    private static boolean isAccepted(NodeClient operator, String pool) {
+        try {
+            var target = Map.of("seq", OWN_SEQ, "target_kw", 700);
+            return operator.post("/v1/pools/" + pool + "/targets", target, Reply.class)
+                    .answer()
+                    .equals("accepted");
+        } catch (InputException refused) {
+            return false;
         }
     }
 
