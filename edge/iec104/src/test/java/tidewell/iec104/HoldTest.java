@@ -135,11 +135,15 @@ class HoldTest {
     @ExpectedToFail("I6")
     void aTargetThatCameOverHttpIsNotHeldUnderTheReleaseBefore() {
         plant.logsIds = false;
-        aTargetThatCameOverHttpIsNotHeld();
+        assertThatAnHttpTargetIsNotHeld();
     }
 
     @Test
     void aTargetThatCameOverHttpIsNotHeld() {
+        assertThatAnHttpTargetIsNotHeld();
+    }
+
+    private void assertThatAnHttpTargetIsNotHeld() {
         bench.send(Bench.setpoint(1, 40));
         plant.judge(new Offer(2, 7_000, 0, Offer.OWN_SEQ));
         bench.run(30_000);
