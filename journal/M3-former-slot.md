@@ -8,7 +8,7 @@
 
 **Test.** `RecordsOfAnEarlierSlotTest`, `RecordsOfAFormerSlotTest` with shards, and `MembershipTest.aUnitThatComesBack*`.
 
-**Left.** Records are only listed as unmatched, and not paid, if they were stored before this release, or if both a restore and a new slot lie between command and record.
+**Left.** Records are only listed as unmatched, and not paid, if they were stored before this release. A restore in between is [M3b](M3b-new-slot-and-restore.md).
 
 **Tried.** Steering the new slot at once. Two shards number one epoch's revisions apart, so under a standing target its first command could have a lower stamp than the old records, and after a reboot its records were receipted unstored. The unit is now first steered when it has handed in everything, and the log's stamps have passed those.
 

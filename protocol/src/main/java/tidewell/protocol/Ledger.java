@@ -3,6 +3,7 @@ package tidewell.protocol;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.unit.Report;
 
@@ -30,6 +31,14 @@ public interface Ledger {
     /** New epochs lie above this, for the same reason. */
     default long epochBase() {
         return 0;
+    }
+
+    /**
+     * Among the commands that a restore brought, the stamp of one to this slot that is no later than {@code stamp}, or
+     * else of the slot's first, or else {@link Long#MAX_VALUE}. Empty while that is being looked up: ask again.
+     */
+    default OptionalLong restoredCommand(int slot, long stamp) {
+        return OptionalLong.of(Long.MAX_VALUE);
     }
 
     /** See {@link StateMachine#snapshot}. It covers all that is not yet sealed on a majority. */

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.LateRecords;
@@ -83,18 +84,32 @@ final class RecordRouter {
             queue.take(report, lastEpoch, maker);
             return;
         }
-        // Which slot had a command from before a restore is not known, so its record stays where it was handed in.
-        queue.take(report, Math.min(lastEpoch, restoredEpoch), maker);
-        List<DeliveryRecord> former = report.getRecordsList().stream()
+        List<DeliveryRecord> unstored = report.getRecordsList().stream()
                 .filter(record -> isNew(record, slot, maker))
-                .takeWhile(record ->
-                        reenrolment.getFirstStamp() == Stamp.NONE || stampOf(record) < reenrolment.getFirstStamp())
                 .toList();
-        if (former.isEmpty()) {
-            queue.take(report, lastEpoch, maker);
-        } else if (former.getFirst().getEpoch() > restoredEpoch) {
-            passBack(slot, new FormerMakers.Name(reenrolment.getFormerPoolSlot(), maker), former);
+        if (unstored.isEmpty()) {
+            return;
         }
+        ownFrom(reenrolment, stampOf(unstored.getFirst())).ifPresent(ownStamp -> {
+            List<DeliveryRecord> former = unstored.stream()
+                    .takeWhile(record -> stampOf(record) < ownStamp)
+                    .toList();
+            if (former.isEmpty()) {
+                queue.take(report, lastEpoch, maker);
+            } else {
+                passBack(slot, new FormerMakers.Name(reenrolment.getFormerPoolSlot(), maker), former);
+            }
+        });
+    }
+
+    /** The stamp from which records that begin at {@code oldestStamp} are the new slot's. Empty if not known yet. */
+    private OptionalLong ownFrom(Reenrolment reenrolment, long oldestStamp) {
+        long first = reenrolment.getFirstStamp() == Stamp.NONE ? Long.MAX_VALUE : reenrolment.getFirstStamp();
+        if (oldestStamp >= first || Stamp.epoch(oldestStamp) > parts.ledger().epochBase()) {
+            return OptionalLong.of(first);
+        }
+        OptionalLong restored = parts.ledger().restoredCommand(reenrolment.getSlot(), oldestStamp);
+        return restored.isEmpty() ? restored : OptionalLong.of(Math.min(first, restored.getAsLong()));
     }
 
     private void passBack(int slot, FormerMakers.Name former, List<DeliveryRecord> records) {
