@@ -4,6 +4,6 @@
 
 **Cause.** The test was wrong since N3: a process that finds no coordinator within 2 s of its start warns, and the warning joins the record.
 
-**Fix.** The test leaves out the notices that were raised while it ran. All others must still have the release's digest, so a stored row that is lost, changed, doubled or moved fails it.
+**Fix.** The test leaves out the `unconfirmed` notices that were raised while it ran. At first it left out those of any kind, which would have let a false `met` or `short` pass. All others must still have the release's digest, so a stored row that is lost, changed, doubled or moved fails it.
 
 **Cost.** None.

@@ -41,8 +41,8 @@ import tidewell.settlement.cli.VerifyCommand;
 class ReleasedDataTest {
     private static final int LAST_SEQ = 100;
 
-    /** A row, with its {@code raised_us}. No other number in it has so many digits. */
-    private static final Pattern NOTICE = Pattern.compile("(?m)^.*,(\\d{16}),.*\n");
+    /** A row of that kind, with its {@code raised_us}. No other number in it has so many digits. */
+    private static final Pattern UNCONFIRMED = Pattern.compile("(?m)^p01,\\d+,unconfirmed,.*,(\\d{16}),.*\n");
 
     private final Instant started = Instant.now();
 
@@ -133,7 +133,7 @@ class ReleasedDataTest {
     private String withoutNewNotices(String table) {
         long fromMicros = ChronoUnit.MICROS.between(Instant.EPOCH, started);
         long toMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-        return NOTICE.matcher(table).replaceAll(row -> {
+        return UNCONFIRMED.matcher(table).replaceAll(row -> {
             long raisedMicros = Long.parseLong(row.group(1));
             return raisedMicros >= fromMicros && raisedMicros <= toMicros ? "" : "$0";
         });
