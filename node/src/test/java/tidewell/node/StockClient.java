@@ -6,6 +6,8 @@ import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAck;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tidewell.protocol.unit.Downlink;
 
@@ -32,6 +34,15 @@ public final class StockClient implements AutoCloseable {
     public Downlink receive() throws Exception {
         return Downlink.parseFrom(
                 received.receive(40, TimeUnit.SECONDS).orElseThrow().getPayloadAsBytes());
+    }
+
+    /** All that has come so far. */
+    public List<Downlink> received() throws Exception {
+        var messages = new ArrayList<Downlink>();
+        for (var next = received.receiveNow(); next.isPresent(); next = received.receiveNow()) {
+            messages.add(Downlink.parseFrom(next.get().getPayloadAsBytes()));
+        }
+        return messages;
     }
 
     @Override

@@ -2,6 +2,7 @@ package tidewell.dispatch;
 
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Hello;
 
 /** One client's connection, as one pool sees it. The same object stands for it for as long as it is open. */
 public interface UnitLink {
@@ -23,6 +24,9 @@ public interface UnitLink {
     default void sendSoon(Downlink message) {
         send(message);
     }
+
+    /** Has the client answered as if it had sent this, by whichever log has those units. It may be lost. */
+    default void greetAgain(Hello hello) {}
 
     /** Closes the connection of a client that broke the protocol. */
     void reject(String reason);
