@@ -33,6 +33,9 @@ class NewSlotTest extends BackupFixture {
 
             apply("units", "unit,standing\nplain-0,retired\nsplit-0,retired\n");
             apply("units", "unit,standing\nplain-0,active\nsplit-0,active\n");
+            Eventually.holds(
+                    "both are enrolled again",
+                    () -> fleet().getPoolsList().stream().allMatch(pool -> pool.getSlotsCount() == 2));
 
             Eventually.holds("both have their new slots", () -> {
                 var reports = Reports.newBuilder();
