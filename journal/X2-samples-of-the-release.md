@@ -7,4 +7,6 @@
 **Fix.** `packaging/sample` had 8d23074 write two more: `0.4.0-final`, and `0.4.0-shards`, whose pool has awards and an energy schedule and was split as it ran.
 Each has a data folder from a killed node, a backup, both exports and the digests of the release's own answers. `ReleasedDataTest` opens them.
 
+The sample of 0.5.0 is made as `0.4.0-shards` was, and has counters in segments of format 4 and in unsealed entries. Make it again if a format changes before the release.
+
 **What failed.** The test cut off `scheduled_kw` and `carried_on` as newer columns, although the release has them.

@@ -11,11 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,10 +37,11 @@ import tidewell.settlement.cli.VerifyCommand;
  * What each release stored opens whole. {@code packaging/sample} had the release itself write the files, and note the
  * digests of its own answers. Its node was killed with sealed segments, a snapshot, and unsealed entries after that.
  * Of 0.4.0 there is an early build, and the release itself: plain, and split in two with awards and a schedule.
+ * That of 0.5.0 is split too, and its records have counters.
  */
 @Timeout(120)
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0-final", "0.4.0-shards"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0-final", "0.4.0-shards", "0.5.0"})
 class ReleasedDataTest {
     private static final int LAST_SEQ = 100;
 
@@ -75,6 +79,7 @@ class ReleasedDataTest {
             for (String table : List.of("settlement.csv", "revisions.csv", "notices.csv", "roster.csv")) {
                 expectAnswer(cluster, table, table);
             }
+            expectCounters(cluster);
 
             assertThat(cluster.finalStatus(0, "p01", "{\"seq\": 7, \"target_kw\": 1}"))
                     .isEqualTo(409);
@@ -93,6 +98,7 @@ class ReleasedDataTest {
             awaitReady(cluster);
 
             expectAnswer(cluster, "settlement.csv", "backed-up.csv");
+            expectCounters(cluster);
             Eventually.holds(
                     "the units are enrolled",
                     () -> cluster.get(0, "/v1/pools/p01/roster.csv").body().contains("u4"));
@@ -129,6 +135,36 @@ class ReleasedDataTest {
                 .contains(digest + "  " + noted);
     }
 
+    /** Only statements show them. Their arithmetic may improve, so they have no digest. */
+    private void expectCounters(TestCluster cluster) throws Exception {
+        long firstMicros = column(cluster, "revisions.csv", "proposed_us")
+                .mapToLong(Long::parseLong)
+                .min()
+                .orElseThrow();
+        String owners = "owners.csv?day="
+                + LocalDate.ofInstant(Instant.EPOCH.plus(firstMicros, ChronoUnit.MICROS), ZoneOffset.UTC);
+        double delivered = sum(cluster, owners, "delivered_up_kwh") + sum(cluster, owners, "delivered_down_kwh");
+        var modelledShare = assertThat(sum(cluster, owners, "modelled_kwh") / delivered);
+        if (release.compareTo("0.5.0") < 0) {
+            modelledShare.isGreaterThan(0.95);
+        } else {
+            modelledShare.isLessThan(0.05);
+        }
+    }
+
+    private static double sum(TestCluster cluster, String table, String name) throws Exception {
+        return column(cluster, table, name).mapToDouble(Double::parseDouble).sum();
+    }
+
+    private static Stream<String> column(TestCluster cluster, String table, String name) throws Exception {
+        List<List<String>> rows = cluster.get(0, "/v1/pools/p01/" + table)
+                .body()
+                .lines()
+                .map(line -> List.of(line.split(",", -1)))
+                .toList();
+        return rows.stream().skip(1).map(cells -> cells.get(rows.getFirst().indexOf(name)));
+    }
+
     /** A node that is slow to find its coordinator warns of that, and the warning joins the record. */
     private String withoutNewNotices(String table) {
         long fromMicros = ChronoUnit.MICROS.between(Instant.EPOCH, started);
@@ -144,7 +180,7 @@ class ReleasedDataTest {
         return switch (table) {
             case "settlement.csv" -> early ? "proposed_us" : "impossible";
             case "revisions.csv" -> early ? "outdated" : release.equals("0.4.0") ? "shard" : "carried_on";
-            case "notices.csv" -> early ? "raised_us" : "repeat";
+            case "notices.csv" -> early ? "raised_us" : release.startsWith("0.4.") ? "repeat" : "awaiting_meters";
             case "roster.csv" -> early ? "superseded" : "owner_from";
             default -> throw new IllegalArgumentException(table);
         };
