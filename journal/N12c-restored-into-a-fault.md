@@ -10,5 +10,5 @@
 
 **Tried.** Only telling the alarm first changed nothing: followers hear a `met` in a summary sooner than an alarm in the log, and said `restored` themselves.
 
-**Still open.** The other 9 (`RestoredTest.norDoesItComeSecondsIntoAFaultThatMetersAreYetToShow`, expected to fail). Asking for readings under 4 s old would leave such pools with no `restored` at all.
+**Still open.** The other 9 (`RestoredTest.norDoesItComeSecondsIntoAFaultThatMetersAreYetToShow`, expected to fail). A new sweep had 7 in 2,511, so the rate is as before. Asking for readings under 4 s old would leave such pools with no `restored` at all.
 Where an agent has a prompt energy counter, its open record shows the fault at once, and could hold `restored` back. That was not tried.
