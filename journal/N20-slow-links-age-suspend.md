@@ -7,6 +7,6 @@
 **A target that waited in the network: no fix is possible.** A target that waited in the network and one that was sent late with an honest `age_ms` of 0 are the same bytes at the same time, so only the operator's period can tell them apart, as `Beat` does.
 
 **A pipelined request: fixed.** The kernel dates only a connection's last bytes, so a target that lay behind another for 2.9 s looked new once a third had come. `Arrivals` dates each request as its head is read, and counts one that has another behind it from the one before it.
-Test: `WebServerTest.soDoesOneThatLayBehindAnotherWithAThirdBehindIt`. Cost: such a target can be taken for older than it is, and refused. If the read ends just before the next request's head does, the bytes still date it.
+Test: `WebServerTest.soDoesOneThatLayBehindAnotherWithAThirdBehindIt`. Cost: such a target can be taken for older than it is, and refused. [N20b](N20b-part-of-a-request-behind.md) has the rest.
 
 **A cut-off node's warning under another target's epoch** no longer takes that target's key: see N2.

@@ -1,13 +1,17 @@
 package tidewell.web;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.concurrent.TimeUnit;
 
 /**
  * When each request of a connection reached this machine, at the earliest. The kernel dates only the last bytes. So a
- * request that lay in the socket with another behind it counts from the one before it. Only the socket's thread uses this.
+ * request that lay in the socket with any byte behind it counts from the one before it. Only the socket's thread uses
+ * this, which must be the first to see what it reads.
  */
-final class Arrivals {
-    /** It is final once the read that brought it is over. */
+final class Arrivals extends SimpleChannelInboundHandler<ByteBuf> {
+    /** It is final once its request has been read whole. */
     static final class Arrival {
         private long nanos;
 
@@ -24,23 +28,34 @@ final class Arrivals {
     private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private Arrival newest = new Arrival(System.nanoTime());
-    private long earlierReadsNanos = newest.nanos;
-    private boolean sameRead;
+    /** What the newest counts from if it turns out to have bytes behind it. */
+    private long ifFollowedNanos;
 
-    /** @param askedNanos when the socket was asked for the bytes that end its head */
+    private boolean moreBytes;
+
+    /** The last byte goes on alone, which shows whether a request ends before it. A read that is full may have left more. */
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        moreBytes = true;
+        if (bytes.readableBytes() > 1) {
+            context.fireChannelRead(bytes.readRetainedSlice(bytes.readableBytes() - 1));
+        }
+        moreBytes = !bytes.isWritable();
+        context.fireChannelRead(bytes.readRetainedSlice(bytes.readableBytes()));
+    }
+
+    /** @param askedNanos since when the bytes that end its head were waited for */
     Arrival ofRequest(long millisSinceData, long askedNanos) {
         long lastBytesNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(millisSinceData);
-        if (!sameRead) {
-            earlierReadsNanos = newest.nanos;
-        } else if (lastBytesNanos - askedNanos < PROMPT_NANOS) {
-            newest.nanos = Math.min(newest.nanos, earlierReadsNanos);
-        }
-        sameRead = true;
+        boolean mayHaveLain = lastBytesNanos - askedNanos < PROMPT_NANOS;
+        ifFollowedNanos = mayHaveLain ? Math.min(newest.nanos, lastBytesNanos) : lastBytesNanos;
         newest = new Arrival(lastBytesNanos);
         return newest;
     }
 
-    void readEnded() {
-        sameRead = false;
+    void requestEnded() {
+        if (moreBytes) {
+            newest.nanos = ifFollowedNanos;
+        }
     }
 }

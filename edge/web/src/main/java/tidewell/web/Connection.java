@@ -48,6 +48,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     private final BlockingQueue<Input> unread = new LinkedBlockingQueue<>();
     private final Arrivals arrivals = new Arrivals();
     private volatile long askedNanos = System.nanoTime();
+    /** The socket is also read unasked, when the client closes its side. */
+    private volatile boolean asking;
+
     private volatile boolean resets;
     private volatile boolean operates;
 
@@ -69,18 +72,19 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
             unread.add(new Malformed(String.valueOf(part.decoderResult().cause().getMessage())));
         } else if (part instanceof HttpRequest request) {
             headerCount = 0;
-            unread.add(new Head(
-                    request,
-                    arrivals.ofRequest(channel.isOpen() ? Transport.millisSinceData(channel) : 0, askedNanos)));
+            long millisSinceData = channel.isOpen() ? Transport.millisSinceData(channel) : 0;
+            unread.add(new Head(request, arrivals.ofRequest(millisSinceData, asking ? askedNanos : System.nanoTime())));
         } else if (part instanceof HttpContent piece) {
+            if (piece instanceof LastHttpContent) {
+                arrivals.requestEnded();
+            }
             unread.add(new Piece(ByteBufUtil.getBytes(piece.content()), piece instanceof LastHttpContent));
         }
     }
 
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        arrivals.readEnded();
-        context.fireChannelReadComplete();
+    /** It belongs at the head of the pipeline, ahead of TLS. */
+    Arrivals arrivals() {
+        return arrivals;
     }
 
     /** A client may close its side, and still wait for its answers. */
@@ -101,12 +105,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     Input read(long deadlineNanos) throws IOException {
         if (unread.isEmpty() && channel.isOpen()) {
             askedNanos = System.nanoTime();
+            asking = true;
             channel.read();
         }
         try {
             long waitNanos = channel.isOpen() ? deadlineNanos - System.nanoTime() : 0;
             beginWait();
             Input next = unread.poll(waitNanos, TimeUnit.NANOSECONDS);
+            asking = false;
             endWait();
             if (next == null || next instanceof End) {
                 close();

@@ -159,8 +159,11 @@ class WebServerTest {
         }
     }
 
-    @Test
-    void soDoesOneThatLayBehindAnotherWithAThirdBehindIt() throws IOException, InterruptedException {
+    /** The third has come whole or in part, and the second may just fill a read. */
+    @ParameterizedTest
+    @CsvSource({"0, 1000", "0, 1", "0, 30", "2048, 1000"})
+    void soDoesOneThatLayBehindAnotherWithAThirdBehindIt(int secondsBytes, int thirdsBytes)
+            throws IOException, InterruptedException {
         var begun = new Semaphore(0);
         var mayEnd = new Semaphore(0);
         router.get("/slow", Access.READ, _ -> {
@@ -178,11 +181,15 @@ class WebServerTest {
             var out = socket.getOutputStream();
             out.write("GET /slow HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
             begun.acquire();
-            out.write("GET /waited HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+            String second = "GET /waited HTTP/1.1\r\nHost: localhost\r\nX: %s\r\n\r\n";
+            int padding = Math.max(0, secondsBytes - second.formatted("").length());
+            out.write(second.formatted("x".repeat(padding)).getBytes(UTF_8));
             sentNanos.set(System.nanoTime());
             Thread.sleep(300);
-            out.write(request("GET /echo/last", "", "").getBytes(UTF_8));
+            byte[] third = request("GET /echo/last", "", "").getBytes(UTF_8);
+            out.write(third, 0, Math.min(thirdsBytes, third.length));
             mayEnd.release();
+            socket.shutdownOutput();
 
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .contains("[true]");
