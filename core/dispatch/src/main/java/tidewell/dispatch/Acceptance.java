@@ -104,7 +104,15 @@ final class Acceptance {
         }
     }
 
-    /** After news from a shard, and at each tick. Only a coordinator's silence of a shard is worth a notice. */
+    void stop() {
+        review(false);
+        openByEpoch.values().forEach(open -> giveUp(open, _ -> true));
+    }
+
+    /**
+     * After news from a shard, and at each tick. Only a coordinator's silence of a shard is worth a notice. One that has
+     * handed over still gets the news, and so still answers.
+     */
     void review(boolean coordinating) {
         long nowMillis = world.nowMillis();
         openByEpoch
@@ -138,7 +146,7 @@ final class Acceptance {
         if (replaced && lapsed.add(epoch) && lapsed.size() > MAX_OPEN) {
             lapsed.pollFirst();
         }
-        giveUp(open, attempt -> replaced || !coordinating || attempt.isOverdue(nowMillis));
+        giveUp(open, attempt -> replaced || attempt.isOverdue(nowMillis));
         return replaced;
     }
 
