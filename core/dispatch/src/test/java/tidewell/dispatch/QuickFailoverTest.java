@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.unit.Commands;
 
-/** A coordinator that revised just before a target holds up its successor for little more than an election. */
+/** A coordinator that revised just before a target holds up its successor for the rest of that revision's window. */
 class QuickFailoverTest {
     private final Bench bench = new Bench();
     private final TestLink link = new TestLink(bench, 1, TestLink.ANY_MAKER).report();
@@ -47,10 +47,11 @@ class QuickFailoverTest {
             bench.run(1);
         }
 
-        assertThat(leftMillis()).singleElement().matches(left -> left < 0 && left > -100);
+        assertThat(leftMillis()).singleElement().matches(left -> left < 0 && left > -50);
         bench.run(5);
         assertThat(answers).containsExactly(new Answer.Accepted(2));
-        assertThat(bench.time.nowMillis() - dueMillis).isLessThan(Bench.POOL.getFenceMs());
+        // The window began with the revision, which was a tick or more before the target.
+        assertThat(bench.time.nowMillis() - dueMillis).isLessThan(Bench.POOL.getFenceMs() - 100);
     }
 
     @Test
