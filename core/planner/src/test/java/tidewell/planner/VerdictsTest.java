@@ -1,0 +1,25 @@
+package tidewell.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.Aim;
+import tidewell.protocol.Pools;
+
+class VerdictsTest {
+    /** As the sum of a pool's shards is while one of them has a new leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void aProofThatBeginsAfterTheDeadlineRulesNothingOut(int ticks) {
+        var verdicts = new Verdicts();
+        verdicts.aim(Pools.defaults("north", 100_000), 1, new Aim(40_000, 0), 0);
+        var ample = new Aggregate.Side(100_000, 100_000, 100_000, 0, 0);
+        var sums = new Aggregate(ample, ample, 0, List.of(20_000L), 0);
+
+        Outlook outlook = verdicts.outlook(1, 8_000, true, Proof.atRest(6_000, ticks), sums);
+
+        assertThat(outlook).isInstanceOf(Outlook.Unconfirmed.class);
+    }
+}
