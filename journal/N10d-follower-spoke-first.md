@@ -3,9 +3,10 @@
 **Showed.** In 2 of 1,500 seeds a pool on its target got alarms of about its whole power from a follower, every 8 s.
 
 **Cause.** When the coordinator took a proof back, it passed that on at once, and warned only at its next tick. A follower that skims then spoke first.
+It still did in 1 of 600 seeds: a proof's time is not in step with the ticks, so the coordinator's last call could come 251 ms ahead, and the follower's 270.
 
-**Fix.** The coordinator warns in the same tick.
+**Fix.** The coordinator warns in the same tick, and its last call for a lapse is 50 ms earlier.
 
-**Test.** `LateVerdictTest.theCoordinatorSpeaksFirstWhenItTakesAProofBack`.
+**Tests.** `LateVerdictTest.theCoordinatorSpeaksFirst...`, both.
 
-**Cost.** None.
+**Cost.** A proof of a standing target has 50 ms less in which to come.

@@ -121,7 +121,7 @@ final class Notices {
         switch (notice.getKind()) {
             case SHORT, UNCONFIRMED -> {
                 trouble.warned(notice, nowMillis);
-                if (state.isRecent(epoch)) {
+                if (state.isRecent(epoch) && !mayBeAnOldCopy(notice, nowMillis)) {
                     warnedMillis = Math.max(warnedMillis, nowMillis - ageMillis(notice));
                 }
             }
@@ -137,6 +137,13 @@ final class Notices {
             case OPERATOR_SILENT, RESTORED, UNRECOGNIZED -> {}
         }
         return true;
+    }
+
+    /** A verdict's key is the same at any time. Clients may have heard it long before a replica that catches up gives it. */
+    private boolean mayBeAnOldCopy(Notice notice, long nowMillis) {
+        long dueMillis = target.dueMillis(notice.getEpoch()).orElse(-PeerClock.UNBOUNDED_MILLIS);
+        return Repeats.isVerdict(notice)
+                && nowMillis > dueMillis + state.settings().getDeadlineMs();
     }
 
     /** A peer's warning was first heard when that peer raised it. A wrong clock can only bring the next one forward. */

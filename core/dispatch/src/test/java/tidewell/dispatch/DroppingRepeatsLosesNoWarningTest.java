@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.wire.PeerMessage;
 import tidewell.planner.Outlook;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.Notice;
@@ -64,6 +65,27 @@ class DroppingRepeatsLosesNoWarningTest {
         bench.run(3_900);
 
         assertThat(bench.heard).extracting(Notice::getSeq).contains(1L, 2L);
+    }
+
+    /** A replica that catches up judges targets that it cannot date. The client heard that key when the target was new. */
+    @Test
+    void whenAPeerGivesAnOldTargetItsVerdictAgain() {
+        bench.answer(0, 1, 50_000);
+        bench.run(30_000);
+        bench.nodes.forEach(node -> node.planner.lapse = BLIND);
+        bench.run(2_500);
+        var verdict = Notice.newBuilder()
+                .setEpoch(1)
+                .setKind(Notice.Kind.UNCONFIRMED)
+                .setNode(1)
+                .setRaisedUs(bench.time.wallMicros());
+
+        bench.node(0)
+                .replica
+                .receive(1, PeerMessage.newBuilder().setNotice(verdict).build().toByteString());
+        bench.run(1_400);
+
+        assertThat(bench.heard).anyMatch(notice -> !Repeats.isVerdict(notice));
     }
 
     private void warnAloneFor(long millis) {

@@ -144,6 +144,24 @@ class LateVerdictTest {
         assertThatTheAlarmFollowedAmongOthers();
     }
 
+    /** A proof's time is not in step with the ticks, and neither are two nodes' ticks with each other. */
+    @Test
+    void theCoordinatorSpeaksFirstWheneverItsLastProofWas() {
+        for (int ageMillis = 500; ageMillis < 600; ageMillis += 10) {
+            var pool = new Bench(Bench.POOL.toBuilder().setKeepTargetMs(120_000).build());
+            pool.node(0).planner.proofAgeMillis = ageMillis;
+            pool.delayMillis = 10;
+            pool.answer(0, 1, 50_000);
+            pool.run(10_000);
+            pool.nodes.forEach(
+                    node -> node.planner.lapse = new Outlook.Unconfirmed(1_000, "late meters", node.id == 0));
+
+            pool.run(4_000);
+
+            assertThat(pool.heard).as("a proof of %d ms", ageMillis).allMatch(notice -> notice.getNode() == 0);
+        }
+    }
+
     @Test
     void theCoordinatorSpeaksFirstWhenItTakesAProofBack() {
         bench.answer(0, 1, 50_000);

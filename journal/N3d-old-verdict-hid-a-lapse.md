@@ -1,0 +1,11 @@
+# N3d: An old target's verdict put off the warning of a lapse
+
+**Showed.** In an audit, no warning came for 4.1 s while power was zero. A replica that caught up had judged minute-old targets again. That this caused the gap is likely, and not proved.
+
+**Cause.** Any warning counted as told. But a verdict has one key at any time, and clients had heard those long before.
+
+**Fix.** A verdict puts the next warning off only within its target's deadline, and never if that is not known.
+
+**Test.** `DroppingRepeatsLosesNoWarningTest.whenAPeerGivesAnOldTargetItsVerdictAgain`.
+
+**Cost.** A lapse's warning can come just after a late verdict.
