@@ -7,6 +7,8 @@ import static tidewell.protocol.log.Notice.Kind.SHORT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Outlook;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
@@ -80,6 +82,22 @@ class LimitToAwardTest {
         }
 
         assertThat(bench.heard).extracting(Notice::getWatts).contains(5_000L, 40_000L);
+    }
+
+    /** The award has fallen, and power has not come down to it yet. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60_000})
+    void powerBeyondTheAwardIsNotCountedAsMissing(long laterWatts) {
+        Bench bench = awarded(true, 10_000, laterWatts);
+        bench.run(18_000);
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(-35_000, "the units are slow"));
+
+        bench.answer(0, 1, 50_000);
+        bench.run(100);
+
+        assertThat(bench.heard)
+                .extracting(Notice::getKind, Notice::getWatts)
+                .containsExactly(tuple(Notice.Kind.UNCONFIRMED, 5_000L));
     }
 
     /** 40 kW upward for the next 20 s, and nothing downward. */

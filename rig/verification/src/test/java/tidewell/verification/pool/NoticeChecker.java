@@ -133,7 +133,7 @@ final class NoticeChecker {
         Allocation first = firstOf(told);
         boolean verdict = told.notice().getRepeat() == 0;
         if (told.notice().getCause().contains("is not followed")) {
-            // The pool says what it does, and units may hold the target for a while yet.
+            checkGivenUp(told, first);
             return;
         }
         if (told.notice().getCause().equals("the pool is limited to its award")) {
@@ -173,6 +173,17 @@ final class NoticeChecker {
                 "its size is wrong: power was " + near);
     }
 
+    /** The pool says what it does, and units may hold the target for a while yet. */
+    private void checkGivenUp(Told told, Allocation first) {
+        long watts = told.notice().getWatts();
+        require(
+                (watts == first.getTargetW() || watts == first.getTargetW() + first.getScheduledW())
+                        && Math.abs(watts) > truth.bandWatts(first.getTargetW()),
+                Check.TRUE_NOTICES,
+                told,
+                "that is not what was given up, or is within the band");
+    }
+
     /** Its size is what lies beyond the award. What else the pool may lack is told apart. */
     private void checkCut(Told told, Allocation first, long otherMicros) {
         scene.audit.count("targets cut to the award");
@@ -209,13 +220,13 @@ final class NoticeChecker {
                 "power was never in the corridor");
     }
 
-    /** How well the pool comes to rest is not judged here, so only a target that stands out from that is. */
+    /** A target within two bands of zero cannot be told from rest. */
     private void checkStaysOut(Told silent) {
         long watts = Math.clamp(silent.notice().getWatts(), -pool.getSoldW() / 2, pool.getSoldW() / 2);
         long fromMicros = silent.atMicros() + pool.getRampDownMs() * 1_000L + HOLD_MICROS;
         Long nextMicros =
                 targetByDueMicros.higherKey(truth.dueMicros(silent.notice().getSeq()));
-        if (nextMicros != null && nextMicros > fromMicros && Math.abs(watts) > 2 * Battery.RATED_WATTS) {
+        if (nextMicros != null && nextMicros > fromMicros && Math.abs(watts) > 2 * truth.bandWatts(watts)) {
             scene.audit.count("targets that ran out");
             LongSummaryStatistics power = truth.power(fromMicros, nextMicros);
             Span schedule = schedule(fromMicros - HOLD_MICROS, nextMicros);
