@@ -143,6 +143,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L11: Each new leader of the catalog began the three minutes anew](L11-dead-clock.md)
 - [L12: A cut-off node listed old pools, and a new pool got 404](L12-current-listings.md)
 - [L13: A majority on sound disks had no coordinator](L13-majority-without-a-coordinator.md)
+- [L13b: The rebuild merged two histories of the catalog](L13b-two-histories.md)
+- [L13c: The rebuild never began if the node that knew more started late](L13c-rebuild-never-began.md)
 - [L14: A returning node behind a slow link got the same data again and again](L14-narrow-link.md)
 - [L15: A start that hung](L15-start-that-hung.md)
 - [L16: Bytes of a failed sync were believed by the next process](L16-failed-sync.md)
@@ -169,9 +171,12 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N10c: Notices of a target that is cut to its award](N10c-awards.md)
 - [N10d: A follower raised an alarm ahead of a sound coordinator](N10d-follower-spoke-first.md)
 - [N10e: A test expected a `short` that readings could not prove](N10e-a-short-by-chance.md)
+- [N10f: `short` for a target that was reached once limits rose](N10f-limits-that-rise.md)
 - [N11: A notice gave as little as 1% of the lack](N11-size-of-a-notice.md)
+- [N11b: Notices that gave a fraction of the lack](N11b-sizes-that-understate.md)
 - [N12: `restored` comes late, or never, on late meters](N12-restored-on-late-meters.md)
 - [N12b: A pool whose units had all tripped only awaited meters](N12b-marked-in-a-blackout.md)
+- [N12c: `restored` came seconds into a new fault](N12c-restored-into-a-fault.md)
 - [N13: `accepted` came before a shard had stored its setpoints](N13-accepted-waits.md)
 - [N14: "Was sent before" was false, and not in the record](N14-reminders.md)
 - [N14b: The record showed marked notices as alarms](N14b-marked-in-the-record.md)
@@ -189,16 +194,23 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P1: The substitute wave overshot by a quarter (partly open)](P1-substitute-wave.md)
 - [P2: Shards delivered the same power twice](P2-same-power-twice.md)
 - [P2b: Shards kept shares that cancelled each other](P2b-shares-that-cancel.md)
-- [P2c: Load was handed over while slow units still carried it (partly open)](P2c-load-that-lingers.md)
+- [P2c: Load was handed over while slow units still carried it](P2c-load-that-lingers.md)
+- [P2d: A log went on delivering load that had gone to another (partly open)](P2d-a-share-that-has-moved.md)
 - [P3: Power strayed as a pool wound down (partly open)](P3-stray-power.md)
 - [P3b: A drill exported its record while the pool still wound down](P3b-export-before-rest.md)
+- [P3c: Power strays after a schedule has ended (open)](P3c-end-of-a-schedule.md)
 - [P4: Overshoot with no fault, and beyond the award (partly open)](P4-overshoot-without-fault.md)
+- [P4b: Units that follow again come on top of their substitutes (open)](P4b-units-that-follow-again.md)
+- [P4c: A pool stayed well short of its award after a reversal (partly open)](P4c-short-of-the-award.md)
 - [P5: A meter's lag of over 10 s was accepted and cut](P5-very-late-meters.md)
 - [P6: `covered` and the power in time offered power that was not there](P6-power-in-time.md)
+- [P6b: Trial loads made a pool of sleepers stray at a target of zero](P6b-sleepers-strayed-at-zero.md)
+- [P6c: A sound, idle pool is `uncovered` until it has had targets (open)](P6c-idle-pool-uncovered.md)
 - [P7: The list of troubles named sound units, and missed broken ones](P7-troubles.md)
 - [P7b: A sound unit was listed on its way to a higher setpoint](P7b-listed-on-its-way.md)
 - [P7b: Two ways in which a sound unit was taken to have failed](P7b-sound-units-failed.md)
 - [P7c: Sound units were still listed as not following](P7c-listed-on-one-reading.md)
+- [P7d: Units that never follow, and are never listed](P7d-never-listed.md)
 - [P8: One log was given more units than it could steer](P8-size-of-one-log.md)
 - [P9: False reports drew a setpoint of four times the nameplate](P9-claimed-setpoint.md)
 
@@ -209,6 +221,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M2: Energy was paid that no meter showed](M2-no-invented-energy.md)
 - [M2b: A watt-hour beyond the ratings was paid for each record and each fall](M2b-a-digit-for-each-record.md)
 - [M3: Records that got their receipt vanished if the unit had a new slot](M3-former-slot.md)
+- [M3b: A record was stored but not paid after both a restore and a new slot](M3b-new-slot-and-restore.md)
+- [M3c: A unit that stayed linked was never told its new slot](M3c-new-slot-never-told.md)
 - [M4: A seal just after a restart paid a future owner](M4-no-format-one.md)
 - [M5: After a move, the new pool billed the old pool's deliveries, or dropped them](M5-journal-knows-its-pool.md)
 - [M6: Giving one unit another maker cut off its old maker's other units](M6-change-of-maker.md)
@@ -218,6 +232,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M8: Under a schedule, owners' energy was far from the pool's](M8-owners-under-a-schedule.md)
 - [M9: Under a schedule, missing records were paid as delivery](M9-missing-records.md)
 - [M10: Later settings rewrote earlier quarters](M10-settings-of-their-time.md)
+- [M10b: A target was requested for longer than it was kept](M10b-run-out-with-no-revision.md)
 - [M11: Paid availability was lost, misplaced or too high](M11-availability.md)
 - [M12: Owners' delivered energy was called what is paid](M12-dividing-the-pay.md)
 - [M13: The statement threw after the clocks stepped back under a schedule](M13-clock-step.md)
@@ -285,3 +300,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X3: Checks of the audit that had been loosened](X3-loosened-checks.md)
 - [X3: `ReleasedDataTest` failed once on the digest of `notices.csv`](X3-new-notice-in-old-data.md)
 - [X4: What the audit could not see](X4-blind-spots.md)
+- [X5: Statements of the docs that the code or the figures contradicted](X5-docs-against-code.md)

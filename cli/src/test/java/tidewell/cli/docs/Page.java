@@ -78,6 +78,11 @@ record Page(String name, String text) {
                 .toList();
     }
 
+    /** The first group of each match. */
+    List<String> found(Pattern pattern) {
+        return inProse(pattern).toList();
+    }
+
     private Stream<String> inProse(Pattern pattern) {
         return pattern.matcher(prose()).results().map(match -> match.group(1));
     }
