@@ -91,10 +91,10 @@ class NodeClientTest {
                 var client = new NodeClient(address(server.port()), null, Duration.ofMillis(100))) {
             assertThat(checksUntilGivenUp(client, checks))
                     .as("at 5 s each, under 3 minutes")
-                    .isLessThan(36);
+                    .isLessThan(34);
             assertThat(checksUntilGivenUp(client, checks))
                     .as("a backup makes many requests")
-                    .isLessThan(10);
+                    .isLessThan(8);
             ended.countDown();
         }
     }
