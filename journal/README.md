@@ -158,6 +158,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N3: Replicas that were behind warned of nothing](N3-blind-replicas.md)
 - [N3b: A waiting replica's first warning came late](N3b-first-warning.md)
 - [N3c: An old `met` ended the warning of a replica that was behind](N3c-old-met.md)
+- [N3d: An old target's verdict put off the warning of a lapse](N3d-old-verdict-hid-a-lapse.md)
 - [N4: A schedule that ran alone was not watched](N4-schedule-alone.md)
 - [N5: A split took a standing target to zero](N5-split-under-a-target.md)
 - [N6: Raising `keep_target_ms` brought a target back](N6-run-out.md)
@@ -172,12 +173,15 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N10d: A follower raised an alarm ahead of a sound coordinator](N10d-follower-spoke-first.md)
 - [N10e: A test expected a `short` that readings could not prove](N10e-a-short-by-chance.md)
 - [N10f: `short` for a target that was reached once limits rose](N10f-limits-that-rise.md)
+- [N10g: Two false `short`s of what the pool itself gives up](N10g-short-of-what-is-given-up.md)
+- [N10h: Reached targets were `short` by a proof that covered none of their time](N10h-short-from-no-bounds.md)
 - [N11: A notice gave as little as 1% of the lack](N11-size-of-a-notice.md)
 - [N11b: Notices that gave a fraction of the lack](N11b-sizes-that-understate.md)
 - [N12: `restored` comes late, or never, on late meters](N12-restored-on-late-meters.md)
 - [N12b: A pool whose units had all tripped only awaited meters](N12b-marked-in-a-blackout.md)
 - [N12c: `restored` came seconds into a new fault](N12c-restored-into-a-fault.md)
 - [N13: `accepted` came before a shard had stored its setpoints](N13-accepted-waits.md)
+- [N13b: A planned handover answered `unknown` at once](N13b-unknown-at-a-handover.md)
 - [N14: "Was sent before" was false, and not in the record](N14-reminders.md)
 - [N14b: The record showed marked notices as alarms](N14b-marked-in-the-record.md)
 - [N15: Notices that were owed waited for a new target](N15-owed-notices.md)
@@ -187,6 +191,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N18b: With no majority, setpoints lasted for up to 13 s](N18b-baseline-in-ten-seconds.md)
 - [N19: Late answers, `unknown` on a one-way cut, and bursts](N19-answers-and-bursts.md)
 - [N20: Slow links, a target's age, and a suspend (partly open)](N20-slow-links-age-suspend.md)
+- [N20b: A pipelined target with part of a request behind it looked new](N20b-part-of-a-request-behind.md)
 - [N21: One cut link took a shard out, and splits closed makers' connections](N21-one-cut-link.md)
 
 ### Power
@@ -208,9 +213,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P6c: A sound, idle pool is `uncovered` until it has had targets (open)](P6c-idle-pool-uncovered.md)
 - [P7: The list of troubles named sound units, and missed broken ones](P7-troubles.md)
 - [P7b: A sound unit was listed on its way to a higher setpoint](P7b-listed-on-its-way.md)
-- [P7b: Two ways in which a sound unit was taken to have failed](P7b-sound-units-failed.md)
 - [P7c: Sound units were still listed as not following](P7c-listed-on-one-reading.md)
 - [P7d: Units that never follow, and are never listed](P7d-never-listed.md)
+- [P7e: Two ways in which a sound unit was taken to have failed](P7e-sound-units-failed.md)
 - [P8: One log was given more units than it could steer](P8-size-of-one-log.md)
 - [P9: False reports drew a setpoint of four times the nameplate](P9-claimed-setpoint.md)
 

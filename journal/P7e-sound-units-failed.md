@@ -1,4 +1,4 @@
-# P7b: Two ways in which a sound unit was taken to have failed
+# P7e: Two ways in which a sound unit was taken to have failed
 
 Both came out when a change of steering moved the times of commands.
 

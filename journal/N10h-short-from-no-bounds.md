@@ -1,4 +1,4 @@
-# N10f: Reached targets were `short` by a proof that covered none of their time
+# N10h: Reached targets were `short` by a proof that covered none of their time
 
 **Showed.** In 1 of 600 new seeds of `MarketWorld`, a shard's leader was elected again, and five targets that awaited meters were called `short` at once. Three had been reached.
 
