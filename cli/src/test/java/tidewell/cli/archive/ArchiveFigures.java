@@ -102,6 +102,10 @@ public final class ArchiveFigures {
         return stated(lines(chain, Document.STATEMENT));
     }
 
+    static double statedSum(Chain chain, String column) throws IOException {
+        return sum(lines(chain, Document.STATEMENT), column);
+    }
+
     static Map<String, Stated> statedByOwner(Chain chain) throws IOException {
         List<String[]> lines = lines(chain, Document.OWNERS);
         int owner = List.of(lines.getFirst()).indexOf("owner");
