@@ -1,0 +1,96 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Setpoints;
+import tidewell.testkit.ExpectedToFail;
+
+/** A revision's allocated power, with what is held, is what units were told, within the band. */
+class AllocatedPowerTest {
+    private static final long LONGEST_FENCE_MICROS = 3_000_000;
+
+    private record Key(int slot, long epoch, int revision) {}
+
+    private record Command(Key key, long proposedMicros, int watts, int holdMillis) {}
+
+    private final Map<Key, Integer> inForceMillis = new HashMap<>();
+
+    @Test
+    @ExpectedToFail("P1b")
+    void anAllocationCountsLateCommandsThatLand() {
+        for (int seed : new int[] {8, 2}) {
+            String keys = "seed: " + seed
+                    + ", events: [{at_s: 33.18, do: delay, direction: down, units: {share: 0.6}, delay_s: 1.2, for_s: 60}]";
+            assertThat(worstErrorInBands(keys)).as(keys).isLessThanOrEqualTo(1);
+        }
+    }
+
+    private double worstErrorInBands(String keys) {
+        Hearing run = Hearing.of("units: 500, duration_s: 50, " + keys, _ -> 0.9);
+        inForceMillis.clear();
+        run.trial.sockets.firmware = reports -> {
+            reports.getReportsList()
+                    .forEach(report -> report.getRecordsList()
+                            .forEach(record -> inForceMillis.put(
+                                    new Key(report.getSlot(), record.getEpoch(), record.getRevision()),
+                                    record.getInForceMs())));
+            return reports;
+        };
+        run.run();
+
+        Map<Integer, List<Command>> told = new HashMap<>();
+        double worstBands = 0;
+        for (Recording.Revision revision : run.recording.revisions) {
+            Allocation allocation = revision.allocation();
+            Setpoints setpoints = allocation.getSetpoints();
+            for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+                var key = new Key(setpoints.getSlots(i), allocation.getEpoch(), allocation.getRevision());
+                told.computeIfAbsent(key.slot(), _ -> new ArrayList<>())
+                        .add(new Command(
+                                key, allocation.getProposedUs(), setpoints.getWatts(i), setpoints.getHoldMs(i)));
+            }
+            if (revision.commands() > 0) {
+                double bandWatts = Pools.bandWatts(run.settings, allocation.getTargetW());
+                worstBands = Math.max(worstBands, (double) errorWatts(allocation, told) / bandWatts);
+            }
+        }
+        return worstBands;
+    }
+
+    private long errorWatts(Allocation allocation, Map<Integer, List<Command>> told) {
+        long lowWatts = 0;
+        long highWatts = 0;
+        for (List<Command> commands : told.values()) {
+            LongSummaryStatistics span =
+                    possibleWatts(commands, allocation.getProposedUs()).summaryStatistics();
+            lowWatts += span.getMin();
+            highWatts += span.getMax();
+        }
+        long statedWatts = allocation.getAllocatedW() + allocation.getHeldW();
+        return Math.abs(statedWatts - Math.clamp(statedWatts, lowWatts, highWatts));
+    }
+
+    /** A unit whose records do not show its last command in force counts for anything that it was lately told. */
+    private LongStream possibleWatts(List<Command> commands, long atMicros) {
+        Command last = commands.getLast();
+        Integer millis = inForceMillis.get(last.key());
+        if (millis != null && atMicros <= last.proposedMicros() + Math.min(millis, last.holdMillis()) * 1_000L) {
+            return LongStream.of(last.watts());
+        }
+        return LongStream.concat(
+                LongStream.of(0),
+                commands.stream()
+                        .filter(each ->
+                                atMicros < each.proposedMicros() + each.holdMillis() * 1_000L + LONGEST_FENCE_MICROS)
+                        .mapToLong(Command::watts));
+    }
+}
