@@ -197,6 +197,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 ### Power
 
 - [P1: The substitute wave overshot by a quarter (partly open)](P1-substitute-wave.md)
+- [P1b: An allocation is not what units were told (open)](P1b-allocated-and-told.md)
 - [P2: Shards delivered the same power twice](P2-same-power-twice.md)
 - [P2b: Shards kept shares that cancelled each other](P2b-shares-that-cancel.md)
 - [P2c: Load was handed over while slow units still carried it](P2c-load-that-lingers.md)
@@ -234,6 +235,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M6b: A former maker's records were not stored after a split, a restore or a new slot](M6b-former-maker-after-a-split.md)
 - [M6c: A maker that got a unit back lost the records of its earlier time](M6c-given-back.md)
 - [M7: A record had no time, a gap no meter, and a trip lost the open record](M7-counters.md)
+- [M7b: The stated time in band is off the truth (open)](M7b-time-in-band.md)
 - [M8: Under a schedule, owners' energy was far from the pool's](M8-owners-under-a-schedule.md)
 - [M9: Under a schedule, missing records were paid as delivery](M9-missing-records.md)
 - [M10: Later settings rewrote earlier quarters](M10-settings-of-their-time.md)
