@@ -159,6 +159,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N3b: A waiting replica's first warning came late](N3b-first-warning.md)
 - [N3c: An old `met` ended the warning of a replica that was behind](N3c-old-met.md)
 - [N3d: An old target's verdict put off the warning of a lapse](N3d-old-verdict-hid-a-lapse.md)
+- [N3e: A restarted coordinator said `restored` far off the target](N3e-target-that-seemed-young.md)
 - [N4: A schedule that ran alone was not watched](N4-schedule-alone.md)
 - [N5: A split took a standing target to zero](N5-split-under-a-target.md)
 - [N6: Raising `keep_target_ms` brought a target back](N6-run-out.md)

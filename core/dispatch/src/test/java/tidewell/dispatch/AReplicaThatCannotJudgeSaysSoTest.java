@@ -87,6 +87,30 @@ class AReplicaThatCannotJudgeSaysSoTest {
                 .doesNotContain(Notice.Kind.RESTORED);
     }
 
+    @Test
+    void norDoesPowerThatWouldBeOnItsWayIfTheTargetWereAsYoungAsItsEntrySeems() {
+        bench.answer(0, 1, 50_000);
+        bench.run(20_000);
+        bench.elect(1);
+        bench.node(1).planner.revisionsDue = 1;
+        bench.run(5_000);
+        bench.committing = false;
+        bench.restart(0).caughtUp = false;
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Unconfirmed(30_000, "not shown"));
+        bench.node(0).planner.halfway = true;
+        bench.run(5_000);
+
+        // The process that proposed the target is gone, so only later revisions show its age.
+        bench.committing = true;
+        bench.node(0).caughtUp = true;
+        bench.run(10);
+        bench.node(1).paused = true;
+        bench.node(2).paused = true;
+        bench.run(8_000);
+
+        assertThat(bench.heard).extracting(Notice::getKind).doesNotContain(Notice.Kind.RESTORED);
+    }
+
     private void assertThatItWarnsInEachDeadline() {
         for (int deadline = 0; deadline < 10; deadline++) {
             bench.node(1).notices.clear();

@@ -31,6 +31,11 @@ final class ScriptedPlanner implements Planner {
     @Nullable
     Outlook lapse;
 
+    /** In a lapse, power lies between the former aim and this one, which is inside the corridor until the deadline. */
+    boolean halfway;
+
+    private long dueMillis;
+
     Figures figures = Figures.NONE;
     float[] known = {0, 0};
     int cloudsHeard;
@@ -79,6 +84,7 @@ final class ScriptedPlanner implements Planner {
     @Override
     public void aim(long epoch, Aim aim, long dueMillis) {
         this.aim = aim;
+        this.dueMillis = dueMillis;
     }
 
     @Override
@@ -111,8 +117,8 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public Standing standing(long nowMillis) {
-        return new Standing(
-                lapse == null ? nowMillis - proofAgeMillis : Standing.NEVER, lapse == null ? outlook : lapse);
+        boolean inside = lapse == null || (halfway && nowMillis < dueMillis + Bench.POOL.getDeadlineMs());
+        return new Standing(inside ? nowMillis - proofAgeMillis : Standing.NEVER, lapse == null ? outlook : lapse);
     }
 
     @Override
