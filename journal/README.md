@@ -309,3 +309,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X3: `ReleasedDataTest` failed once on the digest of `notices.csv`](X3-new-notice-in-old-data.md)
 - [X4: What the audit could not see](X4-blind-spots.md)
 - [X5: Statements of the docs that the code or the figures contradicted](X5-docs-against-code.md)
+- [X6: Breaches that were seen on real processes, and not traced (open)](X6-seen-and-not-traced.md)
