@@ -20,6 +20,9 @@ KEEP_S, RAMP_DOWN_S = 10, 4
 OWNER_PREFIX = "owner-"
 # What one record says after a blip of the unit's counter.
 BLIP_W = 200_000_000
+# The columns of availability.csv that a report fills, and how much of each minute's end they are taken from.
+STATE_COLUMNS = ["state", "baseline_w", "charge_pct", "discharge_limit_w", "charge_limit_w"]
+MINUTES_END_S = 12
 _ORIGIN_S = time.time() - time.monotonic()
 
 
@@ -217,9 +220,51 @@ class Resize(NamedTuple):
     done: float
 
 
+class Calm(NamedTuple):
+    """A time in which no node, unit or link had a fault, nor just before."""
+    start: float
+    end: float
+
+
+class Placement(NamedTuple):
+    """The nodes that were listed with a replica of a pool."""
+    pool: str
+    nodes: list[int]
+    listed: float
+
+
+class Removal(NamedTuple):
+    node: int
+    asked: float
+
+
+class Report(NamedTuple):
+    """One that was sent near the end of a minute. It is `linked` if it went to every holder."""
+    pool: str
+    unit: str
+    sent: float
+    linked: bool
+    state: str
+
+
+class Minute(NamedTuple):
+    """A row of the cluster's availability.csv."""
+    pool: str
+    unit: str
+    end: float
+    state: str
+
+
 class Suspension(NamedTuple):
     unit: str
     confirmed: float
+
+
+class Absence(NamedTuple):
+    """A unit was taken out of its pool, or from its maker, and came back."""
+    unit: str
+    asked: float
+    back: float
 
 
 class Departure(NamedTuple):
@@ -343,6 +388,12 @@ class History:
     chores: list[Chore] = field(default_factory=list)
     keeps: list[Keep] = field(default_factory=list)
     resizes: list[Resize] = field(default_factory=list)
+    absences: list[Absence] = field(default_factory=list)
+    calms: list[Calm] = field(default_factory=list)
+    placements: list[Placement] = field(default_factory=list)
+    removals: list[Removal] = field(default_factory=list)
+    reports: list[Report] = field(default_factory=list)
+    minutes: list[Minute] = field(default_factory=list)
     # Each open record that a unit had reported of a command under which it then tripped.
     open_records: list[Delivery] = field(default_factory=list)
 

@@ -1,5 +1,6 @@
 """The audit's part in a run, on any cluster. It starts no node and breaks none."""
 import random
+import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -15,7 +16,7 @@ from .client.operators import Operators
 from .client.records import Records
 from .client.statements import Statements
 from .client.web import Directory, Web, await_true, identity
-from .history import History, Keep, Pool, now
+from .history import History, Keep, Placement, Pool, now
 from .launcher import Launcher
 from .threads import spawn, together
 
@@ -113,9 +114,21 @@ class Run:
         self.history.probe("recovery", "every node is ready after a fault", True,
                            await_true(lambda: self.nodes.refresh() and self.nodes.all_ready(), PATIENCE_S))
 
+    def await_rest(self) -> None:
+        await_true(lambda: now() - self.history.commands[-1].handled > 5 and not self._undrained(), PATIENCE_S)
+        self.history.probe("recovery", "units that are not at rest, with all their receipts", [], self._undrained())
+
     def keep_targets(self, pool: str, keep_s: float) -> None:
         self.nodes.post("/v1/pools", f"pool,keep_target_ms\n{pool},{keep_s * 1000:.0f}\n")
         self.history.keeps.append(Keep(pool, keep_s, now()))
+
+    def add_pool(self, name: str, sold_kw: float, **settings: object) -> ssl.SSLContext:
+        """One with no units. Gives the identity of its own operator."""
+        self.tidewell.must("pki", "issue", self.pki, "operator", name, "--pools", name)
+        columns = {"pool": name, "sold_kw": sold_kw, **settings}
+        self.nodes.post("/v1/pools", f"{','.join(columns)}\n{','.join(map(str, columns.values()))}\n")
+        await_true(lambda: any(self.nodes.view(name, node).get("ready") for node in self.nodes.http), PATIENCE_S)
+        return identity(self.pki / f"operator-{name}")
 
     def stop(self) -> None:
         self.fleet.running = self.operators.listening = False
@@ -133,8 +146,7 @@ class Run:
 
     def _fetch_at_rest(self) -> History:
         """A new coordinator sends commands even to a pool at rest. If that happens meanwhile, it must be repeated."""
-        await_true(lambda: now() - self.history.commands[-1].handled > 5 and not self._undrained(), PATIENCE_S)
-        self.history.probe("recovery", "units that are not at rest, with all their receipts", [], self._undrained())
+        self.await_rest()
         seen = self.history.frozen()
         seen.nodes = list(self.nodes.known.values())
         for pool in self.fleet.pools:
@@ -160,7 +172,10 @@ class Run:
 
     def _follow_nodes(self, over: threading.Event) -> None:
         while not over.wait(1):
-            self.nodes.refresh()
+            if self.nodes.refresh():
+                self.history.placements += [
+                    Placement(pool, [node for node, held in self.nodes.pools.items() if pool in held], now())
+                    for pool in self.fleet.pools]
             self.operators.listen_to_new_nodes()
 
     def _keep_copying(self, over: threading.Event) -> None:
@@ -171,7 +186,7 @@ class Run:
 
     def _try_refusals(self) -> None:
         unit = self.fleet.units[0]
-        buckets = next(each for each in self.fleet.gateways if unit in each.units.values()).layouts[unit.pool][1]
+        buckets = self.fleet.gateway(unit).layouts[unit.pool][1]
         rival = next(each for each in self.desk.serving()
                      if each.pool == unit.pool and each.maker != unit.maker and (each.slot or 0) % len(buckets) == 0)
         operator = f"operator-{self.operator_names[0]}"

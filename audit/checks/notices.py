@@ -16,6 +16,8 @@ HEARTBEAT_S = 1.3
 SPREAD_S = 0.5
 # From the end of the ramp until every setpoint is zero: as 0.4.0 promised, and as the docs allow now.
 ZERO_S, LAST_LOAD_S = 7, 30
+# For a fleet to come back from its full power: a period, and the slowest unit's command gap and settling.
+RETURN_S = 12
 
 
 def band_kw(history: History, pool: str, target_kw: float) -> float:
@@ -115,6 +117,18 @@ def short_allocations_are_told(history: History) -> Cases:
 
 def misses_are_told(history: History) -> Cases:
     return _warned(history, [each for each in missed(history) if can_be_warned(history, each)], DEADLINE_S)
+
+
+def calm_targets_are_reached(history: History) -> Cases:
+    """All within what was sold, under a third of the fleet's power, unless one beyond that came just before."""
+    sold_kw, taken = {pool.name: pool.sold_kw for pool in history.pools}, targets(history)
+    beyond = [each for each in taken if abs(each.sum_kw) > sold_kw[each.pool]]
+    for target in taken:
+        if any(calm.start < target.due < calm.end - DEADLINE_S for calm in history.calms) and not any(
+                each.pool == target.pool and 0 <= target.due - each.due < RETURN_S for each in beyond):
+            powers = powers_kw(history, target.pool, target.due, target.due + DEADLINE_S)
+            yield reached(history, target), (target, [round(kw) for kw in powers[::3]],
+                                             own_stall(history, target.due, target.due + DEADLINE_S))
 
 
 def excused_are_told_late(history: History) -> Cases:

@@ -4,7 +4,7 @@ from dataclasses import replace
 from typing import Any, NamedTuple
 
 from ..history import History, Revision
-from . import fence, notices, power, proofs, schedule, settlement, statements, targets, verdicts
+from . import availability, fence, notices, power, proofs, schedule, scores, settlement, statements, targets, verdicts
 from .cases import Cases, Check, without_repeats
 
 Doctor = Callable[[History], History]
@@ -152,6 +152,8 @@ PROMISES = [
             settlement.allocations_are_what_units_were_told, _changed("revisions", allocated_kw=1e6)),
     Promise("3q", "An alarm is not followed by a mere wait for meters, while power stays off its target",
             power.alarms_are_not_taken_back, _every_second_is_marked),
+    Promise("reached", "With no fault, every target that the fleet can reach is reached within 4 s",
+            notices.calm_targets_are_reached, _changed("samples", true_kw=1e6)),
     Promise("4a", "Every command is in the record once", settlement.commands_are_recorded, _without("rows")),
     Promise("4b", "Every delivery is in the record once, with its values",
             settlement.deliveries_are_recorded, _changed("rows", in_force_ms=1)),
@@ -215,6 +217,14 @@ PROMISES = [
             statements.time_in_band_is_true, _changed("samples", true_kw=1e6)),
     Promise("shares", "The owners' upward less downward energy sums to the pool's",
             statements.owners_add_up, _changed("figures", column="delivered_up_kwh", value=1e6)),
+    Promise("accepted", "The energy that the German channel accepts lies within what was asked for and delivered",
+            scores.accepted_energy_is_bounded, _changed("figures", value=1e6)),
+    Promise("pjm", "PJM's accuracy and precision are those of true power, within 0.05",
+            scores.pjm_scores_are_true, _changed("figures", value=1e6)),
+    Promise("available", "A minute's row is its unit's last report",
+            availability.rows_are_last_reports, _changed("minutes", state="withdrawn,1,1,1,1")),
+    Promise("minutes", "Away from faults, every unit in service has a row for each minute",
+            availability.units_have_their_rows, _without("minutes")),
     Promise("schedule", "Each epoch takes up the scheduled power of its moment, whatever one node's clock says",
             schedule.epochs_take_up_what_was_traded, _changed("revisions", scheduled_kw=1e6)),
     Promise("scheduled", "A statement gives the scheduled energy apart",
@@ -252,6 +262,11 @@ PROMISES = [
     _probed("exports", "An export verifies, and a changed one does not"),
     _probed("backup", "A backup verifies against every checkpoint"),
     _probed("restore", "A restore brings back the record, and the units obey"),
+    _probed("salvage", "A backup may be killed, and saves all that it can. A restore writes only to a lost pool"),
+    _probed("causes", "A command ends when its node fails, and names that node"),
+    _probed("restated", "A statement is the same before and after sealing, from a backup, and under later settings"),
+    _probed("kept-over", "Records that a unit holds are stored through a new slot, pool or maker"),
+    _probed("iec-rivals", "Two masters on slow links: no setpoint replaces a newer, and each confirmation is true"),
     _probed("membership", "Nodes are added, drained, removed and restarted under load"),
     _probed("sites", "Every group keeps its majority through the loss of a site"),
     _probed("retention", "A clock that leaps deletes nothing"),

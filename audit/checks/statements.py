@@ -66,15 +66,15 @@ def _less_the_schedule(history: History, pool: str) -> list[Sample]:
             for each in history.samples if each.pool == pool]
 
 
-def _stated(history: History, pool: str, column: str) -> float:
+def stated_sum(history: History, pool: str, column: str) -> float:
     return sum(each.value for each in history.figures if (each.pool, each.owner, each.column) == (pool, "", column))
 
 
-def _within_one_day(history: History) -> list[Pool]:
+def within_one_day(history: History) -> list[Pool]:
     return history.pools if history.samples[0].at // DAY_S == history.samples[-1].at // DAY_S else []
 
 
-def _true_steps(history: History, pool: str) -> Iterator[tuple[bool, float]]:
+def true_steps(history: History, pool: str) -> Iterator[tuple[bool, float]]:
     """Each step's energy less the schedule, and whether a schedule ran alone then, by the audit's own targets."""
     alone = [(kept_until(history, last) + RAMP_DOWN_S + DEADLINE_S, until)
              for last, until in silent_spells(history, pool)
@@ -87,19 +87,20 @@ def _true_steps(history: History, pool: str) -> Iterator[tuple[bool, float]]:
 
 def paid_energy_is_true(history: History) -> Cases:
     """What is off the schedule while no target stands is no delivery, and is stated apart."""
-    for pool in _within_one_day(history):
-        steps = list(_true_steps(history, pool.name))
+    for pool in within_one_day(history):
+        steps = list(true_steps(history, pool.name))
         for way, sign in ("up", 1), ("down", -1):
             true_kwh = sum(max(0, sign * kwh) for alone, kwh in steps if not alone)
-            paid_kwh = _stated(history, pool.name, f"delivered_{way}_kwh")
+            paid_kwh = stated_sum(history, pool.name, f"delivered_{way}_kwh")
             if true_kwh > pool.sold_kw / 3600:
                 yield PAID_SHARES[0] <= paid_kwh / true_kwh <= PAID_SHARES[1], (pool, way, paid_kwh, "true", true_kwh)
-        off_kwh, stated_kwh = sum(kwh for alone, kwh in steps if alone), _stated(history, pool.name, "off_schedule_kwh")
+        off_kwh = sum(kwh for alone, kwh in steps if alone)
+        stated_kwh = stated_sum(history, pool.name, "off_schedule_kwh")
         yield (abs(stated_kwh - off_kwh) <= (PAID_SHARES[1] - 1) * sum(abs(kwh) for _, kwh in steps),
                (pool, "off the schedule", stated_kwh, "true", off_kwh))
 
 
-def _requests(history: History, pool: str) -> Iterator[tuple[float, float, float]]:
+def requests(history: History, pool: str) -> Iterator[tuple[float, float, float]]:
     """Each target's power, start and end."""
     taken = sorted((each for each in targets(history) if each.pool == pool), key=lambda each: each.epoch)
     for each, until in zip(taken, [*(each.due for each in taken[1:]), inf]):
@@ -107,21 +108,21 @@ def _requests(history: History, pool: str) -> Iterator[tuple[float, float, float
 
 
 def requested_energy_is_true(history: History) -> Cases:
-    for pool in _within_one_day(history):
+    for pool in within_one_day(history):
         for way, sign in ("up", 1), ("down", -1):
-            own_kwh = sum(max(0, sign * kw) * (end - start) for kw, start, end in _requests(history, pool.name)) / 3600
-            stated_kwh = _stated(history, pool.name, f"requested_{way}_kwh")
+            own_kwh = sum(max(0, sign * kw) * (end - start) for kw, start, end in requests(history, pool.name)) / 3600
+            stated_kwh = stated_sum(history, pool.name, f"requested_{way}_kwh")
             yield abs(stated_kwh - own_kwh) <= REQUESTED_SHARE * own_kwh + 0.01, (pool, way, stated_kwh, "own", own_kwh)
 
 
 def time_in_band_is_true(history: History) -> Cases:
     by_pool = targets_by_pool(history)
-    for pool in _within_one_day(history):
+    for pool in within_one_day(history):
         taken = by_pool[pool.name]
         true_s = sum((end - start) * fmean(not outside_corridor(history, taken, *each[1:]) for each in samples)
-                     for _, start, end in _requests(history, pool.name)
+                     for _, start, end in requests(history, pool.name)
                      if (samples := samples_of(history, pool.name, start, end)))
-        stated_s, whole_s = (_stated(history, pool.name, column) for column in ("in_band_s", "requested_s"))
+        stated_s, whole_s = (stated_sum(history, pool.name, column) for column in ("in_band_s", "requested_s"))
         yield abs(stated_s - true_s) <= IN_BAND_SHARE * whole_s, (pool, stated_s, "of", whole_s, "true", true_s)
 
 

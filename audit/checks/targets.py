@@ -71,9 +71,14 @@ def outdated_is_true(history: History) -> Cases:
                 yield (bool(later) or old or blackout if each.outdated else not replaced), each
 
 
+def near_faults(history: History, sent: float) -> list[Span]:
+    """Those that may cost a target which was sent then."""
+    return [span for span in faults(history, sent - AFTERMATH_S, sent + ANSWER_S) if span.fault != "earlier_release"]
+
+
 def sound_clusters_accept(history: History) -> Cases:
     for (_, due), attempts in grouped(history.attempts, lambda each: (each.pool, each.due)).items():
-        if not [span for span in faults(history, due - AFTERMATH_S, due + ANSWER_S) if span.fault != "earlier_release"]:
+        if not near_faults(history, due):
             yield any(each.answer == "accepted" for each in attempts), (attempts[:3], own_stall(history, due, due + 2))
 
 
@@ -153,13 +158,13 @@ def refused_setpoints_are_not_recorded(history: History) -> Cases:
 
 
 def lone_setpoints_are_confirmed(history: History) -> Cases:
-    """With no fault near, and no other setpoint just before or after."""
+    """With no fault near, and no other setpoint just before or after. A removed node is no longer a station."""
     confirmed = {each.kw for each in history.confirmations if each.positive}
     valid = [each for each in history.setpoints if each.valid]
     for earlier, each, later in zip(valid, valid[1:], valid[2:]):
-        near = [span for span in faults(history, each.sent - AFTERMATH_S, each.sent + ANSWER_S)
-                if span.fault != "earlier_release"]
-        if not near and min(each.sent - earlier.sent, later.sent - each.sent) > RIVALRY_S:
+        near = near_faults(history, each.sent)
+        removed = any(removal.node == each.node and removal.asked < each.sent for removal in history.removals)
+        if not near and not removed and min(each.sent - earlier.sent, later.sent - each.sent) > RIVALRY_S:
             yield each.kw in confirmed, (each, "after", earlier, own_stall(history, earlier.sent, later.sent))
 
 

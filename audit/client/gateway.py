@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
-from ..history import History, now
+from ..history import MINUTES_END_S, History, Report, now
 from .mqtt import LINK_ERRORS, Connection
 from .protobuf import Message, nested, uint
 from .unit import Order, Unit
@@ -16,6 +16,8 @@ TICKS_PER_S = 6
 LINK_S = 0.02
 LONELY_S = 5
 FIRST_ROUND_TRIP_S = 0.5
+# Reports are noted for this long before and after those that a minute's row may be.
+MARGIN_S = 4
 # Only a restore makes the layout's version leap by this much.
 LEAP = 10 ** 9
 
@@ -49,6 +51,7 @@ class Gateway:
         self.batches: dict[tuple[str, int], list[tuple[int, bytes]]] = defaultdict(list)
         self.in_reach_at = now()
         self.offline = False
+        self.withheld: set[Unit] = set()
         self.sets_slots_version = True
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:
@@ -62,7 +65,7 @@ class Gateway:
                 its_turn = (unit.report_phase + tick) % (unit.next_report_ms() * TICKS_PER_S // 1000) == 0
                 if (slot := unit.slot) is not None and its_turn and began >= unit.on_at:
                     self.up[unit.name].carry(
-                        partial(self._relay, unit.pool, slot, unit.slot_version, unit.report(slot, now())))
+                        partial(self._relay, unit, slot, unit.slot_version, unit.report(slot, now()), unit.state()))
             if self.cloud:
                 for pool, (_, shards) in self.layouts.items():
                     for shard in range(len(shards)):
@@ -71,11 +74,22 @@ class Gateway:
             next_tick = max(next_tick + 1 / TICKS_PER_S, now())
             await asyncio.sleep(next_tick - now())
 
-    def _relay(self, pool: str, slot: int, slot_version: int, report: bytes) -> None:
-        shard = slot % len(self.layouts[pool][1])
-        self.batches[pool, shard].append((slot_version, nested(3, report)))
+    def withhold(self, unit: Unit, withheld: bool) -> None:
+        """Its reports are lost. One with links of its own loses those too."""
+        (self.withheld.add if withheld else self.withheld.discard)(unit)
+        self.offline = withheld and not self.cloud
+
+    def _relay(self, unit: Unit, slot: int, slot_version: int, report: bytes, state: str) -> None:
+        if unit in self.withheld:
+            return
+        shards = self.layouts[unit.pool][1]
+        shard = slot % len(shards)
+        self.batches[unit.pool, shard].append((slot_version, nested(3, report)))
+        if (MARGIN_S - now()) % 60 < MINUTES_END_S + 2 * MARGIN_S:
+            linked = self.links.keys() >= {*shards[shard]}
+            self.history.reports.append(Report(unit.pool, unit.name, now(), linked, state))
         if not self.cloud:
-            self._send(pool, shard)
+            self._send(unit.pool, shard)
 
     def _send(self, pool: str, shard: int) -> None:
         batch = self.batches.pop((pool, shard), [])
@@ -101,6 +115,9 @@ class Gateway:
         for address in self.diallers.keys() - wanted:
             self.diallers.pop(address).cancel()
         for link in self.links.values():
+            if self.offline and self.withheld:
+                link.close()
+                continue
             link.ping()
             self._hello(link, list(self.units.values()) if lonely else strangers)
 
@@ -156,7 +173,8 @@ class Gateway:
             if version < unit.slot_version:
                 continue
             if 2 in admission.numbers and pool in self.layouts:
-                if unit.slot not in (None, admission.uint(2)) and version < unit.slot_version + LEAP:
+                restored = version >= unit.slot_version + LEAP
+                if unit.slot not in (None, admission.uint(2)) and not restored and not unit.may_change_slot:
                     self.history.probe("fleet", f"a later Welcome's slot for {unit.name}", unit.slot, admission.uint(2))
                 unit.slot, unit.slot_version = admission.uint(2), version
                 self.by_slot[pool, unit.slot] = unit

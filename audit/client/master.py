@@ -8,6 +8,7 @@ import threading
 from contextlib import suppress
 
 from ..history import Confirmation, History, Setpoint, now
+from .gateway import DelayLine
 from .mqtt import LINK_ERRORS, PATIENCE_S
 
 START_BYTE = 0x68
@@ -23,8 +24,8 @@ CLOSE_BEHIND_S = [0, 0.01, 0.2, 0.7]
 
 
 class Link:
-    def __init__(self, writer: asyncio.StreamWriter) -> None:
-        self.writer = writer
+    def __init__(self, writer: asyncio.StreamWriter, line: DelayLine | None) -> None:
+        self.writer, self.line = writer, line
         self.sent = self.received = 0
 
     def control(self, function: int) -> None:
@@ -35,8 +36,14 @@ class Link:
         self.sent = (self.sent + 1) % SEQUENCE_MODULUS
 
     def _frame(self, first: int, second: int, asdu: bytes) -> None:
-        if not self.writer.is_closing():
-            self.writer.write(struct.pack("<BBHH", START_BYTE, 4 + len(asdu), first, second) + asdu)
+        def write() -> None:
+            if not self.writer.is_closing():
+                self.writer.write(struct.pack("<BBHH", START_BYTE, 4 + len(asdu), first, second) + asdu)
+
+        if self.line:
+            self.line.carry(write)
+        else:
+            write()
 
 
 class Master:
@@ -44,6 +51,8 @@ class Master:
         self.stations, self.tls, self.common_address, self.history = stations, tls, common_address, history
         self.started: dict[int, Link] = {}
         self.dead = False
+        # What its frames take to each node, from the next connection on.
+        self.lines: dict[int, DelayLine] = {}
 
     def drive(self, over: threading.Event) -> None:
         asyncio.run(self._drive(over))
@@ -75,7 +84,7 @@ class Master:
             with suppress(*LINK_ERRORS):
                 reader, writer = await asyncio.wait_for(asyncio.open_connection(host, port, ssl=self.tls), PATIENCE_S)
                 try:
-                    await self._converse(node, reader, Link(writer))
+                    await self._converse(node, reader, Link(writer, self.lines.get(node)))
                 finally:
                     self.started.pop(node, None)
                     writer.transport.abort()

@@ -4,10 +4,12 @@ import random
 import shutil
 import threading
 from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
-from ..history import Chore, History, LoggedNotice, Proof, Reading, Revision, Row, RowReading, fields, now, stamp
+from ..history import (STATE_COLUMNS, Chore, History, LoggedNotice, Minute, Proof, Reading, Revision, Row, RowReading,
+                       fields, now, stamp)
 from ..launcher import Launcher
 from .web import Directory, Reply, await_true
 
@@ -69,9 +71,13 @@ class Records:
 
     def command(self, *arguments: object) -> int:
         start = now()
-        code = self.tidewell.run(*arguments, "--node", self.nodes.any(), "--tls", self.pki / "admin")
+        code = self.tidewell.run(*arguments, *self.through())
         self.history.chores.append(Chore(str(arguments[0]), start, now(), code))
         return code
+
+    def through(self, node: int | None = None) -> list[object]:
+        """The options of a command that asks this node, or any."""
+        return ["--node", self.nodes.any() if node is None else self.nodes.http[node], "--tls", self.pki / "admin"]
 
     def fetch(self, pool: str, seen: History) -> None:
         for revision in self.revisions(pool):
@@ -79,6 +85,9 @@ class Records:
         seen.rows += self.rows(pool)
         seen.logged_notices += [LoggedNotice(pool, int(row["epoch"]), row["kind"], int(row.get("repeat") or 0))
                                 for row in self.nodes.get(f"/v1/pools/{pool}/notices.csv").table()]
+        seen.minutes += [Minute(pool, row["unit"], datetime.fromisoformat(row["minute"]).timestamp() + 60,
+                                ",".join(row[column] for column in STATE_COLUMNS))
+                         for row in self.nodes.get(f"/v1/pools/{pool}/availability.csv").table()]
 
     def revisions(self, pool: str) -> list[Revision]:
         return [Revision(pool, int(row["epoch"]), int(row["revision"]), int(row["seq"]), float(row["target_kw"]),
@@ -87,13 +96,13 @@ class Records:
                          float(row.get("scheduled_kw") or 0), row.get("carried_on") in ("true", "1"))
                 for row in self.nodes.get(f"/v1/pools/{pool}/revisions.csv").table()]
 
-    def rows(self, pool: str) -> list[Row]:
+    def rows(self, pool: str, unit: str = "") -> list[Row]:
         return [Row(pool, row["unit"], int(row["epoch"]), int(row["revision"]), int(row["token"]),
                     int(row["setpoint_w"]), int(row["hold_ms"]),
                     int(row["delivered_w"]) if row["delivered_w"] else None,
                     int(row["in_force_ms"]) if row["in_force_ms"] else None,
                     row["outcome"], int(row["proposed_us"]) / 1e6, row["owner"], row["impossible"])
-                for row in self.nodes.get(f"/v1/pools/{pool}/settlement.csv").table()]
+                for row in self.nodes.get(f"/v1/pools/{pool}/settlement.csv{unit and '?unit='}{unit}").table()]
 
     def proof(self, pool: str, unit: str) -> Proof:
         """The key to trust is that of the first checkpoint that was kept."""

@@ -121,6 +121,7 @@ class Directory:
         self.http = dict(enumerate(addresses))
         self.mqtt: list[str] = []
         self.known: dict[int, Node] = {}
+        self.pools: dict[int, list[str]] = {}
 
     def any(self) -> str:
         return random.choice(list(self.http.values()))
@@ -131,6 +132,7 @@ class Directory:
             nodes = [node for node in reply.json()["nodes"] if node["state"] != "removed"]
             self.http = {node["id"]: f"{node['host']}:{node['http_port']}" for node in nodes}
             self.mqtt = [f"{node['host']}:{node['mqtt_port']}" for node in nodes]
+            self.pools = {node["id"]: node["pools"] for node in nodes}
             for node, mqtt in zip(nodes, self.mqtt):
                 self.known.setdefault(node["id"], Node(node["id"], mqtt, now()))
         return reply.status == 200
@@ -149,6 +151,9 @@ class Directory:
 
     def listing(self, kind: str) -> list[dict[str, Any]]:
         return list(self.get(f"/v1/{kind}").json()[kind])
+
+    def pool(self, name: str) -> dict[str, Any]:
+        return next(each for each in self.listing("pools") if each["pool"] == name)
 
     def view(self, pool: str, asked: int, path: str = "/v1/status", timeout_s: float = 5) -> dict[str, Any]:
         """As one node sees it. Empty if it does not say."""

@@ -3,7 +3,7 @@ import asyncio
 from functools import partial
 
 from ..client.master import ACTIVATION, SOLD_KW, Master
-from ..client.web import await_true, identity
+from ..client.web import await_true
 from ..history import KEEP_S, History, now
 from ..run import PATIENCE_S, say
 from .cluster import Cluster
@@ -23,11 +23,9 @@ def configure(cluster: Cluster) -> None:
 
 def hold(harm: Harm) -> None:
     run = harm.run
-    run.tidewell.must("pki", "issue", run.pki, "operator", POOL, "--pools", POOL)
-    run.nodes.post("/v1/pools", f"pool,sold_kw\n{POOL},{SOLD_KW}\n")
+    tls = run.add_pool(POOL, SOLD_KW)
     await_true(lambda: all(run.nodes.view(POOL, node).get("ready") for node in run.nodes.http), PATIENCE_S)
-    address = next(each["common_address"] for each in run.nodes.listing("pools") if each["pool"] == POOL)
-    asyncio.run(_steer(harm, Master(run.stations, identity(run.pki / f"operator-{POOL}"), address, History())))
+    asyncio.run(_steer(harm, Master(run.stations, tls, run.nodes.pool(POOL)["common_address"], History())))
 
 
 async def _steer(harm: Harm, master: Master) -> None:

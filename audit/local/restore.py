@@ -5,7 +5,7 @@ from typing import Any
 from ..checks.cases import address
 from ..client.fleet import units_table
 from ..client.rights import is_dismissed_for_reporting
-from ..client.web import await_true
+from ..client.web import Reply, await_true
 from ..history import Delivery, Pool, now
 from ..run import PATIENCE_S, Run, say
 from .cluster import Cluster
@@ -14,7 +14,7 @@ STEERING_S = 10
 IN_FLIGHT_S = 2
 
 
-def restore(cluster: Cluster, run: Run) -> None:
+def restore(cluster: Cluster, run: Run, interrupted: bool = False) -> None:
     late = run.fleet.pool(run.fleet.late_pool, len(cluster.founders))
     pools, probe = [*run.history.pools, late], run.history.probe
     pools_csv, units_csv = run.tidewell.out / "pools.csv", run.tidewell.out / "units.csv"
@@ -29,6 +29,7 @@ def restore(cluster: Cluster, run: Run) -> None:
     with run.targets(pools):
         time.sleep(STEERING_S)
 
+    fleet = _fleet(run)
     say("losing every disk, and restoring the backup")
     # These clouds return only once targets flow again, and report under the slots that they remember.
     absent = [gateway for gateway in run.fleet.gateways if gateway.cloud][1:]
@@ -43,8 +44,12 @@ def restore(cluster: Cluster, run: Run) -> None:
         cluster.start(node)
     run.nodes.http = dict(enumerate(cluster.addresses("http_port")))
     await_true(run.nodes.all_ready, PATIENCE_S)
-    probe("restore", "restore exits with", 0,
-          run.records.command("restore", run.records.backup, "--pools", pools_csv, "--units", units_csv))
+    command = ["restore", run.records.backup, "--pools", pools_csv, "--units", units_csv]
+    if interrupted:
+        first = run.tidewell.start("restore", *command, *run.records.through())
+        await_true(lambda: first.poll() is not None or any(cluster.data(0).glob("archive/*/*")), PATIENCE_S)
+        first.kill()
+    probe("restore", "restore exits with", 0, run.records.command(*command))
     probe("restore", "every node becomes ready", True, await_true(run.nodes.all_ready, PATIENCE_S))
     run.records.compare_sealed("restore")
     with run.targets(pools):
@@ -52,10 +57,22 @@ def restore(cluster: Cluster, run: Run) -> None:
         for cloud in absent:
             cloud.offline = False
         time.sleep(STEERING_S)
+    probe("restore", f"of {len(fleet)} pools, units, awards and schedules, those that differ", [],
+          sorted(fleet ^ _fleet(run))[:4])
     _probe_units(run, lost)
     _probe_old_cloud(run)
     for pool in pools:
         _probe_record(run, pool, lost)
+
+
+def _fleet(run: Run) -> set[str]:
+    """All that the desk can list, but for the slots, which a restore gives out anew."""
+    rows = run.nodes.listing("schedule")
+    for listing in ["pools", "list", "--csv"], ["units", "list"]:
+        code, table = run.tidewell.said(*listing, *run.records.through())
+        run.history.probe("restore", f"{listing} exits with", 0, code)
+        rows += Reply(200, table.encode()).table()
+    return {str({column: cell for column, cell in row.items() if column != "slot"}) for row in rows}
 
 
 def _probe_units(run: Run, lost: float) -> None:
@@ -84,7 +101,7 @@ def _heard(run: Run, pool: str) -> int:
 
 def _probe_old_cloud(run: Run) -> None:
     unit = next(each for each in run.desk.serving() if each.link == "cloud")
-    gateway = next(each for each in run.fleet.gateways if unit in each.units.values())
+    gateway = run.fleet.gateway(unit)
     shards = gateway.layouts[unit.pool][1]
     unit = next(each for each in run.desk.serving()
                 if each in gateway.units.values() and each.pool == unit.pool and (each.slot or 0) % len(shards) == 0)

@@ -5,7 +5,7 @@ import signal
 import time
 
 from ..client.web import await_true
-from ..history import Span, now
+from ..history import Removal, Span, now
 from ..run import PATIENCE_S, Run, say
 from ..threads import spawn
 from .cluster import Cluster
@@ -32,6 +32,7 @@ def change_membership(cluster: Cluster, run: Run, seed: int, duration_s: float) 
     run.history.probe("membership", f"node {leaver} is drained", True,
                       await_true(drained, duration_s * 0.7 + PATIENCE_S))
     say(f"removing node {leaver}")
+    run.history.removals.append(Removal(leaver, now()))
     nodes.post(f"/v1/nodes/{leaver}/remove")
     run.history.probe("membership", f"node {leaver} leaves and node {cluster.spare} stays", True, await_true(
         lambda: nodes.refresh() and leaver not in nodes.http and cluster.spare in nodes.http, PATIENCE_S))

@@ -6,7 +6,7 @@ from typing import Any
 from ..checks.notices import band_kw, powers_kw
 from ..checks.statements import QUARTER_S
 from ..client.counting import Counter
-from ..client.web import Web, await_true, identity
+from ..client.web import Web, await_true
 from ..history import BLIP_W, OWNER_PREFIX, Handover, now, stamp
 from ..run import Run, say
 from ..threads import together
@@ -42,12 +42,11 @@ def _view(run: Run, pool: str) -> dict[str, Any]:
 
 def _lose_count(run: Run) -> None:
     pool = f"{run.fleet.pools[0]}-count"
-    run.tidewell.must("pki", "issue", run.pki, "operator", pool, "--pools", pool)
-    run.nodes.post("/v1/pools", f"pool,sold_kw\n{pool},100\n")
+    tls = run.add_pool(pool, 100)
     await_true(lambda: _view(run, pool).get("ready"), STATUS_S)
     run.history.probe("status", "a pool with no units covers, up and down", [False, False],
                       [_view(run, pool)[way]["covered"] for way in ("up", "down")])
-    Counter(pool, Web(identity(run.pki / f"operator-{pool}")), run.nodes, run.history).lose_count()
+    Counter(pool, Web(tls), run.nodes, run.history).lose_count()
 
 
 def _judge_fleet(run: Run, standing: Standing) -> None:
