@@ -11,14 +11,16 @@ Keeping a dead member's vote until a second replica restarts does not work: by t
 **Test.** `GivingUpTest.aVoterThatRunsAndCannotWriteIsNamedAndCanBeGivenUp`.
 
 **The catalog that was rolled back** refused changes for ever. Its leader now logs the lost versions again (`Rebuild`): the newest directory, and the pages that the pools' hosts
-keep as they came, waiting transfers included. It makes no new version, and waits until every node is heard, so no version gets two meanings. Tests: `RebuildTest`, and `MembershipTest.aCatalogThatLostItsHistory...`.
+keep, waiting transfers included. It makes no new version, and waits until every node is heard. `RebuildTest` has each case.
 
-**Still open.** Each case needs a restore, and each is beyond a minority of lost disks.
-- Every node of a pool has restarted too. The pool's own log has its units, but not the transfers that wait, and a shard's has them retired while it does not own them.
-  `RebuildTest.unitsThatOnlyTheirPoolsLogHoldsComeBack` shows it.
-- Every member's disk is empty, and some were added after the founding. Those never found a group, so there is no leader to rebuild it.
-  They must not: one that did could not tell this from a cut. `aGroupThatHasChangedItsMembers...` shows it.
-- Members on old disks make as many versions as they lost before they hear a node that knows more. Nothing is then ahead, and a slot can have one unit in the catalog and another in its pool's record.
-  `aCatalogThatHasOvertaken...` shows it, and [L13b](L13b-two-histories.md) has what was weighed.
+| case | fix |
+| --- | --- |
+| Every node of a pool has restarted too. | Hosts keep their pages on disk (`PageFiles`). The pool's log would not do: it lacks the transfers that wait. |
+| Every member's disk is empty, and some were added after the founding, so nobody founds the group. | The first member does, once all nodes have said for 15 s that they have no log. |
+| Members on old disks make changes before they hear a node that knows more. | Both sides find out when they meet: [L13b](L13b-two-histories.md). |
 
-**Cost.** A host keeps each page twice, once encoded.
+**What cannot be had.** Members that all start on old disks, while the nodes that know more are silent, read and hear exactly what sound members do when those nodes are dead.
+The sound ones must take changes, or a dead node could never be replaced. So the first confirm changes too, and joining two confirmed histories takes a person: a restore.
+If no disk holds a lost change, nothing shows that it was made. If a directory has it and no disk has its page, the refusal names the pool.
+
+**Cost.** A host writes each changed page of its pools to disk, in the background.

@@ -1,15 +1,19 @@
-# L13b: The rebuild merged two histories of the catalog
+# L13b: Two histories of the catalog were merged
 
 **Showed.** All members went back to old disks while the one node that knew more was cut off. They enrolled a unit, or only noted the silent node, and so used lost version numbers again.
-When the node came back, the rebuild took the later rows from it and the earlier ones from the members. A confirmed enrolment was gone, and changes were taken again without a word.
+When the node came back, whichever side was behind took the other's later rows. A confirmed enrolment was gone without a word, and its slot went to a second unit in the pool's record.
+A [founder on an old disk](L2-grown-from-one.md) that had made more changes than the cluster was not noticed either.
 
-**Cause.** The check compared the log with the leader's copy of the directory, which had already been mixed in the same way.
+**Cause.** Copies and pages were known by their version alone.
 
-**Fix.** A leader signs its first change, and the directory keeps the last 16 authors. Each poll carries them. A rebuild needs every node that is ahead to name the same author for the log's newest version.
+**Fix.** A leader signs its first change, and the directory keeps the last 256 authors. Every poll, answer and page names the author of its version.
+A node takes nothing that does not follow on from its own copy. A leader that hears another history refuses changes, and `status` names the nodes.
+A pool's log also takes no definition that puts another unit in one of its slots, since one of its replicas may have obeyed the other history before the two met.
+Only a node that takes itself for the whole catalog gives up its copy, whole, for a longer one from a node that it does not know.
 
-**Tests.** `RebuildTest.aChangeThatWasConfirmed...` and `aVersionWithTwoMeanings...`. `itFollowsOnFromOldDisks...` shows that other leaders alone do not stop it.
+**Tests.** `RebuildTest`, from `aChangeThatWasConfirmed...` to `changesGoOnOnce...`; `OldSoleFounderTest`; dispatch's `RosterTest`.
 
-**Not taken.** Refusing changes whenever any node names another author, which would also find a fork that has overtaken the lost versions. One drained founder on an old disk
-([L2](L2-grown-from-one.md)) would then stop the fleet desk, and that is a far likelier fault. The case stays open under L13.
+**Tried and failed.** Checking only before a rebuild, with 16 authors in each poll. It missed a history that had overtaken the lost one, and let the nodes' copies mix.
 
-**Cost.** Up to 260 bytes in each poll. Disks from more than 16 such leaders ago, or a node of 0.4.0 that is ahead, need a restore, as they did in that release.
+**Cost.** While a node of another history runs, nothing changes and no replica is moved, even if that node alone is wrong: it must be emptied. So must one that was away for 256 authors.
+The list takes up to 4 KB of one row. A node of 0.4.0 checks nothing, and if it is ahead there is no rebuild.

@@ -18,6 +18,6 @@ It now starts, stands and sends only what is durable.
 One seed in 25,000 showed the same fault after a growth to five, with two disks from a time of two voters. So the answers must now come from a majority of the wanted too.
 
 **Still open, and cannot be closed.** A whole folder from before the growth, started while no other node is heard. Every byte that it can read is as in a sound
-cluster of one, which must start. It accepts targets until it meets another node. If its catalog made more changes meanwhile than the real one since the copy, the others take its directory (read, not run), and set their replicas aside in `dropped/`. `aWholeDiskFromBeforeTheGrowthThatStartsAloneTakesNoEntry` shows it.
+cluster of one, which must start. It accepts targets until it meets another node. The others [take nothing](L13b-two-histories.md) of what its catalog did meanwhile. `aWholeDiskFromBeforeTheGrowthThatStartsAloneTakesNoEntry` shows it.
 
 **Cost.** A pool with one replica, and the catalog of one node, start 2 s later. After damage they need `vouch`. On a full disk they do not start until there is room.

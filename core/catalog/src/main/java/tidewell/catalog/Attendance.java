@@ -3,6 +3,7 @@ package tidewell.catalog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.ReplicaReport;
@@ -68,6 +69,19 @@ final class Attendance {
     boolean heardWithin(int node, long millis) {
         Heard last = heard.get(node);
         return last != null && clock.nowMillis() - last.atMillis() <= millis;
+    }
+
+    Optional<Poll> freshPoll(int node) {
+        return Optional.ofNullable(heard.get(node))
+                .filter(_ -> heardWithin(node, Census.FRESH_MILLIS))
+                .map(Heard::poll);
+    }
+
+    List<Integer> contradictedBy(Directory directory) {
+        return heard.entrySet().stream()
+                .filter(last -> directory.contradicts(last.getValue().poll()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     boolean anyKnowsLaterThan(long version) {

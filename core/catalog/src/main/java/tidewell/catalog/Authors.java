@@ -11,8 +11,8 @@ import tidewell.catalog.wire.Author;
  * @param latest oldest first
  */
 record Authors(List<Author> latest) {
-    /** A copy from before that many changes of leader can no longer be shown to be of the same history. */
-    private static final int MAX_KEPT = 16;
+    /** A copy from before that many authors can no longer be shown to be of the same history, and is taken for another. */
+    private static final int MAX_KEPT = 256;
 
     /** 0 for a version that is older than the list. */
     long of(long version) {

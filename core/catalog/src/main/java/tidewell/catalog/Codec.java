@@ -3,8 +3,11 @@ package tidewell.catalog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Encodes and cuts up what the catalog stores and sends. */
 final class Codec {
@@ -12,6 +15,8 @@ final class Codec {
 
     /** Small enough that a piece never holds up a pool's messages on the connection that they share. */
     private static final int PART_BYTES = 256 * 1024;
+
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private Codec() {}
 
@@ -22,6 +27,28 @@ final class Codec {
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("The catalog holds bytes that it cannot read", e);
         }
+    }
+
+    /** A whole file: the format, a checksum and the content. */
+    static ByteString seal(ByteString content) {
+        var header = ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT).putInt(checksum(content));
+        return ByteString.copyFrom(header.flip()).concat(content);
+    }
+
+    static ByteString unseal(ByteString file) throws IOException {
+        ByteBuffer header = file.asReadOnlyByteBuffer();
+        if (file.size() < HEADER_BYTES
+                || header.getInt() != FORMAT
+                || header.getInt() != checksum(file.substring(HEADER_BYTES))) {
+            throw new IOException("its format or checksum is wrong");
+        }
+        return file.substring(HEADER_BYTES);
+    }
+
+    private static int checksum(ByteString bytes) {
+        var crc = new CRC32C();
+        crc.update(bytes.asReadOnlyByteBuffer());
+        return (int) crc.getValue();
     }
 
     /** At least one part, even of nothing. */

@@ -15,7 +15,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.Delta;
 import tidewell.catalog.wire.Founding;
+import tidewell.catalog.wire.News;
 import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.Page;
+import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
@@ -84,6 +87,37 @@ public final class Directory {
 
     Authors authors() {
         return new Authors(originRow.map(NodeRow::getAuthorsList).orElse(List.of()));
+    }
+
+    long author() {
+        return authors().of(version);
+    }
+
+    /** This history has that version, and by another author. */
+    boolean contradicts(long theirVersion, long theirAuthor) {
+        return theirVersion <= version && authors().of(theirVersion) != theirAuthor;
+    }
+
+    boolean contradicts(Directory other) {
+        return contradicts(other.version, other.author());
+    }
+
+    boolean contradicts(Poll poll) {
+        return poll.hasAuthor() && contradicts(poll.getVersion(), poll.getAuthor());
+    }
+
+    /** Whether it is the one that the pool's row names, and not that version's in another history. */
+    boolean lists(Page page) {
+        long author = authors().of(page.getVersion());
+        return (author == page.getAuthor() || author == 0 || page.getAuthor() == 0)
+                && poolRow(Shards.poolOf(page.getPool()))
+                        .filter(pool -> page.getIndex() < pool.getPageVersionsCount()
+                                && pool.getPageVersions(page.getIndex()) == page.getVersion())
+                        .isPresent();
+    }
+
+    Directory atFounding() {
+        return founding(List.copyOf(founders.values()));
     }
 
     public Optional<NodeAddress> node(int id) {
@@ -216,6 +250,10 @@ public final class Directory {
             rows.pools.stream().takeWhile(row -> row.getVersion() > known).forEach(delta::addPools);
         }
         return delta.build();
+    }
+
+    News.Builder newsSince(long known) {
+        return News.newBuilder().setDelta(since(known)).setAuthor(author());
     }
 
     /** This directory itself, if the delta is no newer or would leave a gap. */

@@ -1,12 +1,11 @@
 package tidewell.catalog;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.catalog.wire.Delta;
@@ -15,7 +14,6 @@ import tidewell.input.Durable;
 /** This node's last copy of the directory, so that it starts its pools without waiting for any other. */
 final class DirectoryFile {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private final Path folder;
     private final Path file;
@@ -29,13 +27,7 @@ final class DirectoryFile {
     /** Empty if the file is missing or damaged: peers then supply it again. */
     Optional<Delta> load() {
         try {
-            var bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-            if (bytes.remaining() < HEADER_BYTES
-                    || bytes.getInt() != Codec.FORMAT
-                    || bytes.getInt() != checksum(bytes.slice())) {
-                throw new IOException("its format or checksum is wrong");
-            }
-            return Optional.of(Delta.parseFrom(bytes));
+            return Optional.of(Delta.parseFrom(Codec.unseal(ByteString.copyFrom(Files.readAllBytes(file)))));
         } catch (NoSuchFileException firstStart) {
             return Optional.empty();
         } catch (IOException damage) {
@@ -46,14 +38,10 @@ final class DirectoryFile {
 
     /** A failure leaves the last copy, which is merely old. */
     void save(Directory directory) {
-        var body = ByteBuffer.wrap(directory.since(0).toByteArray());
-        var bytes = ByteBuffer.allocate(HEADER_BYTES + body.remaining())
-                .putInt(Codec.FORMAT)
-                .putInt(checksum(body.slice()))
-                .put(body);
+        byte[] bytes = Codec.seal(directory.since(0).toByteString()).toByteArray();
         try {
             Durable.createFolder(folder);
-            Durable.write(folder.resolve("directory.next"), bytes.array(), file);
+            Durable.write(folder.resolve("directory.next"), bytes, file);
             behind = false;
         } catch (IOException problem) {
             if (!behind) {
@@ -67,11 +55,5 @@ final class DirectoryFile {
         if (behind) {
             save(directory);
         }
-    }
-
-    private static int checksum(ByteBuffer bytes) {
-        var crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue();
     }
 }

@@ -101,7 +101,7 @@ final class Draft {
         var directory = base.directory();
         boolean unnamed = directory.originRow().isEmpty();
         boolean changes = !nodes.isEmpty() || !pools.isEmpty() || (unnamed && directory.version() > 0);
-        if (!changes || directory.authors().of(directory.version()) == author) {
+        if (!changes || directory.author() == author) {
             return;
         }
         var row = node(directory

@@ -69,11 +69,8 @@ final class Rebuild {
 
     void receive(Pages answer) {
         for (Page page : answer.getPagesList()) {
-            var key = new PageKey(Shards.poolOf(page.getPool()), page.getIndex());
-            if (goal.poolRow(key.pool())
-                    .filter(pool -> key.index() < pool.getPageVersionsCount()
-                            && pool.getPageVersions(key.index()) == page.getVersion())
-                    .isPresent()) {
+            if (goal.lists(page)) {
+                var key = new PageKey(Shards.poolOf(page.getPool()), page.getIndex());
                 var rows = fetched.computeIfAbsent(key, _ -> new TreeMap<>());
                 Contents.encodedRows(page)
                         .forEach(row -> rows.put(
@@ -85,8 +82,9 @@ final class Rebuild {
     /** Empty once {@link #delta} may be logged. */
     Optional<String> obstacle(Census census) {
         Directory reached = base.directory().with(goal.since(base.directory().version()));
-        if (!rows(reached).equals(rows(goal))
-                || census.polls().values().stream().anyMatch(this::partsFromBase)
+        if (goal.contradicts(base.directory())
+                || !rows(reached).equals(rows(goal))
+                || census.polls().values().stream().anyMatch(this::mayPartFromBase)
                 || census.polls().values().stream()
                         .flatMap(poll -> poll.getReplicasList().stream())
                         .anyMatch(report -> report.getEnrolmentVersion() > goal.version())) {
@@ -105,7 +103,7 @@ final class Rebuild {
                 .filter(pool -> missing(pool).findAny().isPresent())
                 .findFirst()
                 .map(pool ->
-                        "It is asking the nodes of pool %s for its units. Do not restart them. If all have been, restore the cluster."
+                        "It is asking the nodes of pool %s for its units. If all of them have lost their disks too, restore the cluster."
                                 .formatted(pool.getSettings().getName()));
     }
 
@@ -126,12 +124,11 @@ final class Rebuild {
         return delta.build();
     }
 
-    /** The goal itself cannot show this: a member adds the later rows to its own copy, whatever they follow on. */
-    private boolean partsFromBase(Poll poll) {
-        long version = base.directory().version();
-        return poll.getVersion() > version
-                && new Authors(poll.getAuthorsList()).of(version)
-                        != base.directory().authors().of(version);
+    /** An earlier release adds later rows to its copy, whatever they follow on. */
+    private boolean mayPartFromBase(Poll poll) {
+        return !poll.hasAuthor()
+                && poll.getVersion() > base.directory().version()
+                && base.directory().author() != 0;
     }
 
     private IntStream outdated(PoolRow pool) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Clock;
+import tidewell.replication.FileDisk;
 
 class HostingTest implements Clock {
     private long nowMillis;
@@ -18,7 +19,12 @@ class HostingTest implements Clock {
         cluster.insist(0, Edits.pools(1000));
         cluster.insist(0, Edits.fleet(30, 1));
         var askedMillis = new ArrayList<Long>();
-        var hosting = new Hosting(0, this, (_, _) -> askedMillis.add(nowMillis), cluster.node(0));
+        var hosting = new Hosting(
+                0,
+                this,
+                (_, _) -> askedMillis.add(nowMillis),
+                cluster.node(0),
+                new PageFiles(new FileDisk(root), Runnable::run));
 
         hosting.follow(cluster.directory());
         for (; nowMillis <= 50_000; nowMillis += 100) {

@@ -13,10 +13,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.Delta;
 import tidewell.catalog.wire.FoundUnit;
+import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.UnitQuery;
-import tidewell.testkit.ExpectedToFail;
+import tidewell.protocol.log.Unit;
 
 /** Every member of the catalog's group loses its disk. Node 3 is no member, and holds a replica of every pool and shard. */
 class RebuildTest {
@@ -146,7 +148,6 @@ class RebuildTest {
     }
 
     @Test
-    @ExpectedToFail("L13")
     void aCatalogThatHasOvertakenItsLostVersionsUnseenFindsOut() {
         rollBackUnseen("lost");
         cluster.insist(0, enrolment("since1"));
@@ -159,22 +160,122 @@ class RebuildTest {
     }
 
     @Test
+    void theNodeThatKnowsMoreTakesNothingOfTheOtherHistory() {
+        rollBackUnseen("lost");
+        Delta directory = cluster.node(3).catalog.directory().since(0);
+        List<Unit> units = cluster.node(3).units.get("p1");
+        Stream.of("since1", "since2").forEach(name -> cluster.insist(0, enrolment(name)));
+
+        cluster.cutOff = Set.of();
+        cluster.run(30_000);
+
+        assertThat(cluster.node(3).catalog.directory().since(0)).isEqualTo(directory);
+        assertThat(cluster.node(3).units.get("p1")).isEqualTo(units);
+        assertThat(change().getProblem()).contains("nodes [3]", "not of one history");
+    }
+
+    /** Both histories wrote the pool's last page at one version. */
+    @Test
+    void aPageOfTheOtherHistoryIsNotTakenForTheOneOfThatVersion() {
+        rollBackUnseen("lost");
+        cluster.insist(0, enrolment("since"));
+        assertThat(cluster.directory().version())
+                .isEqualTo(cluster.node(3).catalog.directory().version());
+
+        cluster.kill(3);
+        cluster.cutOff = Set.of();
+        cluster.start(3);
+        cluster.run(30_000);
+
+        assertThat(cluster.node(3).units.getOrDefault("p1", List.of()))
+                .extracting(Unit::getName)
+                .doesNotContain("since");
+        assertThat(change().getProblem()).contains("not of one history");
+    }
+
+    @Test
+    void theOtherHistoryIsFoundThoughItHasHadManyLeaders() {
+        rollBackUnseen("lost");
+        for (int n = 0; n < 20; n++) {
+            MEMBERS.forEach(cluster::kill);
+            MEMBERS.forEach(cluster::start);
+            cluster.insist(0, enrolment("since" + n));
+        }
+
+        cluster.cutOff = Set.of();
+        cluster.run(5_000);
+
+        assertThat(change().getProblem()).contains("not of one history");
+    }
+
+    @Test
+    void changesGoOnOnceTheNodeOfTheOtherHistoryIsEmptied() {
+        rollBackUnseen("lost");
+        Stream.of("since1", "since2").forEach(name -> cluster.insist(0, enrolment(name)));
+        cluster.cutOff = Set.of();
+        cluster.run(5_000);
+
+        cluster.kill(3);
+        cluster.wipe(3);
+        cluster.start(3);
+        cluster.run(5_000);
+
+        assertThat(change().getStatus()).isEqualTo(Outcome.Status.DONE);
+    }
+
+    @Test
+    void aHostThatRestartsKeepsItsPagesThoughTheMembersOfferOlderOnes() {
+        rollBackUnseen("lost");
+        cluster.kill(3);
+        cluster.cutOff = Set.of();
+        cluster.start(3);
+        cluster.run(30_000);
+
+        assertThat(names()).contains("lost").hasSize(4_001);
+    }
+
+    @Test
+    void aFormerMemberBringsNoLogOfBeforeTheRebuildBack() {
+        cluster.start(4);
+        cluster.insist(0, Edits.add(4));
+        cluster.await(() -> EveryJobEndsTest.settled(cluster), 600_000);
+        assertThat(cluster.directory().seats()).hasSize(5);
+        cluster.insist(0, Edits.state(4, NodeRow.State.DRAINING));
+        cluster.await(() -> EveryJobEndsTest.settled(cluster), 600_000);
+        cluster.run(3_000);
+        assertThat(cluster.directory().seats()).isEqualTo(MEMBERS);
+        loseTheMembersDisks();
+        cluster.run(60_000);
+
+        cluster.insist(0, Edits.state(4, NodeRow.State.ACTIVE));
+        cluster.run(60_000);
+        cluster.insist(0, enrolment("since"));
+        cluster.kill(0);
+        cluster.kill(1);
+        cluster.run(10_000);
+
+        assertThat(cluster.ask(4, enrolment("since")).getCountsMap()).isEqualTo(Map.of("unchanged", 1));
+    }
+
+    @Test
     void aPoolWhoseUnitsNoNodeRemembersIsNamedAndNothingChanges() {
+        cluster.damage(3, "pages");
         restartTheLastHost();
 
         assertThat(change().getProblem()).contains("pool p0", "restore");
     }
 
     @Test
-    @ExpectedToFail("L13")
-    void unitsThatOnlyTheirPoolsLogHoldsComeBack() {
+    void unitsComeBackThoughTheirLastHostHasRestartedToo() {
+        List<FoundUnit> before = units();
+
         restartTheLastHost();
 
+        assertThat(units()).isEqualTo(before);
         assertThat(change().getStatus()).isEqualTo(Outcome.Status.DONE);
     }
 
     @Test
-    @ExpectedToFail("L13")
     void aGroupThatHasChangedItsMembersComesBackFromEmptyDisks() {
         cluster.start(4);
         cluster.insist(0, Edits.replace(0, 4));
@@ -182,12 +283,14 @@ class RebuildTest {
         cluster.kill(0);
         cluster.run(3_000);
         List<Integer> members = cluster.directory().seats();
+        List<FoundUnit> before = units();
 
         members.forEach(cluster::kill);
         members.forEach(cluster::wipe);
         members.forEach(cluster::start);
         cluster.run(60_000);
 
+        assertThat(units()).isEqualTo(before);
         assertThat(cluster.ask(1, Edits.pools(1, 2, 3)).getStatus()).isEqualTo(Outcome.Status.DONE);
     }
 
@@ -245,7 +348,7 @@ class RebuildTest {
 
     private List<FoundUnit> unitsFrom(String pool, int slot) {
         var query = UnitQuery.newBuilder().setPool(pool).setFromSlot(slot);
-        return cluster.insist(0, CatalogRequest.newBuilder().setListUnits(query))
+        return cluster.insist(1, CatalogRequest.newBuilder().setListUnits(query))
                 .getUnitsList();
     }
 }

@@ -38,7 +38,9 @@ final class Roster {
 
     /** The next step toward the wanted roster. Only the last step carries its version. */
     Optional<Enrolment> stepToward(Enrolment wanted) {
-        if (!wanted.hasSettings() || wanted.getVersion() <= version) {
+        if (!wanted.hasSettings()
+                || wanted.getVersion() <= version
+                || disputedSlot(wanted).isPresent()) {
             return Optional.empty();
         }
         var step = Enrolment.newBuilder().setVersion(wanted.getVersion()).setSettings(wanted.getSettings());
@@ -52,6 +54,15 @@ final class Roster {
             step.addUnits(unit);
         }
         return Optional.of(step.build());
+    }
+
+    /** One that is wanted for a second unit, as by a catalog that went back to old disks. The record knows units by slot. */
+    Optional<Integer> disputedSlot(Enrolment wanted) {
+        return wanted.getUnitsList().stream()
+                .filter(unit ->
+                        has(unit.getSlot()) && !unit(unit.getSlot()).getName().equals(unit.getName()))
+                .map(Unit::getSlot)
+                .findFirst();
     }
 
     /** Enrolments that rebuild this roster. They are kept, since rosters change far less often than snapshots. */

@@ -115,6 +115,7 @@ public final class SelfCheck {
         checkDisk(found);
         checkClock(found);
         checkStrangers(found);
+        checkHistories(found);
         subject.pools().all().forEach(pool -> checkPool(pool, nowMillis, found));
         subject.catalog().seatStatus().ifPresent(seat -> checkWait("the catalog", seat, found));
         subject.failures()
@@ -153,6 +154,15 @@ public final class SelfCheck {
                                         "node " + node + " belongs to another founding of the cluster than " + self
                                                 + ", and they ignore each other",
                                         "Stop the one that holds the cluster from before a restore, or a new and empty one. Move its data folder away before it starts again.")));
+    }
+
+    private void checkHistories(List<Finding> found) {
+        for (int node : subject.catalog().parted()) {
+            found.add(
+                    Finding.critical(
+                            "the catalog has two histories, of which " + self + " and node " + node + " hold one each",
+                            "If only a minority of the catalog's members had old disks, empty the nodes that had. Otherwise restore the cluster."));
+        }
     }
 
     private void checkRecord(List<Finding> found) {
@@ -208,6 +218,12 @@ public final class SelfCheck {
         }
         pool.sighting().ifPresent(seen -> {
             checkWait("its pools", seen.log(), found, name);
+            seen.disputedSlot()
+                    .ifPresent(slot -> found.add(Finding.critical(
+                            "the catalog has another unit in slot " + slot
+                                    + " than the log has, so no change reaches that log",
+                            "The catalog has lost changes that the pool had taken. Restore the cluster.",
+                            name)));
             if (seen.log().phase() == ReplicaStatus.Phase.CATCHING_UP || !seen.whole()) {
                 found.add(Finding.warning(
                         self + " is still catching up", "Wait. Stop no other replica of these pools meanwhile.", name));

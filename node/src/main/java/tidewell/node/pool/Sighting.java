@@ -10,9 +10,15 @@ import tidewell.replication.ReplicaStatus;
  *
  * @param pool empty until the log has defined the pool
  * @param whole it holds every sealed segment
+ * @param disputedSlot see {@code PoolReplica.disputedSlot}
  */
 public record Sighting(
-        Optional<PoolStatus> pool, ReplicaStatus log, List<Integer> members, boolean whole, long takenMillis) {
+        Optional<PoolStatus> pool,
+        ReplicaStatus log,
+        List<Integer> members,
+        boolean whole,
+        Optional<Integer> disputedSlot,
+        long takenMillis) {
     /** A replica that has not been seen for this long is stuck. */
     public static final long STALE_MILLIS = 5_000;
 
