@@ -13,6 +13,7 @@ A pool that grows keeps its fourth replica a learner until the fifth is whole, a
 
 **Cost.** Four voters remain for one tick of the log. A dead replica's successor also votes only once it is whole, so a pool of three has no vote to spare for the length of that copy.
 
-**Open.** During an upgrade, a move in a pool whose coordinator is upgraded waits while its newcomer or the catalog's leader runs 0.4.0. That release counts a replica as ready only once it votes.
-The pool goes on, and the move ends when that node is upgraded, but `nodes restart` waits for the move. Giving such a newcomer its vote early would bring this bug back, and would not help under a leader of 0.4.0.
-`EveryJobEndsTest.aMoveToANodeOfTheReleaseBeforeEnds` shows it.
+**During an upgrade** such a move waited for ever, and `nodes restart` with it. A node of 0.4.0 is ready only once it votes, and as the catalog's leader it waits for any newcomer to vote.
+So the row now says when a newcomer waits, and one that 0.4.0 wrote means what it did there. A newcomer waits only if it and all of the catalog's members have been heard to run this release.
+Until then a move is as exposed to a lost site as in 0.4.0, which it is under a coordinator of that release whatever the catalog says.
+Tests: `EveryJobEndsTest.aMoveToANodeOfTheReleaseBeforeEnds`, `MixedReleasesTest`.

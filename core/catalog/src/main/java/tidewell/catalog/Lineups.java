@@ -16,7 +16,7 @@ public final class Lineups {
     /** A successor gets its vote only as the leaver is released, and a group that grows gains two votes at once. */
     static Lineup of(PoolRow pool) {
         var move = pool.getMove();
-        List<Integer> voters = move.getVoting()
+        List<Integer> voters = pool.hasMove() && move.getStage() == Stage.COPYING && !move.getWaits()
                 ? Directory.hosts(pool)
                 : counted(pool).stream()
                         .map(node -> move.hasSuccessor() && node == move.getSuccessor() ? move.getNode() : node)

@@ -20,7 +20,6 @@ import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.Shard;
-import tidewell.testkit.ExpectedToFail;
 
 /** A job is asked for, and any one node dies for good at a drawn step of it. {@code -Djobs.seeds} runs more seeds. */
 class EveryJobEndsTest {
@@ -50,19 +49,20 @@ class EveryJobEndsTest {
     }
 
     @Test
-    @ExpectedToFail("L7")
     void aMoveToANodeOfTheReleaseBeforeEnds() {
         var cluster = new Cluster(root, 4, 1);
         cluster.realLogs = true;
         cluster.insist(0, Edits.pools(4000));
         cluster.await(() -> settled(cluster), 60_000);
         List<Integer> replicas = cluster.directory().poolRow("p0").orElseThrow().getReplicasList();
-        cluster.nodes().forEach(node -> node.readyOnlyAsVoter = !replicas.contains(node.id));
+        cluster.nodes().forEach(node -> node.earlierRelease = !replicas.contains(node.id));
 
         cluster.insist(0, Edits.state(replicas.getLast(), State.DRAINING));
         cluster.run(120_000);
 
         assertThat(cluster.directory().poolRow("p0").orElseThrow().hasMove()).isFalse();
+        assertThat(cluster.directory().poolRow("p0").orElseThrow().getReplicasList())
+                .doesNotContain(replicas.getLast());
     }
 
     @ParameterizedTest(name = "{0} {1}")
