@@ -14,7 +14,7 @@ CARRIED_ON = "carried on"
 ALARM_S = DEADLINE_S + 9
 
 
-def _in_force(taken: list[Attempt], start: float, end: float) -> list[Attempt]:
+def in_force(taken: list[Attempt], start: float, end: float) -> list[Attempt]:
     first = max(0, bisect_left(taken, start, key=lambda each: each.due) - 1)
     return taken[first:bisect_right(taken, end, key=lambda each: each.due)]
 
@@ -22,7 +22,7 @@ def _in_force(taken: list[Attempt], start: float, end: float) -> list[Attempt]:
 def outside_corridor(history: History, taken: list[Attempt], at: float, true_kw: float) -> bool:
     """The targets are one pool's, in their order."""
     bounds = [each.sum_kw + sign * band_kw(history, each.pool, each.target_kw)
-              for each in _in_force(taken, at - DEADLINE_S, at) for sign in (-1, 1)]
+              for each in in_force(taken, at - DEADLINE_S, at) for sign in (-1, 1)]
     return not bounds or not min(bounds) <= true_kw <= max(bounds)
 
 
@@ -86,11 +86,11 @@ def lapses_are_told(history: History) -> Cases:
     for pool, taken in targets_by_pool(history).items():
         for start, end in _lapses(history, taken):
             # A node that is behind warns under epoch 0.
-            near = {0, *(each.epoch for each in _in_force(taken, start - DEADLINE_S, start + DEADLINE_S))}
+            near = {0, *(each.epoch for each in in_force(taken, start - DEADLINE_S, start + DEADLINE_S))}
             told = [each for each in without_repeats(history.notices)
                     if each.pool == pool and each.epoch in near and each.received >= start - DEADLINE_S]
             in_time = any(each.received <= start + DEADLINE_S for each in told)
-            last = _in_force(taken, start, start)[-1]
+            last = in_force(taken, start, start)[-1]
             if in_time or not (_told_otherwise(history, pool, start) or _winds_down(history, last, start, end)):
                 yield in_time, (pool, start, end, told[:1], own_stall(history, start, start + DEADLINE_S))
 
@@ -116,7 +116,7 @@ def lapses_are_told_again(history: History) -> Cases:
     upgraded = max((span.end for span in history.spans if span.fault == "earlier_release"), default=0)
     for pool, taken in targets_by_pool(history).items():
         for start, end in _lapses_while_kept(history, taken):
-            last = _in_force(taken, end, end)[-1]
+            last = in_force(taken, end, end)[-1]
             told = [each for each in warnings if each.pool == pool and start < each.received < end]
             for earlier, later in pairwise([start, *(each.received for each in told), end]):
                 if start > upgraded and (later - earlier <= DEADLINE_S

@@ -9,7 +9,7 @@ from statistics import fmean
 from ..history import BLIP_W, RAMP_DOWN_S, History, Pool, Revision, Sample
 from .cases import Cases, address, grouped, kept_until, stored_records
 from .notices import DEADLINE_S, samples_of, targets
-from .power import outside_corridor, silent_spells, targets_by_pool
+from .power import in_force, outside_corridor, silent_spells, targets_by_pool
 from .schedule import dispatched
 
 QUARTER_S, DAY_S = 900, 86_400
@@ -116,10 +116,15 @@ def requested_energy_is_true(history: History) -> Cases:
 
 
 def time_in_band_is_true(history: History) -> Cases:
+    def in_band(sample: Sample) -> bool:
+        """A target that ran out over a deadline ago is none of the last deadline's."""
+        taken = [each for each in in_force(by_pool[sample.pool], sample.at - DEADLINE_S, sample.at)
+                 if kept_until(history, each) > sample.at - DEADLINE_S]
+        return not outside_corridor(history, taken, sample.at, sample.true_kw)
+
     by_pool = targets_by_pool(history)
     for pool in within_one_day(history):
-        taken = by_pool[pool.name]
-        true_s = sum((end - start) * fmean(not outside_corridor(history, taken, *each[1:]) for each in samples)
+        true_s = sum((end - start) * fmean(map(in_band, samples))
                      for _, start, end in requests(history, pool.name)
                      if (samples := samples_of(history, pool.name, start, end)))
         stated_s, whole_s = (stated_sum(history, pool.name, column) for column in ("in_band_s", "requested_s"))
