@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import tidewell.checker.Checker;
 import tidewell.checker.Result;
@@ -33,8 +32,6 @@ import tidewell.scenario.Scenario;
 final class Drill {
     /** The simulators need a moment to learn of time 0, and the operator to open its connections. */
     private static final Duration LEAD_IN = Duration.ofSeconds(2);
-
-    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
 
     enum Extra {
         /** Shows a table of the pools as the drill runs. */
@@ -152,20 +149,13 @@ final class Drill {
         progress.say(String.format(Locale.ROOT, "%7.1f s  %s", times.secondsNow(), event));
     }
 
-    /**
-     * The simulators are asked again once the cluster is at rest. They may have been drained while it was still down,
-     * and it may have sent commands since.
-     */
     private void drain() throws InterruptedException {
         progress.say("Waiting for the last setpoints to run out, and for their records");
-        long deadlineMicros = times.at(times.endSeconds() + DRAIN_TIMEOUT.toSeconds());
         Simulators simulators = rig.local().simulators();
         rig.remote().enrolment().standDown().ifPresent(progress::warn);
-        Optional<String> unrest = WallClock.awaitNone(deadlineMicros, rig.remote()::lackOfRest);
-        simulators.finish();
-        WallClock.awaitNone(deadlineMicros, simulators::lackOfReceipts)
-                .map(lack -> lack + unrest.map(what -> ", and " + what).orElse(""))
-                .ifPresent(lack -> progress.warn("after " + DRAIN_TIMEOUT.toSeconds() + " s, " + lack));
+        new Drain(rig.remote()::lackOfRest, simulators::finish, simulators::lackOfReceipts)
+                .await(times.at(times.endSeconds()))
+                .ifPresent(progress::warn);
         simulators.stop().ifPresent(progress::warn);
     }
 }

@@ -25,7 +25,9 @@ final class Simulation {
     private static final long CHECK_MICROS = 100_000;
     private static final long WARN_EVERY_MICROS = 10 * SECOND_MICROS;
     private static final long FINISH_AFTER_LAST_TARGET_MICROS = 4 * SECOND_MICROS;
-    private static final long MAX_DRAIN_MICROS = 60 * SECOND_MICROS;
+    /** A minute for the pools to come to rest, and one for the last receipts. */
+    private static final long MAX_DRAIN_MICROS = 120 * SECOND_MICROS;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     interface Voice {
