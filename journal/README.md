@@ -310,3 +310,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X4: What the audit could not see](X4-blind-spots.md)
 - [X5: Statements of the docs that the code or the figures contradicted](X5-docs-against-code.md)
 - [X6: Breaches that were seen on real processes, and not traced (open)](X6-seen-and-not-traced.md)
+- [X7: A drill counted late records as lost (fixed)](X7-late-records-counted-as-lost.md)

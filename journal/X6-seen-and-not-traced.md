@@ -4,7 +4,6 @@ None has a fix or a test. The audit's runs were on 01682744, with a load of 40 t
 
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
-| A6 | `three-failures`, real, seed 9601 at 9fb8a1b4 ([method](../docs/figures.md)) | A record of the last epoch's revision 57 was "settled with other values, or none". | The host was starved, and the files are gone. A drill has 60 s for both rest and receipts, and since [P3](P3-stray-power.md) rest can take 45 s, so the record may only have been late. One more run at c6cab739 needed 40 s and kept the promise, which proves nothing. |
 | C19 | `resize`, 8311 | With no majority after a jump, power passed zero by 24% of what was sold. | Opposed setpoints ran out unevenly, and nobody could command. |
 | C11 | 8311; `local`, real, 3 shards on 5 nodes, 8312 | Repeats paused for over 8 s, and for 4.7 s, while several nodes were down. | Another node's stream had heartbeats. The first warning came in time. |
 | E2, B10, C14 | `moves`, 8301; `local`, real, 8308; 8312 | After several restarts, targets were refused for 10 s to a minute. | Up to six nodes shared three cores. The same modes kept these at earlier commits on a calmer machine, so a regression is not ruled out. |
