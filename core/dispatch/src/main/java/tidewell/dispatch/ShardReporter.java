@@ -207,6 +207,8 @@ final class ShardReporter {
                 .setTerm(parts.log().term())
                 .setClock(clock)
                 .setAfterEpoch(parts.state().afterEpoch())
+                .setAwaitsRevision(
+                        parts.ledger().epochBase() > 0 && parts.state().last().getEpoch() == 0)
                 .setSteering(shares.at(clock.getClockMs()))
                 .setClosedBelow(closedBelow)
                 .setOpenMs(

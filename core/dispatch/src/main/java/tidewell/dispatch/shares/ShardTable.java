@@ -75,6 +75,12 @@ public final class ShardTable {
         return steering;
     }
 
+    /** The shards that have handed all their units on, and need a revision to store their late records under. */
+    Stream<ShardView> spentAndAwaitingRevision() {
+        return views.values().stream()
+                .filter(view -> view.awaitsRevision() && !hasUnitsLeft(view.number, settings.getShardsList()));
+    }
+
     Optional<ShardView> ownLog() {
         return steering.stream()
                 .limit(1)

@@ -182,6 +182,10 @@ final class ShardView {
         return epoch > newest.getAfterEpoch();
     }
 
+    boolean awaitsRevision() {
+        return newest.getAwaitsRevision();
+    }
+
     OptionalLong allocatedAtStart(long epoch) {
         Long watts = starts.get(epoch);
         return watts == null ? OptionalLong.empty() : OptionalLong.of(watts);

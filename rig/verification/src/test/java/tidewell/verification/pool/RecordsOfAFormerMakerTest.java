@@ -131,6 +131,27 @@ class RecordsOfAFormerMakerTest {
         assertThat(acme.held).containsExactly(later);
     }
 
+    /** That shard has no units left, and so no share of any target. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyReachAShardThatWasSplitBeforeARestore(boolean newMaker) {
+        split();
+        long ofShard = target();
+        acme.held.add(ofShard);
+        split();
+        restore();
+        long later = target();
+        acme.held.add(later);
+        if (newMaker) {
+            giveTo("volta");
+        }
+
+        acme.handIn();
+
+        assertThat(stored)
+                .containsExactly(inPool(1), inPool(2), new Stored(0, 0, ofShard), new Stored(owner(), 0, later));
+    }
+
     @Test
     void aMakerThatGetsTheUnitBackHandsThemInToo() {
         giveTo("volta");
