@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Hello;
@@ -24,6 +25,11 @@ final class SlotTrust {
     private final Set<String> named = HashSet.newHashSet(1);
 
     private boolean believed;
+
+    /** For a cloud that has gone on in slots from before the restore, since the answer to its Hello. */
+    private @Nullable Reminders reminders;
+
+    private long remindFromMillis;
 
     SlotTrust(UnitLink link) {
         this.link = link;
@@ -46,7 +52,8 @@ final class SlotTrust {
      * message. One that is not enrolled here may only be newer than
      * this replica. The link is closed if its client would not otherwise learn what is wrong.
      */
-    Optional<ByteString> withSureSlots(ScannedReports batch, Roster roster, boolean rosterComplete, Ledger ledger) {
+    Optional<ByteString> withSureSlots(
+            ScannedReports batch, Roster roster, boolean rosterComplete, Ledger ledger, long nowMillis) {
         boolean current = batch.slotsVersion().orElse(0) >= ledger.tokenBase();
         long epochBase = ledger.epochBase();
         int ownSlot = !current && batch.cloud().isEmpty() ? soleSlot(roster) : NO_SLOT;
@@ -71,7 +78,22 @@ final class SlotTrust {
                 && !batch.cloud().isEmpty()
                 && batch.slotsVersion().isEmpty()) {
             link.reject("this pool was restored, so a cloud must set slots_version in its Reports");
+        } else if (!current && !batch.cloud().isEmpty() && batch.slotsVersion().isPresent()) {
+            remind(batch, roster, nowMillis);
         }
         return Optional.of(batch.retain(isSure));
+    }
+
+    /** A busy node may have shed a part of its Hello. The cloud cannot know, since those units still have slots. */
+    private void remind(ScannedReports batch, Roster roster, long nowMillis) {
+        if (reminders == null) {
+            reminders = new Reminders();
+            remindFromMillis = nowMillis + Reminders.AGAIN_MILLIS;
+        }
+        if (nowMillis >= remindFromMillis) {
+            IntPredicate isOwn =
+                    report -> roster.has(batch.slot(report)) && link.speaksFor(roster.unit(batch.slot(report)));
+            reminders.send(link, batch, isOwn, roster, nowMillis);
+        }
     }
 }

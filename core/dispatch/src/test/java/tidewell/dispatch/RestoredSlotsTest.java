@@ -18,7 +18,7 @@ class RestoredSlotsTest {
 
     private final Bench bench = new Bench();
     private final Bench.Node holder = bench.node(0);
-    private final TestLink link = new TestLink(bench, 0, TestLink.ANY_MAKER);
+    private TestLink link = new TestLink(bench, 0, TestLink.ANY_MAKER);
     private long clockMillis;
 
     @BeforeEach
@@ -37,6 +37,22 @@ class RestoredSlotsTest {
 
         send(cloud().setSlotsVersion(version), 0, 7);
         assertThat(holder.planner.heard).hasSize(1);
+        assertThat(link.rejections).isEmpty();
+    }
+
+    /** The part of its Hello that named u0 was shed. The slot 1 is another maker's. */
+    @Test
+    void aCloudThatGoesOnInOldSlotsIsToldThoseOfItsOwnUnitsAgain() {
+        link = new TestLink(bench, 0, "acme");
+        hello();
+        for (int second = 0; second < 12; second++) {
+            assertThat(link.greetedAgain).hasSize(Math.max(0, second - 1) / 5);
+            send(cloud().setSlotsVersion(OLD_VERSION), 0, 7);
+            send(cloud().setSlotsVersion(OLD_VERSION), 1, 7);
+            bench.run(1_001);
+        }
+
+        assertThat(link.greetedAgain).containsExactly("u0", "u0");
         assertThat(link.rejections).isEmpty();
     }
 

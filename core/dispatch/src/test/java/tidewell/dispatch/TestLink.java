@@ -7,6 +7,7 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Commands;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Receipt;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
@@ -18,6 +19,7 @@ final class TestLink implements UnitLink {
 
     final List<Downlink> sent = new ArrayList<>();
     final List<String> rejections = new ArrayList<>();
+    final List<String> greetedAgain = new ArrayList<>();
     long bootId = 7;
     private final Bench bench;
     private final Bench.Node node;
@@ -75,6 +77,11 @@ final class TestLink implements UnitLink {
     @Override
     public void send(Downlink message) {
         sent.add(message);
+    }
+
+    @Override
+    public void greetAgain(Hello hello) {
+        greetedAgain.addAll(hello.getUnitsList());
     }
 
     @Override
