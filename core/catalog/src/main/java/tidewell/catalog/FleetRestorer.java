@@ -29,6 +29,8 @@ import tidewell.protocol.saved.SavedPool;
 final class FleetRestorer {
     private record Slot(String pool, int number, boolean serves) {}
 
+    private record Arrival(String pool, String unit) {}
+
     private final Draft draft;
     private final Tally tally;
     private final Census census;
@@ -75,7 +77,13 @@ final class FleetRestorer {
     private Optional<String> conflict(SavedPool saved) {
         Optional<PoolRow> found = before.poolRow(name(saved));
         if (found.isEmpty()) {
-            return Names.poolProblem(name(saved));
+            return Names.poolProblem(name(saved))
+                    .or(() -> before.pools().stream()
+                            .map(Placement::pool)
+                            .filter(name(saved)::equalsIgnoreCase)
+                            .findAny()
+                            .map(other -> "this cluster has a pool " + other
+                                    + ", which differs from it only in letter case: restore into a new cluster"));
         }
         PoolRow pool = found.get();
         boolean empty = pool.getSlots() == 0;
@@ -205,10 +213,14 @@ final class FleetRestorer {
      */
     private Map<String, Slot> holders(List<SavedPool> pools) {
         var holders = new HashMap<String, Slot>();
+        Set<Arrival> arrivals = arrivals(pools);
         for (SavedPool pool : pools) {
             for (int number = 0; number < pool.getSlotsCount(); number++) {
                 UnitRow row = Codec.decode(UnitRow.parser(), pool.getSlots(number));
-                if (!row.getSuperseded()) {
+                boolean hasArrived = row.hasTransfer()
+                        && arrivals.contains(new Arrival(
+                                row.getTransfer().getPool(), row.getUnit().getName()));
+                if (!row.getSuperseded() && !hasArrived) {
                     holders.merge(
                             row.getUnit().getName(),
                             new Slot(name(pool), number, row.hasTransfer() || !Draft.retired(row)),
@@ -222,6 +234,21 @@ final class FleetRestorer {
                 .filter(row -> !row.getSuperseded())
                 .forEach(row -> holders.remove(row.getUnit().getName()));
         return holders;
+    }
+
+    /** Where the units that are on a move stand already. The slot that they left was saved earlier. */
+    private static Set<Arrival> arrivals(List<SavedPool> pools) {
+        Set<String> moving = pools.stream()
+                .flatMap(FleetRestorer::rows)
+                .filter(UnitRow::hasTransfer)
+                .map(row -> row.getUnit().getName())
+                .collect(Collectors.toSet());
+        return pools.stream()
+                .flatMap(pool -> rows(pool)
+                        .filter(row -> !row.getSuperseded() && !row.hasTransfer())
+                        .map(row -> new Arrival(name(pool), row.getUnit().getName())))
+                .filter(arrival -> moving.contains(arrival.unit()))
+                .collect(Collectors.toSet());
     }
 
     /** Layouts count from a log's leap, and units keep the highest. So all of a pool's logs leap alike. */

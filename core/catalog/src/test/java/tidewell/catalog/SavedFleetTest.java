@@ -9,10 +9,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.UnitQuery;
+import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedSlot;
@@ -71,6 +74,41 @@ class SavedFleetTest {
                 .filteredOn(slot -> slot.getUnit().getName().equals("u0"))
                 .extracting(slot -> slot.getUnit().getStanding())
                 .containsExactly(Unit.Standing.RETIRED, Unit.Standing.ACTIVE);
+    }
+
+    /** A backup without the catalog keeps the move that it had, beside the new pool's own roster. */
+    @ParameterizedTest
+    @CsvSource({"0, 1, RETIRED", "1, 0, RETIRED", "1, 0, SUSPENDED", "0, 0, RETIRED"})
+    void aMoveThatHasArrivedIsNotMadeAgain(int from, int to, Unit.Standing since) throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        var left = Codec.decode(UnitRow.parser(), fleet.getPools(from).getSlots(0)).toBuilder();
+        Unit unit = left.getUnit();
+        left.getUnitBuilder().setStanding(Unit.Standing.RETIRED);
+        left.getTransferBuilder().setPool("p" + to).setUnit(unit);
+        var arrived = UnitRow.newBuilder().setUnit(unit.toBuilder().setStanding(since));
+        fleet.getPoolsBuilder(from).setSlots(0, left.build().toByteString());
+        fleet.getPoolsBuilder(to).addSlots(arrived.build().toByteString());
+
+        restore(fleet.build());
+
+        assertThat(cluster.directory().poolRow("p" + from).orElseThrow().getTransfers())
+                .isZero();
+        assertThat(slots(save(() -> {})))
+                .filteredOn(slot -> slot.getUnit().getName().equals(unit.getName()) && !slot.getSuperseded())
+                .extracting(slot -> slot.getUnit().getStanding())
+                .containsExactly(since);
+    }
+
+    @Test
+    void aPoolWhoseNameIsTakenInAnotherSpellingStopsNoOther() throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        fleet.getPoolsBuilder(0).clearSlots().getSettingsBuilder().setName("P0");
+        fleet.getPoolsBuilder(1).clearSlots().getSettingsBuilder().setName("p2");
+
+        assertThat(cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet))
+                        .getRefusedPoolsMap())
+                .containsOnlyKeys("P0");
+        cluster.await(() -> cluster.directory().poolRow("p2").isPresent(), 60_000);
     }
 
     @Test

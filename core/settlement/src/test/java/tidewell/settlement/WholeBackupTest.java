@@ -130,6 +130,18 @@ class WholeBackupTest {
     }
 
     @Test
+    void aPoolMayHaveTheNameOfAFileThatTellsWhatAFolderIs() throws IOException {
+        Path archive = replicas.folder(2).path().resolveSibling(".");
+        for (String name : List.of("export.json", "checkpoint.txt")) {
+            Files.createDirectory(backup.resolve(name));
+            Files.createDirectory(archive.resolve(name));
+        }
+
+        expect(0, verify(), "ok pool p01");
+        expect(0, Desk.offline("verify", archive), "ok pool p01");
+    }
+
+    @Test
     void anExportWithoutItsManifestFails() throws IOException {
         Path export = root.resolve("export");
         expect(0, desk.run("export", "--pool=p01", "--out", export), "Exported");

@@ -118,7 +118,7 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
     /** It must not pass for anything else because its manifest is gone. */
     private boolean isExport() {
         SegmentFolder evidence = Manifest.evidence(folder);
-        return Files.exists(folder.resolve(Manifest.FILE))
+        return Files.isRegularFile(folder.resolve(Manifest.FILE))
                 || Stream.of(Document.values())
                         .anyMatch(table ->
                                 Files.isRegularFile(folder.resolve(table.path())) && Files.isDirectory(evidence.path()))
@@ -154,7 +154,7 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
             try (var paths = Files.walk(folder, 1)) {
                 for (Path path : paths.filter(Files::isDirectory).sorted().toList()) {
                     Path checkpoint = path.resolve(Checkpoint.FILE);
-                    if (new SegmentFolder(path).numbers().getCount() > 0 || Files.exists(checkpoint)) {
+                    if (new SegmentFolder(path).numbers().getCount() > 0 || Files.isRegularFile(checkpoint)) {
                         pools.add(new SegmentFolder(path));
                     }
                 }
