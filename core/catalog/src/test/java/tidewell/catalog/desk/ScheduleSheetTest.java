@@ -27,6 +27,8 @@ class ScheduleSheetTest {
             pool;from;up_kw/p;2027-01-08 08:00-12;5                             | may be a range
             pool;from;up_kw/p;2027-01-08 03:00-05:00;5                          | may be a range
             pool;from;up_kw/p;2027-01-08 08:00-0815;5                           | may be a range
+            pool;from;up_kw/p;2027-01-08 08:00-0900;5                           | may be a range
+            pool;from;up_kw/p;2027-01-08 23:45-0000;5                           | may be a range
             pool;from;up_kw/p;2027-01-08 08:00:00-08:15;5                       | may be a range
             pool;from;up_kw/p;2027-01-08 12:00:00-16:00;5                       | may be a range
             pool;from;up_kw/p;08.01.2027 04:00:00-08:00;5                       | may be a range
