@@ -22,4 +22,18 @@
 
 **Cost.** Every segment that names an owner is of format 4 once all replicas of its log are upgraded, and 0.4.0 cannot read it.
 
-**Open.** Older segments still confirm a guess. Their hashes cannot change, since checkpoints have signed them, and the operator needs their salts to check its rows. `OperatorsEvidenceTest.norOneOfTheOwners...` shows it.
+**No fix is possible for older segments**, short of weakening what an export proves. `OperatorsEvidenceTest.norOneOfTheOwners...` shows the guess.
+
+1. A checkpoint that the operator keeps fixes each link, and with it the root over the leaves.
+2. The owners are the only part of that root which the export lacks, apart from the salt. So whoever has the salt can test a guess.
+3. The salt is in `Contents`, beside the revisions and `rows_hash`. To check any row against the chain, the operator must hash all of `Contents`.
+
+| way out | why not |
+| --- | --- |
+| Seal them again with a secret | Every checkpoint and proof that was handed out would fail, just as after a forgery |
+| Withhold the root | A guess gives the root, and so the link's hash, which the checkpoint has |
+| Withhold the salt, and sign the rest | The rows would rest on today's word of the party that is being checked |
+| Give SHA-256's inner state in place of the salt | It stands for a whole block of 64 bytes, half of it the pool's settings. Nothing would bind those, nor where they end |
+| Prove the hash in zero knowledge | Sound in theory. The check would need a proof system, in place of SHA-256 alone |
+
+None of these takes the salt back from an export that was already made. The guess must be right for every unit of the segment at once.
