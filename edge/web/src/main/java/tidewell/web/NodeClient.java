@@ -37,6 +37,8 @@ public final class NodeClient implements AutoCloseable {
     private final URI address;
     private final HttpClient http;
     private final Silence silence;
+    private volatile boolean givesUpOnce;
+    private volatile boolean wasAnswered;
 
     public NodeClient(URI address, @Nullable Credentials credentials) {
         this(address, credentials, CHECK_GAP);
@@ -63,6 +65,12 @@ public final class NodeClient implements AutoCloseable {
     /** Makes a name safe as one segment of a path, or as a value in a query. */
     public static String encode(String text) {
         return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    /** For a command that goes on after a failure: once its node has fallen silent, all later requests fail at once. */
+    public NodeClient givingUpOnce() {
+        givesUpOnce = true;
+        return this;
     }
 
     public URI address() {
@@ -150,7 +158,11 @@ public final class NodeClient implements AutoCloseable {
         try {
             while (true) {
                 try {
+                    if (givesUpOnce) {
+                        silence.refuseIfGone(address);
+                    }
                     HttpResponse<InputStream> response = send(request);
+                    wasAnswered = true;
                     InputStream body = silence.watched(response.body(), response.uri());
                     if (response.statusCode() / 100 == 2) {
                         return body;
@@ -163,6 +175,11 @@ public final class NodeClient implements AutoCloseable {
                     if (System.nanoTime() - giveUpNanos > 0) {
                         throw new InputException(String.valueOf(down.getMessage()), down);
                     }
+                } catch (HttpConnectTimeoutException slow) {
+                    if (givesUpOnce && wasAnswered) {
+                        silence.giveUpUnlessThere(address);
+                    }
+                    throw slow;
                 }
                 Thread.sleep(RETRY_GAP);
             }

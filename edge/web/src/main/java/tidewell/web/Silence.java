@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Silence {
     private static final int MISSES = 2;
+    private static final String SILENT = "fell silent";
 
     /**
      * In checks: a node that answers them, and nothing else, is behind a link that has lost this one connection. It is a
@@ -38,6 +39,9 @@ final class Silence {
     private final HttpClient http;
     private final Duration checkGap;
     private final Set<String> fellSilent = ConcurrentHashMap.newKeySet();
+
+    /** Those that did not answer a check either. */
+    private final Set<String> gone = ConcurrentHashMap.newKeySet();
 
     Silence(HttpClient http, Duration checkGap) {
         this.http = http;
@@ -74,7 +78,10 @@ final class Silence {
                 }
             }
             fellSilent.add(node.getAuthority());
-            throw new Broken(node, "fell silent", null);
+            if (misses == MISSES) {
+                gone.add(node.getAuthority());
+            }
+            throw new Broken(node, SILENT, null);
         } catch (ExecutionException failure) {
             throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure.getCause());
         } catch (InterruptedException interrupted) {
@@ -82,6 +89,20 @@ final class Silence {
             throw new InterruptedIOException("interrupted");
         } finally {
             answer.cancel(true);
+        }
+    }
+
+    void refuseIfGone(URI node) throws Broken {
+        if (gone.contains(node.getAuthority())) {
+            throw new Broken(node, SILENT, null);
+        }
+    }
+
+    /** A node that takes no connection in time may be paused, or only busy. */
+    void giveUpUnlessThere(URI node) throws InterruptedException, Broken {
+        if (!isThere(node)) {
+            gone.add(node.getAuthority());
+            throw new Broken(node, SILENT, null);
         }
     }
 

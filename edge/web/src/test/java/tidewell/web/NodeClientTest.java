@@ -51,6 +51,20 @@ class NodeClientTest {
     }
 
     @Test
+    void aCommandThatGoesOnAsksASilentNodeNoMore() throws IOException {
+        var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        try (var client = client(paused.getLocalPort()).givingUpOnce()) {
+            try (paused) {
+                assertThatThrownBy(() -> client.open("/first")).hasMessageContaining("fell silent");
+            }
+
+            assertThatThrownBy(() -> client.open("/second"))
+                    .as("the port would now refuse it")
+                    .hasMessageContaining("fell silent");
+        }
+    }
+
+    @Test
     void aSlowAnswerIsAwaitedWhileItsNodeIsThere() throws IOException {
         var checks = new CountDownLatch(4);
         var router = new Router()

@@ -29,7 +29,7 @@ abstract class ClusterCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        try (NodeClient client = node.client()) {
+        try (NodeClient client = node.client().givingUpOnce()) {
             run(client);
         }
         return failed ? 1 : 0;

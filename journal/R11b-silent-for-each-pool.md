@@ -1,0 +1,11 @@
+# R11b: `backup` waited for a paused node again for each pool
+
+**How it showed.** In the audit, a node was paused under a `backup` of seven pools. The command ended after 26 s, not within 20, and told the user to start the node.
+
+**Cause.** `backup` and `restore` go on after a failure, and each further request waited out its own timeout.
+
+**Fix.** Once the node that was named has missed its checks, the command's later requests fail at once (`NodeClient.givingUpOnce`). So they do if it has answered before, and now takes neither a connection nor a check in time.
+
+**Test.** `NodeClientTest.aCommandThatGoesOnAsksASilentNodeNoMore`.
+
+**Cost.** A node that comes back during that command is not asked again.
