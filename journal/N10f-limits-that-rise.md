@@ -4,11 +4,13 @@
 
 **Cause.** The limits of the moment were taken to last until the deadline.
 
-**Fix.** If the units have ever stated enough, the target is `unconfirmed` at once, with the same size and cause, and `short` at its last call if it is still beyond them. None of the 53 is left, and a sweep of 50,000 targets on new seeds had no `short` for a reached target, no false `met`, no silent miss and no untold lapse.
+**Fix.** A target within the units' nameplates is `unconfirmed` at once, with the same size and cause, and `short` at its last call if it is still beyond their limits. Shards pass the nameplates' sum on.
+One of 0.4.0 does not, and its pool always waits for the last call. A sweep of 50,000 targets on new seeds had no `short` for a reached target.
 
-**Test.** `FalseShortTest.aLimitThatHasFallenMayBeLiftedInTime`.
+**Tried.** Going by the most that the units had ever stated left a coordinator that took over during a derate saying `short` at once.
 
-**Still open.** A coordinator that has only ever judged the low limits says `short` at once (`soMayOneThatFellBeforeAFailover`, expected to fail). Nameplates would tell, and shards do not pass them on.
-A limit that rises in the last 0.35 s cannot be foreseen.
+**Tests.** `FalseShortTest.aLimitThatHasFallenMayBeLiftedInTime`, `soMayOneThatFellBeforeAFailover`.
 
-**Cost.** Such a `short` comes after 3.65 s, and follows an `unconfirmed`.
+**Limit.** A limit that rises in the last 0.35 s cannot be foreseen.
+
+**Cost.** Such a `short` comes after 3.65 s, and follows an `unconfirmed`. So does one for batteries that are too empty or too full.

@@ -14,10 +14,15 @@ The first proof of any kind came after 7 to 27 s, and within 12 s in only 11 run
 **Tried and undone.** Ending a lapse with that first proof if the pool had been calm since, whatever was doubted later. A doubt is the first sign of a second fault, so in 50,000 targets five `restored`
 then followed a true alarm (`RestoredTest.aLateProofEndsNoAlarmOfANewerFault`).
 
+**Tried and undone.** Marking every doubt of a calm pool whose energy counters were in the band, so that fewer alarms had to be outlived. In 30 runs `restored` then came within 12 s in 7, where none had, and after 37 s at worst.
+But readings prove only about half of the targets of 60 real units, so the mark was often untrue, and the alarm only came later.
+
+**Not done.** Counters cannot stand in for readings. No agent promises that they are prompt, and a late one would prove a time before the fault.
+
 ## A deadline of 2 s
 
 A proof keeps half a second clear on each side of a tick, its newest reading is half a second old, and the last call comes 0.35 s early. Short deadlines now get their proofs afresh, but with prompt meters a sound standing target
 still got 20 to 32 marked notices a minute at 2 s, and up to 7 at 2.5 s. So a new `deadline_ms` under 3,000 is refused. A stored one stays, and raises no alarm (`MarkedNoticeTest`, `ShortestDeadlineTest`, `FleetDeskTest`).
 
-**Still open.** An exact meter repeats one value until a record bears it out, and a steady unit closes a record only when its hold is renewed. So a standing target on such meters gets marked notices under a deadline of 4.5 s,
-the default among them (`ShortestDeadlineTest.norDoesAnyThatCanBeSet`, expected to fail). A fix needs a proof from the open record, which was not tried.
+An exact meter repeats one value until a record bears it out, and a steady unit closes a record only when its hold is renewed. So a standing target on such meters got marked notices under a deadline of 4.5 s.
+Once a closed record has borne a value out, the open one now goes on doing so (`ShortestDeadlineTest.norDoesAnyThatCanBeSet`). An agent of 0.4.0 has no open record, and still needs 4.5 s.

@@ -4,11 +4,15 @@
 
 **Cause.** A late `met` ended the alarm. In 3 of 12 cases the same readings refuted a newer target, which was judged next. In the others no reading had shown the fault yet.
 
-**Fix.** A late proof waits for the next look, 0.45 s on, if this one has raised an alarm.
+**Fix.** A late proof waits for the next look, 0.45 s on, if this one has raised an alarm. No alarm ends while the forecast or the units' energy counters have power outside the corridor, and the coordinator tells
+its followers so in each summary. The counters are read from open records, or from closed ones if the agent has no others. The notice says how old its proof may be.
 
-**Test.** `LateVerdictTest.readingsThatProveOneTargetAndRefuteTheNextBringNoRestored`.
+**Tests.** `LateVerdictTest.readingsThatProveOneTargetAndRefuteTheNextBringNoRestored`, `RestoredTest`, `CountedSumTest`.
 
 **Tried.** Only telling the alarm first changed nothing: followers hear a `met` in a summary sooner than an alarm in the log, and said `restored` themselves.
+Asking for readings under 4 s old would leave such pools with no `restored` at all.
 
-**Still open.** The other 9 (`RestoredTest.norDoesItComeSecondsIntoAFaultThatMetersAreYetToShow`, expected to fail). A new sweep had 7 in 2,511, so the rate is as before. Asking for readings under 4 s old would leave such pools with no `restored` at all.
-Where an agent has a prompt energy counter, its open record shows the fault at once, and could hold `restored` back. That was not tried.
+**Cannot be fixed.** If the counters are as late as the meters, a pool in a new fault sends the same bytes as a sound one, and both get `restored` or neither does. It is then true only of the time that it names.
+`RestoredTest.orIntoOneThatNothingShowsYet` is expected to fail.
+
+**Cost.** `restored` waits while power swings outside the corridor, and a sign of a fault can take a second to hold it back.

@@ -53,17 +53,19 @@ final class Acceptance {
     private final PoolState state;
     private final ShardTable shards;
     private final Notices notices;
+    private final Watch watch;
     private final NavigableMap<Long, Open> openByEpoch = new TreeMap<>();
     /** Epochs that were replaced before all their shards were known to have stored them. */
     private final NavigableSet<Long> lapsed = new TreeSet<>();
     /** The newest epoch that all its shards have stored. */
     private long storedEpoch;
 
-    Acceptance(Surroundings world, PoolState state, ShardTable shards, Notices notices) {
+    Acceptance(Surroundings world, PoolState state, ShardTable shards, Notices notices, Watch watch) {
         this.world = world;
         this.state = state;
         this.shards = shards;
         this.notices = notices;
+        this.watch = watch;
     }
 
     /** On every replica, so that a successor answers a retry by the same rule. */
@@ -171,7 +173,10 @@ final class Acceptance {
                     shards.allocatedAtStart(share.getShard(), first.getEpoch()).orElseThrow() - share.getAllocatedW();
         }
         if (Math.abs(restWatts) >= Pools.bandWatts(state.settings(), first.getTargetW())) {
-            warn(first, restWatts, "the setpoints of answering units do not sum to the target");
+            warn(
+                    first,
+                    watch.unallocatedWatts(first, restWatts, world.nowMillis()),
+                    "the setpoints of answering units do not sum to the target");
         }
     }
 

@@ -22,6 +22,7 @@ final class Judge {
     private final TargetInForce target;
     private final PoolPlanner planner;
     private final Dating dating;
+    private final Notices notices;
     private final Watch watch;
     private final LapseWatch lapses;
     private final Tardiness tardiness = new Tardiness();
@@ -38,6 +39,7 @@ final class Judge {
             Dating dating) {
         this.planner = planner;
         this.dating = dating;
+        this.notices = notices;
         this.target = target;
         breakMillis = tickedMillis = world.nowMillis();
         watch = new Watch(state, planner, target, notices, dating);
@@ -75,7 +77,8 @@ final class Judge {
 
     /** For the coordinator's summaries. */
     Verdicts verdicts(long nowMillis) {
-        Verdicts.Builder verdicts = watch.verdicts().setAtRest(lapses.isAtRest(nowMillis));
+        Verdicts.Builder verdicts =
+                watch.verdicts().setAtRest(lapses.isAtRest(nowMillis)).setAstray(notices.isAstray());
         if (lapses.insideMillis() != Standing.NEVER) {
             verdicts.setInsideAgeMs(nowMillis - lapses.insideMillis());
         }
@@ -84,10 +87,10 @@ final class Judge {
 
     void heard(Summary summary, long nowMillis) {
         Verdicts verdicts = summary.getVerdicts();
-        watch.heard(verdicts);
         if (summary.hasVerdicts()) {
-            lapses.coordinated(verdicts.getAtRest(), nowMillis);
+            lapses.coordinated(verdicts, nowMillis);
         }
+        watch.heard(verdicts);
         if (verdicts.hasInsideAgeMs()) {
             lapses.heard(dating.earliestMillis(summary.getClock()) - verdicts.getInsideAgeMs(), nowMillis);
         }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -131,7 +132,7 @@ final class Notices {
                 // A target that this replica cannot date may have been met long ago.
                 long dueMillis = target.dueMillis(epoch).orElse(-PeerClock.UNBOUNDED_MILLIS);
                 if (trouble.met(epoch, dueMillis + state.settings().getDeadlineMs())) {
-                    raiseLater(restored(epoch).setSeq(notice.getSeq()));
+                    raiseLater(restored(epoch, target.dueMillis(epoch)).setSeq(notice.getSeq()));
                 }
             }
             case OPERATOR_SILENT, RESTORED, UNRECOGNIZED -> {}
@@ -179,7 +180,7 @@ final class Notices {
     /** The meters show that power was in the band of the target in force, at this time or later. */
     void kept(long sinceMillis) {
         if (trouble.kept(sinceMillis)) {
-            raiseLater(restored(state.last().getEpoch()));
+            raiseLater(restored(state.last().getEpoch(), OptionalLong.of(sinceMillis)));
         }
     }
 
@@ -188,8 +189,21 @@ final class Notices {
         trouble.end();
     }
 
-    private Notice.Builder restored(long epoch) {
-        return draft(epoch, Notice.Kind.RESTORED, 0, "the meters show that the pool is back on its target");
+    /** Late meters say nothing of the present, so it says how old its proof may be. */
+    private Notice.Builder restored(long epoch, OptionalLong sinceMillis) {
+        String when = sinceMillis.isEmpty()
+                ? ""
+                : " within the last " + Math.ceilDiv(world.nowMillis() - sinceMillis.getAsLong(), 1_000) + " s";
+        return draft(epoch, Notice.Kind.RESTORED, 0, "the meters show that the pool was back on its target" + when);
+    }
+
+    /** While there are signs that power is outside the corridor now, no proof of an earlier time brings a restored. */
+    void astray(boolean astray) {
+        trouble.astray(astray);
+    }
+
+    boolean isAstray() {
+        return trouble.isAstray();
     }
 
     Optional<Notice> trouble() {

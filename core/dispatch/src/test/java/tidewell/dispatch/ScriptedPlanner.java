@@ -112,13 +112,14 @@ final class ScriptedPlanner implements Planner {
     @Override
     public Aggregate aggregate(long nowMillis) {
         var none = Aggregate.Side.NONE;
-        return new Aggregate(none, none, 0, List.of(), 0);
+        return new Aggregate(none, none, 0, List.of(), 0, 0);
     }
 
     @Override
     public Standing standing(long nowMillis) {
         boolean inside = lapse == null || (halfway && nowMillis < dueMillis + Bench.POOL.getDeadlineMs());
-        return new Standing(inside ? nowMillis - proofAgeMillis : Standing.NEVER, lapse == null ? outlook : lapse);
+        return new Standing(
+                inside ? nowMillis - proofAgeMillis : Standing.NEVER, lapse == null ? outlook : lapse, false);
     }
 
     @Override

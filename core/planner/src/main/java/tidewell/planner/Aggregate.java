@@ -7,9 +7,11 @@ import java.util.List;
  *
  * @param heldWatts what silent units are expected still to deliver
  * @param forecastWatts power now and at each step after it, if no setpoint changes
+ * @param countedOffWatts how much more than the forecast's first step the units' energy counters show, beyond their noise
  * @param wantedFenceMillis the window that the units' links need, or 0 if the pool's own will do
  */
-public record Aggregate(Side up, Side down, long heldWatts, List<Long> forecastWatts, int wantedFenceMillis) {
+public record Aggregate(
+        Side up, Side down, long heldWatts, List<Long> forecastWatts, long countedOffWatts, int wantedFenceMillis) {
     public static final int FORECAST_STEP_MILLIS = 100;
 
     /**
@@ -22,8 +24,15 @@ public record Aggregate(Side up, Side down, long heldWatts, List<Long> forecastW
      * @param absentWatts what the others could deliver, if they were within reach
      * @param doubtedWatts what any of them state beyond that, but are not asked for: above a ceiling, or behind a suspect
      *     meter or charge
+     * @param ratedWatts what all could deliver at their nameplates, whatever they state
      */
-    public record Side(long usableWatts, long lastingWatts, long availableWatts, long absentWatts, long doubtedWatts) {
-        public static final Side NONE = new Side(0, 0, 0, 0, 0);
+    public record Side(
+            long usableWatts,
+            long lastingWatts,
+            long availableWatts,
+            long absentWatts,
+            long doubtedWatts,
+            long ratedWatts) {
+        public static final Side NONE = new Side(0, 0, 0, 0, 0, 0);
     }
 }

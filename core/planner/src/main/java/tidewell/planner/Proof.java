@@ -2,6 +2,7 @@ package tidewell.planner;
 
 import java.nio.FloatBuffer;
 import java.util.Arrays;
+import java.util.stream.DoubleStream;
 
 /**
  * What the meters prove of some units' summed power over the last seconds: at each tick a least and a most, and the
@@ -21,7 +22,10 @@ public final class Proof {
 
     private static final int READING_MILLIS = 500;
     private static final int[] TICKS_AVERAGED = {1, 4, 8};
-    private static final int COLUMNS = 5;
+    private static final int COLUMNS = 6;
+
+    /** The counted power is left out of {@link #toFloats}, which earlier releases read. */
+    private static final int PROVING_COLUMNS = 5;
 
     private final long startMillis;
     private final double[] leastWatts;
@@ -29,6 +33,9 @@ public final class Proof {
     private final double[] noise;
     private final double[] variance;
     private final double[] unmeteredWatts;
+
+    /** The best guess, by the units' energy counters. It proves nothing, and is not finite where it is unknown. */
+    private final double[] countedWatts;
 
     /** How high power has been, and how low. */
     public record Extremes(double highWatts, double lowWatts) {}
@@ -48,41 +55,63 @@ public final class Proof {
             double[] noise,
             double[] variance,
             double[] unmeteredWatts) {
+        this(
+                startMillis,
+                new double[][] {leastWatts, mostWatts, noise, variance, unmeteredWatts, unknown(leastWatts.length)});
+    }
+
+    private Proof(long startMillis, double[][] columns) {
         this.startMillis = startMillis;
-        this.leastWatts = leastWatts;
-        this.mostWatts = mostWatts;
-        this.noise = noise;
-        this.variance = variance;
-        this.unmeteredWatts = unmeteredWatts;
+        leastWatts = columns[0];
+        mostWatts = columns[1];
+        noise = columns[2];
+        variance = columns[3];
+        unmeteredWatts = columns[4];
+        countedWatts = columns[5];
+    }
+
+    private static double[] unknown(int ticks) {
+        return DoubleStream.generate(() -> Double.POSITIVE_INFINITY)
+                .limit(ticks)
+                .toArray();
+    }
+
+    /** With the counted power from its first tick on, unless that has too few ticks. */
+    public Proof withCounted(double[] watts) {
+        double[][] columns = columns();
+        columns[PROVING_COLUMNS] = watts.length < ticks() ? unknown(ticks()) : Arrays.copyOf(watts, ticks());
+        return new Proof(startMillis, columns);
+    }
+
+    public DoubleStream countedWatts() {
+        return Arrays.stream(countedWatts);
     }
 
     /** Of units that are known to have had no power. */
     public static Proof atRest(long startMillis, int ticks) {
-        return of(startMillis, new double[COLUMNS][ticks]);
+        return new Proof(startMillis, new double[COLUMNS][ticks]);
     }
 
     public static Proof fromFloats(long startMillis, float[] floats) {
-        int ticks = floats.length / COLUMNS;
-        double[][] columns = new double[COLUMNS][ticks];
-        for (int i = 0; i < COLUMNS * ticks; i++) {
+        int ticks = floats.length / PROVING_COLUMNS;
+        double[][] columns = new double[PROVING_COLUMNS][ticks];
+        for (int i = 0; i < PROVING_COLUMNS * ticks; i++) {
             columns[i / ticks][i % ticks] = floats[i];
         }
-        return of(startMillis, columns);
+        return new Proof(startMillis, columns[0], columns[1], columns[2], columns[3], columns[4]);
     }
 
     /** With {@link #startMillis}, all that {@link #fromFloats} needs. */
     public float[] toFloats() {
-        var floats = FloatBuffer.allocate(COLUMNS * ticks());
-        Arrays.stream(columns()).flatMapToDouble(Arrays::stream).forEach(value -> floats.put((float) value));
+        var floats = FloatBuffer.allocate(PROVING_COLUMNS * ticks());
+        Arrays.stream(columns(), 0, PROVING_COLUMNS)
+                .flatMapToDouble(Arrays::stream)
+                .forEach(value -> floats.put((float) value));
         return floats.array();
     }
 
-    private static Proof of(long startMillis, double[][] columns) {
-        return new Proof(startMillis, columns[0], columns[1], columns[2], columns[3], columns[4]);
-    }
-
     private double[][] columns() {
-        return new double[][] {leastWatts, mostWatts, noise, variance, unmeteredWatts};
+        return new double[][] {leastWatts, mostWatts, noise, variance, unmeteredWatts, countedWatts};
     }
 
     public long startMillis() {
@@ -109,8 +138,8 @@ public final class Proof {
     /** The same on a clock that is ahead of this one's by something between these two. */
     public Proof shifted(long leastMillis, long mostMillis) {
         return leastMillis == mostMillis
-                ? of(startMillis + leastMillis, columns())
-                : of(
+                ? new Proof(startMillis + leastMillis, columns())
+                : new Proof(
                         startMillis + mostMillis,
                         worst(startMillis, endMillis() - (mostMillis - leastMillis), mostMillis - leastMillis));
     }
@@ -127,7 +156,7 @@ public final class Proof {
                 sums[column][tick] += others[column][tick];
             }
         }
-        return of(fromMillis, sums);
+        return new Proof(fromMillis, sums);
     }
 
     /** For ticks between two times, the least least and the greatest of the rest, from each tick to so much after it. */
@@ -189,6 +218,16 @@ public final class Proof {
             lowWatts = Math.min(lowWatts, leastWatts[tick] - doubtWatts);
         }
         return new Extremes(highWatts, lowWatts);
+    }
+
+    /** How far the counted power stayed from this, within a span. It is 0 if it got there or is not known. */
+    long countedGapWatts(double watts, long fromMillis, long toMillis) {
+        int first = Math.clamp(Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS), 0, ticks());
+        int end = Math.clamp(Math.floorDiv(toMillis - startMillis, TICK_MILLIS) + 1, first, ticks());
+        var counted = Arrays.stream(countedWatts, first, end).summaryStatistics();
+        return first == end || !Double.isFinite(counted.getSum())
+                ? 0
+                : Math.round(watts - Math.max(counted.getMin(), Math.min(watts, counted.getMax())));
     }
 
     private static double mean(double[] values, long start, int ticks) {

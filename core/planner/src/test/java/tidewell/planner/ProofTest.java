@@ -9,6 +9,7 @@ import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.Report;
 
 /** Unit 0 meters exactly the target. Whether that proves it depends on what unit 1, which is silent, may be doing. */
@@ -22,6 +23,7 @@ class ProofTest {
     private long nowMillis;
     private int revision;
     private boolean recording;
+    private boolean bridged;
 
     ProofTest() {
         planner.enrol(
@@ -120,6 +122,14 @@ class ProofTest {
                         doubt -> assertThat(doubt.awaitingMeters()).isTrue());
     }
 
+    /** Its agent made them of the very readings that are in doubt, since the counter stood still too. */
+    @Test
+    void norByRecordsThatWereBridged() {
+        bridged = true;
+
+        assertThat(repeatExactly(true)).isInstanceOf(Outlook.Unconfirmed.class);
+    }
+
     private Outlook repeatExactly(boolean withRecords) {
         recording = withRecords;
         for (int i = 0; i < 12; i++) {
@@ -152,7 +162,8 @@ class ProofTest {
                     .setEpoch(1)
                     .setRevision(revision - 1)
                     .setDeliveredW(deliveredWatts)
-                    .setInForceMs(PERIOD_MILLIS);
+                    .setInForceMs(PERIOD_MILLIS)
+                    .setCounters(Counters.newBuilder().setBridged(bridged));
         }
         planner.heard(report.build(), nowMillis);
         planner.heard(report(1, 0).build(), nowMillis);

@@ -263,7 +263,7 @@ final class PlainPlanner implements Planner {
 
     @Override
     public Standing standing(long nowMillis) {
-        return new Standing(Standing.NEVER, new Outlook.Unconfirmed(0, "this planner proves nothing"));
+        return new Standing(Standing.NEVER, new Outlook.Unconfirmed(0, "this planner proves nothing"), false);
     }
 
     @Override

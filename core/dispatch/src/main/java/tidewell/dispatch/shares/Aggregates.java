@@ -9,7 +9,10 @@ import tidewell.planner.Proof;
 
 /** A planner's sums on their way to the pool, and back. */
 public final class Aggregates {
-    static final Aggregate NOTHING = new Aggregate(Aggregate.Side.NONE, Aggregate.Side.NONE, 0, List.of(0L), 0);
+    static final Aggregate NOTHING = new Aggregate(Aggregate.Side.NONE, Aggregate.Side.NONE, 0, List.of(0L), 0, 0);
+
+    /** Beyond any target, and still safe to add up. */
+    private static final long UNKNOWN_RATED_WATTS = 1L << 48;
 
     private Aggregates() {}
 
@@ -19,11 +22,13 @@ public final class Aggregates {
                 .setDown(of(aggregate.down()))
                 .setHeldW(aggregate.heldWatts())
                 .addAllForecastW(aggregate.forecastWatts())
+                .setCountedOffW(aggregate.countedOffWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
         sums.setProofFromMs(proof.startMillis());
         for (float value : proof.toFloats()) {
             sums.addProof(value);
         }
+        proof.countedWatts().forEach(watts -> sums.addCountedW((float) watts));
         return sums;
     }
 
@@ -33,7 +38,8 @@ public final class Aggregates {
                 .setLastingW(side.lastingWatts())
                 .setAvailableW(side.availableWatts())
                 .setAbsentW(side.absentWatts())
-                .setDoubtedW(side.doubtedWatts());
+                .setDoubtedW(side.doubtedWatts())
+                .setRatedW(side.ratedWatts());
     }
 
     /** See {@code Sums.lingering_w}. */
@@ -51,12 +57,23 @@ public final class Aggregates {
                 read(sums.getDown()),
                 sums.getHeldW(),
                 sums.getForecastWList().subList(pastSteps, sums.getForecastWCount()),
+                sums.getCountedOffW(),
                 sums.getWantedFenceMs());
     }
 
     private static Aggregate.Side read(Sums.Side side) {
         return new Aggregate.Side(
-                side.getUsableW(), side.getLastingW(), side.getAvailableW(), side.getAbsentW(), side.getDoubtedW());
+                side.getUsableW(),
+                side.getLastingW(),
+                side.getAvailableW(),
+                side.getAbsentW(),
+                side.getDoubtedW(),
+                ratedWatts(side));
+    }
+
+    /** A shard that is not yet heard does not say, and nor does one of 0.4.0. */
+    static long ratedWatts(Sums.Side side) {
+        return side.hasRatedW() ? side.getRatedW() : UNKNOWN_RATED_WATTS;
     }
 
     /** On the shard's clock. */
@@ -65,7 +82,10 @@ public final class Aggregates {
         for (int i = 0; i < values.length; i++) {
             values[i] = sums.getProof(i);
         }
-        return Proof.fromFloats(sums.getProofFromMs(), values);
+        return Proof.fromFloats(sums.getProofFromMs(), values)
+                .withCounted(sums.getCountedWList().stream()
+                        .mapToDouble(Float::doubleValue)
+                        .toArray());
     }
 
     static Aggregate sum(Aggregate one, Aggregate other) {
@@ -77,6 +97,7 @@ public final class Aggregates {
                 IntStream.range(0, steps)
                         .mapToObj(step -> at(one.forecastWatts(), step) + at(other.forecastWatts(), step))
                         .toList(),
+                one.countedOffWatts() + other.countedOffWatts(),
                 Math.max(one.wantedFenceMillis(), other.wantedFenceMillis()));
     }
 
@@ -86,7 +107,8 @@ public final class Aggregates {
                 one.lastingWatts() + other.lastingWatts(),
                 one.availableWatts() + other.availableWatts(),
                 one.absentWatts() + other.absentWatts(),
-                one.doubtedWatts() + other.doubtedWatts());
+                one.doubtedWatts() + other.doubtedWatts(),
+                one.ratedWatts() + other.ratedWatts());
     }
 
     private static long at(List<Long> forecast, int step) {

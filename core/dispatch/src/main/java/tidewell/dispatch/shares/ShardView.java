@@ -280,10 +280,11 @@ final class ShardView {
                 .mapToObj(step -> runDownWatts(nowMillis + step * Aggregate.FORECAST_STEP_MILLIS))
                 .toList();
         return new Aggregate(
-                new Aggregate.Side(0, 0, Math.max(0, heldWatts), utmostWatts(1), 0),
-                new Aggregate.Side(0, 0, Math.max(0, -heldWatts), utmostWatts(-1), 0),
+                new Aggregate.Side(0, 0, Math.max(0, heldWatts), utmostWatts(1), 0, Aggregates.ratedWatts(side(1))),
+                new Aggregate.Side(0, 0, Math.max(0, -heldWatts), utmostWatts(-1), 0, Aggregates.ratedWatts(side(-1))),
                 heldWatts,
                 forecast,
+                0,
                 0);
     }
 

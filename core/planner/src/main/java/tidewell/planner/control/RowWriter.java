@@ -71,6 +71,7 @@ final class RowWriter {
             first = schedule.stepAt(startSeconds - response.deadSeconds());
         }
         table.put(unit.slot, UnitTable.METERED_WATTS, unit.watts());
+        table.put(unit.slot, UnitTable.COUNTED_OFF_WATTS, unit.countedOffWatts());
         table.put(unit.slot, UnitTable.START_WATTS, startWatts);
         table.put(unit.slot, UnitTable.FIRST_GOAL_WATTS, trajectory.goalWatts(first, response.gain()));
         table.put(unit.slot, UnitTable.GOAL_WATTS, trajectory.goalWatts(last, response.gain()));

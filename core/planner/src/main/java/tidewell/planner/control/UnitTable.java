@@ -65,7 +65,10 @@ public final class UnitTable {
     /** The share of a step by which it swings past a new setpoint. */
     static final int OVERSHOOT = 24;
 
-    private static final int VALUES = 25;
+    /** How much more than {@link #METERED_WATTS} its energy counter shows. */
+    static final int COUNTED_OFF_WATTS = 25;
+
+    private static final int VALUES = 26;
 
     public static final int DEAF = 1;
     static final int CLOSED = 2;

@@ -13,6 +13,8 @@ public final class Prover {
     private final MeteredPower metered = new MeteredPower(commands);
     private final Reckoning reckoning = new Reckoning(metered, commands);
 
+    private final CountedPower counted = new CountedPower(metered.ticks);
+
     private Proof proof = Proof.NONE;
     private double provedSeconds = Double.NEGATIVE_INFINITY;
 
@@ -26,14 +28,20 @@ public final class Prover {
 
     /** It comes before the evidence of a report that was heard at this time. */
     public void advanceTo(double nowSeconds) {
+        counted.clearUpTo(nowSeconds);
         metered.advanceTo(nowSeconds);
+    }
+
+    /** A unit has reported. It was believed to have so much power when it last did. */
+    public void counted(TrackedUnit unit, double fromWatts, double fromSeconds) {
+        counted.add(unit, fromWatts, fromSeconds);
     }
 
     /** Reads every unit, unless the last proof is young enough. Its times count from the planner's first moment. */
     public Proof proof(double nowSeconds, double listenedSeconds, double oldestSeconds) {
         if (nowSeconds >= provedSeconds + oldestSeconds) {
-            metered.advanceTo(nowSeconds);
-            proof = reckoning.take(units, listenedSeconds);
+            advanceTo(nowSeconds);
+            proof = reckoning.take(units, listenedSeconds).withCounted(counted.take(units));
             provedSeconds = nowSeconds;
         }
         return proof;

@@ -1,0 +1,80 @@
+package tidewell.planner.estimate;
+
+import tidewell.protocol.Stamp;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+/**
+ * Follows one unit's energy counter through its records, closed and open. That may show a fault seconds before a late meter
+ * does. But no agent promises that its counter is prompt or fine, so it can hold good news back and size a lack, and proves
+ * nothing by itself.
+ */
+final class Counter {
+    /** A mean over less time than this counts only in part. */
+    private static final double TELLING_SECONDS = 0.45;
+
+    /** A list of so many may leave out the newest. */
+    private static final int MOST_LISTED = 64;
+
+    /** No record lasts longer than a hold, so more than this at once is a backlog. */
+    private static final double LONGEST_SECONDS = 2 * SentCommands.LONGEST_HOLD_SECONDS;
+
+    // Of the newest record, as it was last seen.
+    private long stamp = Stamp.NONE;
+    private float joules;
+    private float seconds;
+
+    // What the newest report has added. Joules are not a number if readings stood in for the counter.
+    private float newJoules;
+    private float newSeconds;
+
+    private float offWatts;
+
+    /** The meter has shown this much more than was believed, which the counter may have shown first. */
+    void metered(double surpriseWatts) {
+        offWatts -= (float) Math.clamp(surpriseWatts, Math.min(0, offWatts), Math.max(0, offWatts));
+    }
+
+    /** Takes a report, and what the unit is believed to have delivered as it made the last one and this one. */
+    void read(Report report, double sinceSeconds, double fromWatts, double toWatts) {
+        newJoules = newSeconds = 0;
+        for (int i = 0; i < report.getRecordsCount(); i++) {
+            add(report.getRecords(i));
+        }
+        if (report.hasOpenRecord()) {
+            add(report.getOpenRecord());
+        }
+        boolean current =
+                report.hasOpenRecord() || (report.getSetpointW() != 0 && report.getRecordsCount() < MOST_LISTED);
+        if (!current || Float.isNaN(newJoules) || newSeconds > LONGEST_SECONDS) {
+            offWatts = 0;
+        } else if (newSeconds > 0) {
+            double believedWatts =
+                    toWatts + (fromWatts - toWatts) * newSeconds / Math.max(newSeconds, sinceSeconds) / 2;
+            double share = Math.min(1, newSeconds / TELLING_SECONDS);
+            offWatts += (float) (share * (newJoules / newSeconds - believedWatts - offWatts));
+        }
+    }
+
+    private void add(DeliveryRecord record) {
+        long recordStamp = Stamp.of(record.getEpoch(), record.getRevision());
+        if (recordStamp < stamp) {
+            return;
+        }
+        if (recordStamp > stamp) {
+            stamp = recordStamp;
+            joules = seconds = 0;
+        }
+        float recordSeconds = Integer.toUnsignedLong(record.getInForceMs()) * 1e-3f;
+        float recordJoules = record.getDeliveredW() * recordSeconds;
+        newJoules += record.getCounters().getBridged() ? Float.NaN : recordJoules - joules;
+        newSeconds += recordSeconds - seconds;
+        joules = recordJoules;
+        seconds = recordSeconds;
+    }
+
+    /** How much more it has lately counted than is believed of the unit. */
+    double offWatts() {
+        return offWatts;
+    }
+}

@@ -1,0 +1,55 @@
+package tidewell.planner.proof;
+
+import static tidewell.planner.proof.Ticks.index;
+
+import java.util.List;
+import tidewell.planner.estimate.TrackedUnit;
+
+/** The pool's power at each recent tick by its units' energy counters. It has no bounds, and only sizes a notice. */
+final class CountedPower {
+    private final Ticks ticks;
+
+    /** Of the units that have reported since the tick. */
+    private final double[] watts = new double[Ticks.KEPT];
+
+    CountedPower(Ticks ticks) {
+        this.ticks = ticks;
+    }
+
+    /** It comes before the ticks move on to this time. */
+    void clearUpTo(double nowSeconds) {
+        long tick = Ticks.before(nowSeconds);
+        for (long fresh = Math.max(ticks.newest(), tick - Ticks.KEPT) + 1; fresh <= tick; fresh++) {
+            watts[index(fresh)] = 0;
+        }
+    }
+
+    /** Adds the time up to the unit's newest report. */
+    void add(TrackedUnit unit, double fromWatts, double fromSeconds) {
+        double toSeconds = unit.link.reportSeconds();
+        for (long tick = ticks.after(fromSeconds), last = ticks.upTo(toSeconds); tick <= last; tick++) {
+            double leftShare = (toSeconds - tick * Ticks.SECONDS) / (toSeconds - fromSeconds);
+            watts[index(tick)] += unit.countedWatts() + leftShare * (fromWatts - unit.watts());
+        }
+    }
+
+    /** From the oldest tick on. A unit stays where it last reported, unless it is thought to have tripped. */
+    double[] take(List<TrackedUnit> units) {
+        double[] onward = new double[Ticks.KEPT];
+        for (TrackedUnit unit : units) {
+            long tick = ticks.after(unit.link.reportSeconds());
+            if (tick <= ticks.newest() && !unit.presumedTripped) {
+                onward[index(tick)] += unit.countedWatts();
+                long ended = Math.max(tick, ticks.after(unit.commands.allEndedSeconds(0)));
+                onward[index(ended)] -= ended <= ticks.newest() ? unit.countedWatts() : 0;
+            }
+        }
+        double[] column = new double[Ticks.KEPT];
+        double sum = 0;
+        for (int i = 0; i < column.length; i++) {
+            sum += onward[index(ticks.oldest() + i)];
+            column[i] = watts[index(ticks.oldest() + i)] + sum;
+        }
+        return column;
+    }
+}

@@ -1,0 +1,41 @@
+package tidewell.lab;
+
+import java.lang.reflect.Proxy;
+import java.util.function.DoubleUnaryOperator;
+import tidewell.planner.Planner;
+import tidewell.protocol.unit.Report;
+
+/** What the planner learns of the units' energy counters. */
+enum Agents {
+    WITH_OPEN_RECORDS,
+    /** As those of 0.4.0. */
+    WITH_CLOSED_RECORDS,
+    /** As those whose counter is no sooner than their meter. */
+    WITH_NOTHING_BUT_READINGS;
+
+    /** As {@link Hearing#of(String, DoubleUnaryOperator)}. */
+    Hearing of(String keys, DoubleUnaryOperator shareAt) {
+        PoolCase pool = Hearing.withTargets(Hearing.pool(keys), shareAt);
+        return new Hearing(pool, pool.settings(), this::planner);
+    }
+
+    private Planner planner() {
+        Planner planner = Planner.create();
+        return (Planner) Proxy.newProxyInstance(
+                Planner.class.getClassLoader(), new Class<?>[] {Planner.class}, (_, method, arguments) -> {
+                    if (arguments != null && arguments[0] instanceof Report report) {
+                        arguments[0] = told(report);
+                    }
+                    return method.invoke(planner, arguments);
+                });
+    }
+
+    private Report told(Report report) {
+        return switch (this) {
+            case WITH_OPEN_RECORDS -> report;
+            case WITH_CLOSED_RECORDS -> report.toBuilder().clearOpenRecord().build();
+            case WITH_NOTHING_BUT_READINGS ->
+                report.toBuilder().clearOpenRecord().clearRecords().build();
+        };
+    }
+}
