@@ -12,4 +12,7 @@ the id, so a node that is being upgraded is admitted, and one from before a rest
 
 **Not built.** The id in the greeting or the label: 0.4.0 refuses both, so no upgrade in turn and no way back. It is in a node's row, which 0.4.0 passes on unread.
 
+**Cost.** Each peer connection carries one more message of 16 bytes, and each message is checked against it. A dropped log takes its space for a day longer.
+A node of another founding must be emptied by hand.
+
 **Limits.** A node with no directory joins the cluster that answers first, so stop the old node before emptying another. A cluster founded by this release admits no 0.4.0 node.

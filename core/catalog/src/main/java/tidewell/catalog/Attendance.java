@@ -84,6 +84,15 @@ final class Attendance {
                 .toList();
     }
 
+    /** A pool or shard whose log has taken a later definition. */
+    Optional<String> groupAheadOf(long version) {
+        return heard.values().stream()
+                .flatMap(last -> last.poll().getReplicasList().stream())
+                .filter(report -> report.getEnrolmentVersion() > version)
+                .map(ReplicaReport::getPool)
+                .findFirst();
+    }
+
     boolean anyKnowsLaterThan(long version) {
         return heard.values().stream().anyMatch(last -> last.poll().getVersion() > version);
     }

@@ -235,6 +235,20 @@ class RebuildTest {
     }
 
     @Test
+    void aVersionThatOnlyAPoolsLogRemembersIsNotMadeAgain() {
+        Runnable oldCopy = cluster.copyDisk(3);
+        rollBackUnseen("lost");
+        cluster.logged.putAll(cluster.node(3).defined);
+        cluster.kill(3);
+        oldCopy.run();
+        cluster.cutOff = Set.of();
+        cluster.start(3);
+        cluster.run(30_000);
+
+        assertThat(change().getProblem()).contains("log of p1", "restore");
+    }
+
+    @Test
     void aFormerMemberBringsNoLogOfBeforeTheRebuildBack() {
         cluster.start(4);
         cluster.insist(0, Edits.add(4));

@@ -160,7 +160,8 @@ public final class SelfCheck {
         for (int node : subject.catalog().parted()) {
             found.add(
                     Finding.critical(
-                            "the catalog has two histories, of which " + self + " and node " + node + " hold one each",
+                            "the catalog has two histories, of which nodes %d and %d hold one each"
+                                    .formatted(Math.min(node, premises.node()), Math.max(node, premises.node())),
                             "If only a minority of the catalog's members had old disks, empty the nodes that had. Otherwise restore the cluster."));
         }
     }
