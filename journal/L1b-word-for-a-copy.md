@@ -7,6 +7,6 @@ It committed entries of its own from the first on. When the cut ended, the real 
 
 **Fix.** A replica that joins with an empty log notes that in its ballot, and takes no word for its disk until it has caught up.
 
-**Test.** `FormerMemberTest`. `JobsUnderFaultsTest` found it.
+**Test.** `FormerMemberTest`. `JobsUnderFaultsTest` found it. `roster.pml` with `REJOIN` has the rule.
 
 **Cost.** Such a replica waits for the others, whatever a person says.

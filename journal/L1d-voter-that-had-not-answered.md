@@ -6,6 +6,6 @@
 
 **Fix.** Every voter and wanted node that runs must have a fresh answer. Voters that are about to leave are now asked too.
 
-**Tests.** `GivingUpTest.nobodyIsGivenUpWhile...`, and the seed in `LogSeedsTest.anOutdatedRosterElectsNobody`.
+**Tests.** `GivingUpTest.nobodyIsGivenUpWhile...`, and the seed in `LogSeedsTest.anOutdatedRosterElectsNobody`. `giveup.pml` has the rule.
 
 **Cost.** The word is not offered while a replica is cut off in one direction.

@@ -6,7 +6,7 @@
 
 **Fix.** It waits for a caller only while that one has heard of a later lineup than its own. Otherwise its own lineup names all who matter.
 
-**Test.** `FormerMemberTest`. `JobsUnderFaultsTest` found it.
+**Test.** `FormerMemberTest`. `JobsUnderFaultsTest` found it. `roster.pml` with `FROM_ONE` waits for no caller, and so shows that the wanted nodes are enough.
 
 **Tried.** Nothing else. A time limit would also end the wait for a real member that died just after its call.
 

@@ -10,6 +10,9 @@
  *
  * With FROM_ONE, replica 0 founds the group alone and adds the others, and it is told that all three are wanted.
  *
+ * With REJOIN too, the group has grown already. What comes back is the founder, which deletes its log once it is removed.
+ * Its disk is true, so a person may vouch for it, but the word is not taken from a replica that is being copied to.
+ *
  * Each NO_* flag takes out one safeguard.
  */
 
@@ -143,7 +146,7 @@ end:
     :: d_step {
             role[me] == candidate && is_majority(backers[me], me) ->
             assert(!has(terms_led, term[me]));
-            /* No leader of a later term lacks an entry that was committed in an earlier one. */
+            /* No leader of a later term lacks an entry that was committed in an earlier one. With two terms, its own stands for that. */
             for (i : 0 .. ENTRIES - 1) { assert(!has(committed, i) || term_of[i] >= term[me] || has(chain[log[me]], i)) }
             terms_led = terms_led | flag(term[me]); role[me] = leader; backers[me] = 0
         }
@@ -181,10 +184,17 @@ init {
     byte node, entry;
     atomic {
         term_of[0] = 1; chain[0] = 1; members[0] = FOUNDERS; voters[0] = FOUNDERS; role[0] = leader;
+#ifdef REJOIN
+        term_of[1] = 1; index_of[1] = 1; chain[1] = 3; roster[1] = 1; members[1] = ALL; voters[1] = ALL;
+        made = 2; committed = 3; log[0] = 1; log[1] = 1; log[2] = 1;
+#endif
         run replica(0); run replica(1); run replica(2)
     }
 end_whole:
     atomic {
+#ifdef REJOIN
+        has(committed, roster[log[1]]) && !has(members_of(1), 0);
+#else
 #ifdef FROM_ONE
         /* A disk may be lost only once there are others to hold what it held. */
         has(committed, roster[log[0]]) && count(voters_of(0)) > 1;
@@ -192,6 +202,7 @@ end_whole:
         select (node : 0 .. 2);
         select (entry : 0 .. ENTRIES - 1);
         entry = (has(chain[log[node]], entry) -> entry : 0);
+#endif
         forget(node, entry);
         node = 0; entry = 0
     }
@@ -210,6 +221,9 @@ end:
             }
 #ifndef NO_ASKING_THE_WANTED
             needed = (setters == flag(forgetful) -> ALL : needed);
+#endif
+#ifdef NO_FINISHING_THE_COPY
+            needed = answered;
 #endif
 #ifdef NO_ASKING_LEARNERS
             needed = setters;
