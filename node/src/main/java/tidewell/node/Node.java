@@ -43,6 +43,7 @@ import tidewell.node.runtime.SerialLoop;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.node.runtime.TaskFailures;
+import tidewell.protocol.Clock;
 import tidewell.settlement.Archive;
 import tidewell.settlement.http.SettlementRoutes;
 import tidewell.web.Router;
@@ -64,18 +65,23 @@ public final class Node implements AutoCloseable {
     }
 
     private final NodeConfig config;
-    private final AgreedClock clock = new AgreedClock(new ProcessClock());
+    private final AgreedClock clock;
     private final Tally tally = new Tally();
     private final Metrics metrics = new Metrics(tally);
     private final Router router = new Router();
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
-    private Node(NodeConfig config) {
+    private Node(NodeConfig config, Clock machine) {
         this.config = config;
+        clock = new AgreedClock(machine);
     }
 
     public static Node start(NodeConfig config) {
-        var node = new Node(config);
+        return start(config, new ProcessClock());
+    }
+
+    static Node start(NodeConfig config, Clock machine) {
+        var node = new Node(config, machine);
         try {
             node.open();
             return node;

@@ -28,7 +28,7 @@ import tidewell.web.Json;
 import tidewell.web.NodeClient;
 import tools.jackson.databind.JsonNode;
 
-/** One real node, and the desk's commands. */
+/** Real nodes, and the desk's commands. */
 abstract class BackupFixture {
     static final String UNITS = "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\n";
 
@@ -42,8 +42,12 @@ abstract class BackupFixture {
 
     @BeforeEach
     void start() throws IOException {
-        cluster = new TestCluster(folder, 1, null);
-        cluster.start(0);
+        cluster = new TestCluster(folder, nodes().length, null);
+        cluster.start(nodes());
+    }
+
+    int[] nodes() {
+        return new int[] {0};
     }
 
     @AfterEach
@@ -104,9 +108,11 @@ abstract class BackupFixture {
     }
 
     void loseEverything() throws IOException {
-        cluster.stop(0);
-        Folders.delete(NodeConfig.read(cluster.config(0)).data());
-        cluster.start(0);
+        cluster.stop(nodes());
+        for (int node : nodes()) {
+            Folders.delete(NodeConfig.read(cluster.config(node)).data());
+        }
+        cluster.start(nodes());
     }
 
     Run run(Object command, Object... arguments) {

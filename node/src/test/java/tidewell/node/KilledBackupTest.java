@@ -4,212 +4,384 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
-import java.util.SortedMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import picocli.CommandLine;
-import tidewell.catalog.wire.Transfer;
-import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.log.Unit;
-import tidewell.protocol.saved.SavedPool;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.settlement.Document;
 import tidewell.settlement.cli.BackupCommand;
 import tidewell.settlement.cli.RestoreCommand;
 import tidewell.settlement.cli.VerifyCommand;
+import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.query.Parallel;
+import tidewell.settlement.segment.SegmentFolder;
 import tidewell.web.Json;
-import tools.jackson.databind.JsonNode;
 
-/** The fleet changes at random, and backups are killed. Each restore gives all as it was at the last backup that ended. */
-@Timeout(300) // Each round starts a real node and a real process.
+/**
+ * Under live units the fleet changes at random, days pass, retention takes rows, and backups are killed. Each restore
+ * gives all as it was at the last backup that ended. {@code -Dseed} and {@code -Drounds} run others.
+ */
+@Timeout(900) // Each round starts real nodes and a real process.
 class KilledBackupTest extends BackupFixture {
-    private static final int ROUNDS = 3;
-    private static final int CHANGES_A_ROUND = 6;
-    private final Instant tomorrow = Instant.now().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.DAYS);
+    private static final int ROUNDS = Integer.getInteger("rounds", 3);
+    private static final int CHANGES = 6;
+    private static final int QUERIES_AT_ONCE = 16;
+    private static final List<String> POOLS = List.of("p0", "p1");
+    private static final Instant FIRST_DAY = Instant.parse("2027-03-01T10:00:00Z");
+    private static final String PAST_RETENTION = "past retention";
 
-    private final Random random = new Random(Long.getLong("seed", 1));
+    private final Map<String, LiveUnits> units = new TreeMap<>();
+    private final List<Instant> days = new ArrayList<>();
+    private final FleetViews views = new FleetViews(this);
+
+    /** Every table and statement of each day, and an epoch of it. */
+    private final Set<String> questions = new TreeSet<>();
+
+    /** What each question last got, before retention took its rows. */
+    private final Map<String, String> lastAnswers = new HashMap<>();
+
+    /** The usual seed restores a fleet at rest, then a split of shards, and then moves and rows past retention. */
+    private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 13));
+
     private int enrolled;
 
-    /** The process that is killed. */
-    public static final class Victim {
-        public static void main(String[] arguments) {
-            new CommandLine(new BackupCommand()).execute(arguments);
-        }
+    /** The original as of one backup. */
+    private record Original(List<String> fleet, Map<String, String> listings, Map<String, String> answers) {}
+
+    @Override
+    int[] nodes() {
+        return new int[] {0, 1, 2};
     }
 
-    private interface Change {
-        void make() throws Exception;
+    @AfterEach
+    void switchOff() throws InterruptedException {
+        for (LiveUnits pool : units.values()) {
+            pool.close();
+        }
     }
 
     @Test
     void eachRestoreGivesWhatItsBackupSaw() throws Exception {
-        backUpAndRestore(this::change, this::listings);
-    }
-
-    @Test
-    void itDoesSoWhileUnitsMoveAndPoolsSplit() throws Exception {
-        backUpAndRestore(this::moveOrSplit, this::fleetOnceSettled);
-    }
-
-    private void backUpAndRestore(Change change, Callable<List<String>> fleet) throws Exception {
+        List<Integer> ports = Arrays.stream(nodes()).mapToObj(cluster::mqttPort).toList();
+        POOLS.forEach(pool -> units.put(pool, new LiveUnits(pool, ports)));
+        cluster.setClocks(FIRST_DAY);
         apply("pools", "pool,sold_kw,shards\np0,100,1\np1,100,2\n");
+        Stream.of("p0", "p0", "p1", "p1").forEach(this::enrol);
         for (int round = 0; round < ROUNDS; round++) {
-            change.make();
-            succeed(new BackupCommand(), backup());
-            List<String> ended = everything(fleet);
-            String list = listed();
-
-            change.make();
-            killABackup();
-            succeed(new VerifyCommand(), backup());
-            List<String> expected = listed().equals(list) ? ended : everything(fleet);
-
-            loseEverything();
-            succeed(new RestoreCommand(), backup());
-            assertThat(everything(fleet)).isEqualTo(expected);
+            int firstDay = days.size();
+            Original original = backUpAndKill();
+            var held = loseAllAndRestore();
+            expect(original);
+            handIn(held, firstDay);
         }
     }
 
-    private void change() throws Exception {
-        for (int i = 0; i < CHANGES_A_ROUND; i++) {
-            String pool = "p" + random.nextInt(2);
-            String unit = pool + "-" + ++enrolled;
-            apply("units", UNITS + units(pool, enrolled, enrolled + 1));
-            Instant from = tomorrow.plus(random.nextInt(48), ChronoUnit.HOURS);
-            int power = random.nextInt(1, 50);
-            switch (random.nextInt(6)) {
-                case 0 -> apply("units", "unit,standing\n" + unit + ",retired");
-                case 1 -> apply("units", "unit,standing\n" + unit + ",suspended");
-                case 2 -> apply("units", "unit,owner,owner_from\n" + unit + ",Buyer," + from);
-                case 3 -> apply("pools", "pool,sold_kw\n" + pool + "," + (100 + power));
-                case 4 -> apply("pools", "pool,sold_kw,shards\nnew" + enrolled + ",10," + random.nextInt(1, 3));
-                default ->
-                    apply(
-                            "schedule",
-                            "pool,from,until,up_kw,down_kw,scheduled_kw\n%s,%s,%s,%d,%d,%d"
-                                    .formatted(pool, from, from.plusSeconds(900), power, power, -power));
+    /** Retention may act before either backup. No day begins after that, so it has no more to take. */
+    private Original backUpAndKill() throws Exception {
+        int retentionBefore = random.nextInt(3);
+        Map<Path, ByteString> saved = disk().segments();
+        passDays();
+        live(retentionBefore == 0);
+        Set<String> calm = views.calmPools();
+        succeed(new BackupCommand(), backup());
+        assertThat(disk().segments()).containsAllEntriesOf(saved);
+        Map<String, String> answers = answers(disk().heads(POOLS));
+        saved = disk().segments();
+        String list = disk().parts();
+
+        if (retentionBefore > 0) {
+            passDays();
+        }
+        // A listing leaves out what is past, so it is read on the day of the restore.
+        var ended = new Original(views.onceSettled(), views.listings(calm), answers);
+        live(retentionBefore == 1);
+        calm = views.calmPools();
+        disk().killABackup(cluster.address(0), random.nextInt(2, 40));
+        succeed(new VerifyCommand(), backup());
+        assertThat(disk().segments()).containsAllEntriesOf(saved);
+        return disk().parts().equals(list)
+                ? ended
+                : new Original(views.onceSettled(), views.listings(calm), answers(disk().heads(POOLS)));
+    }
+
+    private BackupOnDisk disk() {
+        return new BackupOnDisk(backup());
+    }
+
+    private void passDays() throws Exception {
+        for (int left = random.nextInt(1, 3); left > 0; left--) {
+            beginADay();
+            dispatch().forEach(this::addQuestions);
+        }
+    }
+
+    private void live(boolean withRetention) throws Exception {
+        if (withRetention) {
+            drain();
+            Map<String, String> answers = answers(seal());
+            answers.values().removeIf(PAST_RETENTION::equals);
+            lastAnswers.putAll(answers);
+            retain(random.nextInt(4) > 0 ? 1 : 3);
+        }
+        boolean restless = random.nextBoolean();
+        for (int i = 0; i < CHANGES; i++) {
+            change(restless);
+        }
+        dispatch();
+        units.values().stream().filter(_ -> random.nextBoolean()).forEach(LiveUnits::fallSilent);
+    }
+
+    /** Two days after the last, and at the start of a quarter-hour, so that no listing changes with time. */
+    private void beginADay() throws Exception {
+        if (!days.isEmpty()) {
+            seal();
+        }
+        days.add(FIRST_DAY.plus(2L * days.size(), ChronoUnit.DAYS));
+        cluster.setClocks(days.getLast());
+        long micros = days.getLast().toEpochMilli() * 1_000;
+        Eventually.holds("the nodes agree on the day", () -> Math.abs(fleet().getSavedUs() - micros) < 600e6);
+    }
+
+    private void addQuestions(String pool, long epoch) {
+        for (Document document : Document.values()) {
+            questions.add(pool + "/" + document.path().replace("{epoch}", Long.toString(epoch)) + on(days.getLast()));
+        }
+    }
+
+    private static String on(Instant day) {
+        return "?day=" + LocalDate.ofInstant(day, ZoneOffset.UTC);
+    }
+
+    /** Returns each pool's epoch. */
+    private Map<String, Long> dispatch() throws Exception {
+        units.values().forEach(LiveUnits::work);
+        var epochs = new TreeMap<String, Long>();
+        for (String pool : POOLS) {
+            epochs.put(pool, target(pool));
+        }
+        Eventually.holds("units deliver", () -> units.values().stream().allMatch(LiveUnits::anyDelivers));
+        return epochs;
+    }
+
+    private String enrol(String pool) {
+        apply("units", UNITS + units(pool, ++enrolled, enrolled + 1));
+        String unit = pool + "-" + enrolled;
+        unitsOf(pool).add(unit);
+        return unit;
+    }
+
+    private LiveUnits unitsOf(String pool) {
+        return Objects.requireNonNull(units.get(pool));
+    }
+
+    private void change(boolean mayMoveOrSplit) throws Exception {
+        String pool = POOLS.get(random.nextInt(2));
+        String fresh = enrol(pool);
+        // Each pool's first two units stay, so that it can always deliver.
+        var serving = views.unitsByName(unit -> unit.getStanding() != Unit.Standing.RETIRED);
+        String any = POOLS.get(random.nextInt(2)) + "-" + random.nextInt(5, enrolled + 1);
+        String unit = serving.containsKey(any) ? any : fresh;
+        Instant from = days.getLast().plus(random.nextBoolean() ? 0 : random.nextInt(100), ChronoUnit.HOURS);
+        int power = random.nextInt(1, 5);
+        int kind = random.nextInt(mayMoveOrSplit ? 14 : 8);
+        switch (kind) {
+            case 0 -> apply("units", "unit,standing\n" + unit + ",retired");
+            case 1 -> apply("units", "unit,standing\n" + unit + ",suspended");
+            case 2 ->
+                apply("units", "unit,owner,owner_from\n%s,Buyer%d,%s".formatted(fresh, power, from.plusSeconds(3_600)));
+            case 3 -> apply("units", "unit,owner,maker\n%s,Owner%d,maker%d".formatted(unit, power, power));
+            case 4 -> apply("pools", "pool,sold_kw\n" + pool + "," + (100 + power));
+            case 5 -> apply("pools", "pool,sold_kw,shards\nnew" + enrolled + ",10," + random.nextInt(1, 3));
+            case 8, 9, 10 -> {
+                String other = POOLS.get(1 - POOLS.indexOf(pool));
+                apply("units?move=true", "unit,pool\n" + unit + "," + other);
+                unitsOf(other).add(unit);
             }
-        }
-        target("p0");
-        target("p1");
-    }
-
-    private void moveOrSplit() throws Exception {
-        change();
-        var serving = new ArrayList<>(
-                unitsByName(unit -> unit.getStanding() != Unit.Standing.RETIRED).keySet());
-        Collections.shuffle(serving, random);
-        apply("units?move=true", "unit,pool\n%s,p0\n%s,p1\n".formatted(serving.get(0), serving.get(1)));
-        apply("units", "unit,maker\n" + serving.get(2) + ",maker" + enrolled);
-        if (random.nextBoolean()) {
-            apply("pools", random.nextBoolean() ? "pool,shards\np0,2" : "pool,shards\np1,4");
+            case 11, 12, 13 -> apply("pools", pool.equals("p0") ? "pool,shards\np0,2" : "pool,shards\np1,4");
+            default ->
+                apply(
+                        "schedule",
+                        "pool,from,until,up_kw,down_kw,scheduled_kw\n%s,%s,%s,%d,%d,%d"
+                                .formatted(pool, from, from.plusSeconds(900), 10 * power, 10 * power, -power));
         }
     }
 
-    /** Each in the pool that it is in or on its way to. */
-    private SortedMap<String, Transfer> unitsByName(Predicate<Unit> wanted) throws IOException {
-        var units = new TreeMap<String, Transfer>();
-        for (SavedPool pool : fleet().getPoolsList()) {
-            for (ByteString slot : pool.getSlotsList()) {
-                var row = UnitRow.parseFrom(slot);
-                Unit unit = row.hasTransfer() ? row.getTransfer().getUnit() : row.getUnit();
-                if (!row.getSuperseded() && wanted.test(unit)) {
-                    units.put(
-                            unit.getName(),
-                            Transfer.newBuilder()
-                                    .setPool(
-                                            row.hasTransfer()
-                                                    ? row.getTransfer().getPool()
-                                                    : pool.getSettings().getName())
-                                    .setUnit(unit.toBuilder()
-                                            .clearSlot()
-                                            .clearFormerSlot()
-                                            .clearFormerMakers())
-                                    .build());
+    /** Returns once every node has cut all that is older. */
+    private void retain(int retentionDays) throws Exception {
+        cluster.stop(nodes());
+        setRetention(retentionDays);
+        cluster.start(nodes());
+        long beforeMicros = days.getLast().minus(retentionDays, ChronoUnit.DAYS).toEpochMilli() * 1_000;
+        for (int node : nodes()) {
+            for (SegmentFolder log : SegmentFolder.allIn(archive(node))) {
+                long newest = log.highest();
+                for (long number = 1; number < newest; number++) {
+                    long old = number;
+                    if (log.open(old).link().lastMicros() < beforeMicros
+                            && log.open(newest).link().lastMicros()
+                                    >= days.getLast().toEpochMilli() * 1_000) {
+                        Eventually.holds(
+                                log.file(old) + " is cut", () -> log.open(old).isStub());
+                    }
                 }
             }
         }
-        return units;
     }
 
-    /** Without what a move or a split changes as it goes on. */
-    private List<String> fleetOnceSettled() throws IOException {
-        var all = new ArrayList<>(
-                List.of(read("/v1/schedule"), unitsByName(_ -> true).toString()));
-        for (SavedPool pool : fleet().getPoolsList()) {
-            var bare = pool.toBuilder().clearSlots();
-            bare.getSettingsBuilder().clearShards().clearLeap().clearRecordedLogs();
-            all.add(bare.build().toString());
+    private void setRetention(int retentionDays) throws IOException {
+        for (int node : nodes()) {
+            String rest = Files.readString(cluster.config(node)).replaceFirst("retention_days: .*\n", "");
+            Files.writeString(cluster.config(node), "retention_days: " + retentionDays + "\n" + rest);
         }
-        return all;
     }
 
-    /** At a random one of the steps that show in the folder. */
-    private void killABackup() throws Exception {
-        String seen = files();
-        var process = new ProcessBuilder(
-                        ProcessHandle.current().info().command().orElseThrow(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Victim.class.getName(),
-                        backup().toString(),
-                        "--node=" + cluster.address(0))
-                .redirectErrorStream(true)
-                .redirectOutput(folder.resolve("killed.log").toFile())
-                .start();
-        try {
-            for (int steps = random.nextInt(2, 14); steps > 0 && process.isAlive(); ) {
-                String now = files();
-                steps -= now.equals(seen) ? 0 : 1;
-                seen = now;
+    private Path archive(int node) {
+        return NodeConfig.read(cluster.config(node)).data().resolve("archive");
+    }
+
+    /** Returns the records that the units then hold, by pool. */
+    private Map<String, Map<String, List<DeliveryRecord>>> loseAllAndRestore() throws Exception {
+        units.values().forEach(LiveUnits::fallSilent);
+        setRetention(0);
+        loseEverything();
+        var held = new TreeMap<String, Map<String, List<DeliveryRecord>>>();
+        units.forEach((pool, live) -> held.put(pool, live.records(_ -> true)));
+        units.values().stream().filter(_ -> random.nextBoolean()).forEach(LiveUnits::work);
+        succeed(new RestoreCommand(), backup());
+        for (int node : nodes()) {
+            Eventually.holds(
+                    "the node is ready", () -> cluster.get(node, "/v1/ready").statusCode() == 200);
+        }
+        return held;
+    }
+
+    private void expect(Original original) throws Exception {
+        assertThat(views.onceSettled()).isEqualTo(original.fleet());
+        assertThat(views.listings(original.listings().keySet())).isEqualTo(original.listings());
+        Map<String, String> answers = answers(disk().heads(POOLS));
+        original.answers().forEach((question, expected) -> {
+            String answer = answers.get(question);
+            // The backup keeps the rows that it had before retention took them.
+            boolean kept = expected.equals(PAST_RETENTION)
+                    && !(PAST_RETENTION.equals(answer) && disk().hasStubs(poolOf(question)));
+            assertThat(answer).as(question).isEqualTo(kept ? lastAnswers.get(question) : expected);
+        });
+    }
+
+    /** Each is then in the record once, if the backup has its unit. */
+    private void handIn(Map<String, Map<String, List<DeliveryRecord>>> held, int firstDay) throws Exception {
+        dispatch();
+        drain();
+        for (String pool : POOLS) {
+            Set<String> known = namesIn(pool);
+            var stored = new ArrayList<String>();
+            for (Instant day : days.subList(firstDay, days.size())) {
+                stored.addAll(recordsIn(ask(pool + "/settlement.csv" + on(day))));
+                stored.addAll(recordsIn(ask(pool + "/unmatched.csv" + on(day))));
             }
-        } finally {
-            process.destroyForcibly().waitFor();
+            held.getOrDefault(pool, Map.of()).forEach((unit, records) -> {
+                for (DeliveryRecord record : known.contains(unit) ? records : List.<DeliveryRecord>of()) {
+                    assertThat(stored)
+                            .containsOnlyOnce("%s %d %d %d %d"
+                                    .formatted(
+                                            unit,
+                                            record.getEpoch(),
+                                            record.getRevision(),
+                                            record.getDeliveredW(),
+                                            record.getInForceMs()));
+                }
+            });
         }
     }
 
-    private String files() {
-        return Stream.of("", "p0", "p1", "p1~0", "p1~1")
-                .map(name -> Arrays.toString(backup().resolve(name).toFile().list()))
-                .collect(Collectors.joining());
+    private static List<String> recordsIn(String table) {
+        List<List<String>> rows =
+                table.lines().map(line -> List.of(line.split(",", -1))).toList();
+        return rows.stream()
+                .skip(1)
+                .map(row -> Stream.of("unit", "epoch", "revision", "delivered_w", "in_force_ms")
+                        .map(column -> row.get(rows.getFirst().indexOf(column)))
+                        .collect(Collectors.joining(" ")))
+                .toList();
     }
 
-    /** The parts that the list names. */
-    private String listed() throws IOException {
-        return Json.MAPPER.readTree(backup().resolve("_backup.json")).findValues("fleet") + " "
-                + Json.MAPPER.readTree(backup().resolve("_backup.json")).findValues("logs");
+    private void drain() throws Exception {
+        units.values().forEach(LiveUnits::stop);
+        for (String pool : POOLS) {
+            Set<String> known = namesIn(pool);
+            Eventually.holds(
+                    "all records are stored",
+                    () -> unitsOf(pool).records(known::contains).isEmpty());
+        }
     }
 
-    /** The tables are as of the segments that the backup lists. */
-    private List<String> everything(Callable<List<String>> fleet) throws Exception {
-        List<String> all = fleet.call();
-        JsonNode pools = Json.MAPPER.readTree(backup().resolve("_backup.json")).path("pools");
-        for (String pool : List.of("p0", "p1")) {
-            String asOf = "?as_of="
-                    + pools.path(pool).path("logs").path(pool).path("segments").asLong();
-            String day = asOf + "&day="
-                    + LocalDate.ofInstant(tomorrow, ZoneOffset.UTC).minusDays(1);
-            for (String table : List.of(
-                    "settlement.csv" + asOf,
-                    "revisions.csv" + asOf,
-                    "notices.csv" + asOf,
-                    "statement.csv" + day,
-                    "owners.csv" + day)) {
-                all.add(read("/v1/pools/" + pool + "/" + table));
+    private Set<String> namesIn(String pool) throws Exception {
+        return new HashSet<>(Json.MAPPER.readTree(ask(pool + "/units")).findValuesAsString("unit"));
+    }
+
+    /** Returns each pool's newest segment. */
+    private Map<String, Long> seal() throws Exception {
+        var heads = new TreeMap<String, Long>();
+        for (Checkpoint checkpoint : Parallel.map(
+                POOLS, pool -> Checkpoint.parse(pool, read("/v1/pools/" + pool + "/checkpoint.txt?seal=true")))) {
+            heads.put(checkpoint.pool(), checkpoint.segments());
+        }
+        return heads;
+    }
+
+    private Map<String, String> answers(Map<String, Long> heads) throws Exception {
+        var answers = new TreeMap<String, String>();
+        try (var askers = Executors.newFixedThreadPool(QUERIES_AT_ONCE)) {
+            var asked = new TreeMap<String, Future<String>>();
+            questions.forEach(question ->
+                    asked.put(question, askers.submit(() -> ask(question + "&as_of=" + heads.get(poolOf(question))))));
+            for (var each : asked.entrySet()) {
+                answers.put(each.getKey(), each.getValue().get());
             }
         }
-        return all;
+        return answers;
+    }
+
+    private static String poolOf(String question) {
+        return question.substring(0, question.indexOf('/'));
+    }
+
+    private String ask(String belowPools) throws Exception {
+        var answers = new ArrayList<HttpResponse<String>>();
+        Eventually.holds(
+                belowPools + " is answered",
+                () -> answers.add(cluster.get(0, "/v1/pools/" + belowPools))
+                        && answers.getLast().statusCode() < 500);
+        String body = answers.getLast().body();
+        if (body.contains(PAST_RETENTION)) {
+            return PAST_RETENTION;
+        }
+        assertThat(answers.getLast().statusCode())
+                .as(belowPools + body)
+                .isIn(belowPools.contains("epochs") ? List.of(200, 404) : List.of(200));
+        return body;
     }
 }

@@ -11,6 +11,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +21,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tidewell.node.runtime.ProcessClock;
+import tidewell.protocol.Clock;
 import tidewell.testkit.TestPorts;
 import tidewell.web.Json;
 import tidewell.web.NodeClient;
@@ -40,6 +44,7 @@ final class TestCluster implements AutoCloseable {
     private final String scheme;
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private volatile long aheadMicros;
 
     /** With {@code pki}, each node takes its identity from there. No node is started. */
     TestCluster(Path folder, int size, @Nullable Path pki) throws IOException {
@@ -108,8 +113,28 @@ final class TestCluster implements AutoCloseable {
 
     void start(int... ids) {
         for (int id : ids) {
-            running.put(id, Node.start(NodeConfig.read(config(id))));
+            running.put(id, Node.start(NodeConfig.read(config(id)), machineClock()));
         }
+    }
+
+    /** On every machine. They run on from there. */
+    void setClocks(Instant now) {
+        aheadMicros = ChronoUnit.MICROS.between(Instant.now(), now);
+    }
+
+    private Clock machineClock() {
+        var real = new ProcessClock();
+        return new Clock() {
+            @Override
+            public long nowMillis() {
+                return real.nowMillis();
+            }
+
+            @Override
+            public long wallMicros() {
+                return real.wallMicros() + aheadMicros;
+            }
+        };
     }
 
     Node node(int id) {
