@@ -72,7 +72,8 @@ final class Silence {
             int misses = 0;
             for (int checks = 0; misses < MISSES && checks < mostChecks; checks++) {
                 try {
-                    return answer.get(checkGap.toNanos(), TimeUnit.NANOSECONDS);
+                    // Sooner after a miss, which leaves a command the time to end within four gaps.
+                    return answer.get(checkGap.toNanos() / (misses + 1), TimeUnit.NANOSECONDS);
                 } catch (TimeoutException notYet) {
                     misses = isThere(node) || answer.isDone() ? 0 : misses + 1;
                 }
