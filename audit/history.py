@@ -86,6 +86,14 @@ class Trade(NamedTuple):
     confirmed: float
 
 
+class Award(NamedTuple):
+    """One that counts from the moment of its loading."""
+    pool: str
+    up_kw: float
+    down_kw: float
+    confirmed: float
+
+
 class Held(NamedTuple):
     """A target that was sent once, to a node that was paused or whose coordinator was."""
     pool: str
@@ -388,6 +396,7 @@ class History:
     chores: list[Chore] = field(default_factory=list)
     keeps: list[Keep] = field(default_factory=list)
     resizes: list[Resize] = field(default_factory=list)
+    awards: list[Award] = field(default_factory=list)
     absences: list[Absence] = field(default_factory=list)
     calms: list[Calm] = field(default_factory=list)
     placements: list[Placement] = field(default_factory=list)

@@ -18,6 +18,9 @@ SPREAD_S = 0.5
 ZERO_S, LAST_LOAD_S = 7, 30
 # For a fleet to come back from its full power: a period, and the slowest unit's command gap and settling.
 RETURN_S = 12
+# For a listener to give up on a silent stream, and to open another.
+REDIAL_S = 6
+RESTARTS = {"rolling_restart", "earlier_release"}
 
 
 def band_kw(history: History, pool: str, target_kw: float) -> float:
@@ -208,6 +211,21 @@ def streams_resume_exactly(history: History) -> Cases:
             same_process = earlier.event_id.rpartition("-")[0] == later.event_id.rpartition("-")[0]
             if same_process and earlier.event_id in places and later.event_id in places:
                 yield places[later.event_id] == places[earlier.event_id] + 1, (earlier, later)
+
+
+def streams_agree(history: History) -> Cases:
+    """What a node put on one is on the other, unless the node was stopped, or the record ended, just then."""
+    def said(each: Notice) -> tuple[object, ...]:
+        return each.node, *each[3:7], *each[8:]
+
+    notices = [each for each in history.notices if each.listener == "steady"]
+    warnings = [each for each in history.verdicts if each.kind not in ("met", "restored")]
+    for stream, other in (notices, {*map(said, warnings)}), (warnings, {*map(said, notices)}):
+        for each in stream:
+            near = faults(history, each.received - SPREAD_S, each.received + REDIAL_S)
+            if said(each) in other or each.received + REDIAL_S < history.samples[-1].at and not any(
+                    each.node in span.nodes and span.fault in KILLS | RESTARTS for span in near):
+                yield said(each) in other, each
 
 
 def only_own_pools_are_streamed(history: History) -> Cases:

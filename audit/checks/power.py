@@ -19,10 +19,14 @@ def in_force(taken: list[Attempt], start: float, end: float) -> list[Attempt]:
     return taken[first:bisect_right(taken, end, key=lambda each: each.due)]
 
 
-def outside_corridor(history: History, taken: list[Attempt], at: float, true_kw: float) -> bool:
+def corridor_bounds_kw(history: History, taken: list[Attempt], at: float) -> list[float]:
     """The targets are one pool's, in their order."""
-    bounds = [each.sum_kw + sign * band_kw(history, each.pool, each.target_kw)
-              for each in in_force(taken, at - DEADLINE_S, at) for sign in (-1, 1)]
+    return [each.sum_kw + sign * band_kw(history, each.pool, each.target_kw)
+            for each in in_force(taken, at - DEADLINE_S, at) for sign in (-1, 1)]
+
+
+def outside_corridor(history: History, taken: list[Attempt], at: float, true_kw: float) -> bool:
+    bounds = corridor_bounds_kw(history, taken, at)
     return not bounds or not min(bounds) <= true_kw <= max(bounds)
 
 

@@ -9,7 +9,7 @@ from statistics import fmean
 from ..history import BLIP_W, RAMP_DOWN_S, History, Pool, Revision, Sample
 from .cases import Cases, address, grouped, kept_until, stored_records
 from .notices import DEADLINE_S, samples_of, targets
-from .power import in_force, outside_corridor, silent_spells, targets_by_pool
+from .power import corridor_bounds_kw, in_force, silent_spells, targets_by_pool
 from .schedule import dispatched
 
 QUARTER_S, DAY_S = 900, 86_400
@@ -115,20 +115,49 @@ def requested_energy_is_true(history: History) -> Cases:
             yield abs(stated_kwh - own_kwh) <= REQUESTED_SHARE * own_kwh + 0.01, (pool, way, stated_kwh, "own", own_kwh)
 
 
-def time_in_band_is_true(history: History) -> Cases:
-    def in_band(sample: Sample) -> bool:
-        """A target that ran out over a deadline ago is none of the last deadline's."""
-        taken = [each for each in in_force(by_pool[sample.pool], sample.at - DEADLINE_S, sample.at)
-                 if kept_until(history, each) > sample.at - DEADLINE_S]
-        return not outside_corridor(history, taken, sample.at, sample.true_kw)
+def _corridor_steps(history: History, pool: str) -> Iterator[tuple[float, float, float, float]]:
+    """While a target was in force: each sample's seconds and power, and the edges. One that ran out is no edge."""
+    taken = targets_by_pool(history)[pool]
+    for _, start, end in requests(history, pool):
+        for sample in (samples := samples_of(history, pool, start, end)):
+            recent = [each for each in in_force(taken, sample.at - DEADLINE_S, sample.at)
+                      if kept_until(history, each) > sample.at - DEADLINE_S]
+            bounds_kw = corridor_bounds_kw(history, recent, sample.at)
+            yield (end - start) / len(samples), sample.true_kw, min(bounds_kw), max(bounds_kw)
 
-    by_pool = targets_by_pool(history)
+
+def time_in_band_is_true(history: History) -> Cases:
     for pool in within_one_day(history):
-        true_s = sum((end - start) * fmean(map(in_band, samples))
-                     for _, start, end in requests(history, pool.name)
-                     if (samples := samples_of(history, pool.name, start, end)))
+        true_s = sum(seconds for seconds, kw, low, high in _corridor_steps(history, pool.name) if low <= kw <= high)
         stated_s, whole_s = (stated_sum(history, pool.name, column) for column in ("in_band_s", "requested_s"))
         yield abs(stated_s - true_s) <= IN_BAND_SHARE * whole_s, (pool, stated_s, "of", whole_s, "true", true_s)
+
+
+def shortfall_is_true(history: History) -> Cases:
+    """Within the share of the requested energy that the pay may be off."""
+    for pool in within_one_day(history):
+        true_kwh = sum(seconds * max(0, low - kw if low > 0 else kw - high if high < 0 else 0)
+                       for seconds, kw, low, high in _corridor_steps(history, pool.name)) / 3600
+        stated_kwh = stated_sum(history, pool.name, "shortfall_kwh")
+        asked_kwh = sum(stated_sum(history, pool.name, column) for column in REQUESTED_COLUMNS)
+        yield (abs(stated_kwh - true_kwh) <= (PAID_SHARES[1] - 1) * asked_kwh,
+               (pool, stated_kwh, "of", asked_kwh, "true", true_kwh))
+
+
+def awards_are_stated(history: History) -> Cases:
+    """The mean over the time with a target in force, within what a second around each change can make."""
+    awards = grouped(history.awards, lambda each: each.pool)
+    for figure in history.figures:
+        if figure.column in ("sold_up_kw", "sold_down_kw"):
+            sold_kw = next(pool.sold_kw for pool in history.pools if pool.name == figure.pool)
+            changes = awards.get(figure.pool, [])
+            steps = [(0.0, sold_kw), *((each.confirmed, getattr(each, figure.column[5:])) for each in changes)]
+            spells = [(max(start, figure.quarter), min(end, figure.quarter + QUARTER_S))
+                      for _, start, end in requests(history, figure.pool)]
+            seconds = [at + 0.5 for start, end in spells for at in range(round(start), round(end))]
+            if seconds:
+                own_kw = fmean(steps[bisect(steps, (at,)) - 1][1] for at in seconds)
+                yield abs(figure.value - own_kw) <= 0.001 + len(changes) * sold_kw / len(seconds), (figure, own_kw)
 
 
 def statements_match(history: History) -> Cases:

@@ -3,8 +3,10 @@ import hashlib
 import random
 import shutil
 import threading
+from collections import Counter
 from collections.abc import Callable
 from datetime import datetime
+from itertools import count, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,6 +16,8 @@ from ..launcher import Launcher
 from .web import Directory, Reply, await_true
 
 RECENT_S = 20
+MAX_COMMANDS = 10_000
+EPOCH_COLUMNS = ["unit", "revision", "setpoint_w", "hold_ms", "outcome", "delivered_w", "in_force_ms"]
 
 
 class Digest(NamedTuple):
@@ -124,9 +128,32 @@ class Records:
         for each in random.sample(whole, 2) + random.sample(odd, min(2, len(odd))):
             at = int(each["proposed_us"]) // 10 ** 6
             view(f"settlement.csv?epoch={each['epoch']}", lambda row: row["epoch"] == each["epoch"])
+            self._compare_epoch(pool, each["epoch"], whole, seen)
             view(f"settlement.csv?unit={each['unit']}", lambda row: row["unit"] == each["unit"])
             view(f"settlement.csv?from={_utc(at - 3)}&to={_utc(at + 1)}",
                  lambda row: at - 3 <= int(row["proposed_us"]) // 10 ** 6 <= at)
+        self._compare_shards(pool, whole, seen)
+
+    def _compare_epoch(self, pool: str, epoch: str, whole: list[dict[str, str]], seen: History) -> None:
+        told = self.nodes.get(f"/v1/pools/{pool}/epochs/{epoch}?limit={MAX_COMMANDS}").json()
+        rows = [row for row in whole if row["epoch"] == epoch]
+        got = Counter(tuple(str(each.get(column, "")) for column in EPOCH_COLUMNS) for each in told["commands"])
+        wanted = Counter(tuple(row[column] for column in EPOCH_COLUMNS) for row in rows)
+        seen.probe("views", f"epoch {epoch} of {pool}: its outcomes, and commands that are too many or lacking",
+                   (sorted(Counter(row["outcome"] for row in rows).items()), [], []),
+                   (sorted(each for each in told["outcomes"].items() if each[1]), [*got - wanted][:2],
+                    [*wanted - got][:2] if len(rows) <= MAX_COMMANDS else []))
+
+    def _compare_shards(self, pool: str, whole: list[dict[str, str]], seen: History) -> None:
+        def part(shard: object) -> Reply:
+            path = f"/v1/pools/{pool}/settlement.csv?shard={shard}"
+            return self.nodes.insist(lambda address: self.nodes.admin.get(address, path))
+
+        parts = [part("none"), *takewhile(lambda reply: reply.status == 200, map(part, count()))]
+        got = sorted(tuple(row.values()) for reply in parts for row in reply.table())
+        wanted = sorted(tuple(row.values()) for row in whole)
+        seen.probe("views", f"the {len(parts)} parts of {pool} by shard: their rows, and those that differ",
+                   (len(wanted), []), (len(got), sorted({*got} ^ {*wanted})[:2]))
 
     def compare_nodes(self) -> None:
         for pool in self.pools:

@@ -9,7 +9,7 @@ from typing import Any
 from ..checks.cases import address
 from ..client.fleet import MAKERS
 from ..client.unit import Unit
-from ..client.web import await_true
+from ..client.web import Reply, await_true
 from ..history import Absence, Calm, now
 from ..run import PATIENCE_S, Run, say
 from ..threads import spawn, together
@@ -18,6 +18,7 @@ from .harm import Harm
 
 LEAD_S = 10
 RESTLESS_UNITS = 30
+IDLE_POOL, TABLE_ROWS = "idle", 3000
 # Longer than a hold, so that the record which was open is closed.
 UNHEARD_S = 12
 # The desk's work and the late commands are over by this share of the duration.
@@ -35,7 +36,7 @@ def play(seed: int, duration_s: float, harm: Harm) -> None:
         *zip(direct, [_enrol_again, _move_and_return, _move_and_hand_in] * 3),
         *zip(relayed, [_enrol_again, _move_and_return, _move_and_hand_in, _change_maker] * 3)]
     beside = [spawn(_vary, relayed[-RESTLESS_UNITS:], chance, over), spawn(rivals.compete, run, seed, over)]
-    together(partial(time.sleep, BUSY_SHARE * duration_s - LEAD_S), partial(_lose_coordinators, harm),
+    together(partial(time.sleep, BUSY_SHARE * duration_s - LEAD_S), partial(_lose_coordinators, harm, chance),
              *(partial(_hold_records, run, unit, change, chance.uniform(0, 20)) for unit, change in ways))
     over.set()
     for thread in beside:
@@ -46,11 +47,29 @@ def play(seed: int, duration_s: float, harm: Harm) -> None:
     run.history.calms.append(Calm(now() - CALM_S, now()))
 
 
-def _lose_coordinators(harm: Harm) -> None:
-    for fault in harm.ways_to_lose():
+def _lose_coordinators(harm: Harm, chance: random.Random) -> None:
+    """Each is sent a large table just before."""
+    def enrolled() -> int:
+        listed = run.nodes.get(f"/v1/pools/{IDLE_POOL}/units").json()["units"]
+        return sum(each["unit"].startswith(f"table{number}-") for each in listed)
+
+    run = harm.run
+    run.add_pool(IDLE_POOL, 100)
+    for number, fault in enumerate(harm.ways_to_lose()):
         time.sleep(UNHEARD_S)
-        with fault(harm.coordinator_first()[:1]):
+        table = "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\n" + "".join(
+            f"table{number}-{row},{IDLE_POOL},other,cloud,5,5,10\n" for row in range(TABLE_ROWS))
+        victim, replies = harm.coordinator_first()[0], list[Reply]()
+        poster = spawn(lambda: replies.append(run.nodes.admin.post(run.nodes.http[victim], "/v1/units", table)))
+        time.sleep(chance.uniform(0.02, 0.2))
+        with fault([victim]):
             time.sleep(3)
+        poster.join()
+        count, status = enrolled(), replies[0].status
+        run.history.probe("fleet", f"a table that got {status} took effect whole or not at all: {count} rows", True,
+                          count == TABLE_ROWS or count == 0 and status != 200)
+        run.nodes.post("/v1/units", table)
+        run.history.probe("fleet", "its rows once it is sent again", TABLE_ROWS, enrolled())
 
 
 def _vary(units: list[Unit], chance: random.Random, over: threading.Event) -> None:

@@ -7,7 +7,7 @@ from ..checks.notices import band_kw, powers_kw
 from ..checks.statements import QUARTER_S
 from ..client.counting import Counter
 from ..client.web import Web, await_true
-from ..history import BLIP_W, OWNER_PREFIX, Handover, now, stamp
+from ..history import BLIP_W, OWNER_PREFIX, Award, Handover, now, stamp
 from ..run import Run, say
 from ..threads import together
 from .ambushes import Ambushes
@@ -128,7 +128,10 @@ def _keep_to_award(run: Run, standing: Standing) -> None:
     def award(up_kw: float, down_kw: float) -> int:
         table = ("pool,from,until,up_kw,down_kw\n"
                  f"{pool.name},{stamp(start)},{stamp(start + HOUR_S)},{up_kw},{down_kw}\n")
-        return run.nodes.insist(lambda address: run.nodes.admin.post(address, "/v1/schedule", table)).status
+        status = run.nodes.insist(lambda address: run.nodes.admin.post(address, "/v1/schedule", table)).status
+        if status == 200:
+            run.history.awards.append(Award(pool.name, up_kw, down_kw, now()))
+        return status
 
     pool, probe, start = standing.pool, partial(run.history.probe, "awards"), now() // QUARTER_S * QUARTER_S
     sold_kw = [pool.sold_kw // 2, pool.sold_kw // 4]
