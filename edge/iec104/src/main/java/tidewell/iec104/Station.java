@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -98,7 +99,11 @@ public final class Station {
 
         @Override
         public void execute(Runnable task) {
-            channel.eventLoop().execute(() -> guarded(task));
+            try {
+                channel.eventLoop().execute(() -> guarded(task));
+            } catch (RejectedExecutionException stopped) {
+                // The node is stopping, and the channel has closed with its thread.
+            }
         }
 
         @Override
