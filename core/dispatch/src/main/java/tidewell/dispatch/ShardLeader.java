@@ -102,11 +102,24 @@ final class ShardLeader implements Leader {
     /** Slow links use up a grant before it comes, and again before the next does. */
     private void measure(Grant grant) {
         long wayMillis = world.nowMillis() - grant.getEcho().getClockMs();
+        spentMillis = Math.max(spentMillis - NEED_FADES_MILLIS, spentMillis(wayMillis));
+        wantGrantsFor(spentMillis);
+    }
+
+    private static long spentMillis(long wayMillis) {
         long untilNextMillis = Math.max(PoolPlanner.RENEWED_EVERY_MILLIS, wayMillis / 2);
-        spentMillis = Math.max(
-                spentMillis - NEED_FADES_MILLIS,
-                Math.min(ShardTable.LONGEST_GRANT_MILLIS, wayMillis + untilNextMillis));
+        return Math.min(ShardTable.LONGEST_GRANT_MILLIS, wayMillis + untilNextMillis);
+    }
+
+    private void wantGrantsFor(long spentMillis) {
         reporter.wantGrantsOf((int) spentMillis + reviser.allowanceMillis() + WANTED_WINDOW_MILLIS);
+    }
+
+    /** With no grant to measure, the next is expected to take a round trip for the pool's commit, and one for the way. */
+    private void expectSlowGrant(long nowMillis) {
+        if (parts.peers().areFar() && (held == null || held.endMillis() < nowMillis)) {
+            wantGrantsFor(Math.max(spentMillis, spentMillis(2L * parts.peers().roundTripMillis())));
+        }
     }
 
     /** A new coordinator has this token. */
@@ -128,6 +141,7 @@ final class ShardLeader implements Leader {
     @Override
     public void tick() {
         long startMillis = world.nowMillis();
+        expectSlowGrant(startMillis);
         if (!parts.strain().wantsRest(startMillis)) {
             steer(true);
             reporter.tick();

@@ -17,13 +17,40 @@ class ShardsOnSlowLinksTest {
     }
 
     @Test
-    @ExpectedToFail("N20")
     void andAtOneOf900() {
         assertThat(answersAt(900)).hasSize(15).allMatch(Answer.Accepted.class::isInstance);
     }
 
-    private static List<Answer> answersAt(int roundTripMillis) {
+    @Test
+    void andAtOneOf650IfOtherNodesLeadTheShards() {
+        assertThat(answersAt(650, withALeaderOnEachNode())).hasSize(15).allMatch(Answer.Accepted.class::isInstance);
+    }
+
+    @Test
+    @ExpectedToFail("N20")
+    void andAtOneOf900IfTheyDo() {
+        assertThat(answersAt(900, withALeaderOnEachNode())).hasSize(15).allMatch(Answer.Accepted.class::isInstance);
+    }
+
+    private static Scene withALeaderOnEachNode() {
         var scene = new Scene(1, Scene.POOL, 3);
+        for (int shard = 0; shard < 3; shard++) {
+            int successor = shard;
+            var log = scene.log(shard);
+            log.onLoop(log.leader().orElseThrow().node, leader -> leader.log.handOver(successor));
+        }
+        scene.timeline.run(5_000);
+        assertThat(scene.logs().stream().map(log -> log.leader().orElseThrow().node))
+                .contains(0, 1, 2);
+        return scene;
+    }
+
+    private static List<Answer> answersAt(int roundTripMillis) {
+        return answersAt(roundTripMillis, new Scene(1, Scene.POOL, 3));
+    }
+
+    /** Through a follower. */
+    private static List<Answer> answersAt(int roundTripMillis, Scene scene) {
         scene.weather(Weather.slow(roundTripMillis));
         scene.timeline.run(10_000);
         var answers = new ArrayList<List<Answer>>();
