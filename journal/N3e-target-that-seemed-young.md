@@ -7,6 +7,8 @@ Later revisions showed the true age to the watch, but not to the planner. This w
 
 **Fix.** The watch takes no proof from a time at which the planner's corridor was too wide by the log.
 
+[N3g](N3g-met-after-the-deadline.md) has `met` under the same wrong date, and the case with no later revision.
+
 **Not taken.** Aiming the planner again: it takes a second aim in one epoch for a wind-down.
 
 **Test.** `AReplicaThatCannotJudgeSaysSoTest.norDoesPowerThatWouldBeOnItsWayIfTheTargetWereAsYoungAsItsEntrySeems`.

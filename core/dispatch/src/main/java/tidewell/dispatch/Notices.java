@@ -45,6 +45,7 @@ final class Notices {
 
     private final Deque<Timed> latelyMet = new ArrayDeque<>();
     private long warnedMillis = -PeerClock.UNBOUNDED_MILLIS;
+    private boolean marking = true;
 
     Notices(Surroundings world, PoolState state, TargetInForce target) {
         this.target = target;
@@ -63,9 +64,19 @@ final class Notices {
                 .setNode(world.node());
     }
 
+    /** A mark promises a last word, which every replica must be able to give. */
+    void marking(boolean allFinishVerdicts) {
+        marking = allFinishVerdicts;
+    }
+
+    boolean isMarking() {
+        return marking;
+    }
+
     /** Numbers a notice that is not its target's verdict. */
     void raiseLater(Notice.Builder draft) {
-        raise(draft.setRepeat(Repeats.at(world, target.dueMillis(draft.getEpoch()), draft.getAwaitingMeters())));
+        raise(draft.setRepeat(
+                Repeats.at(world.clock(), target.dueMillis(draft.getEpoch()), draft.getAwaitingMeters())));
     }
 
     void raise(Notice.Builder draft) {
@@ -255,13 +266,28 @@ final class Notices {
     /** Passes on, once in a while, each notice of a committed epoch that the log still lacks. */
     void retry(Consumer<Notice> toLog) {
         long nowMillis = world.nowMillis();
-        unlogged.replaceAll((key, waiting) -> {
-            if (key.epoch() > state.last().getEpoch() || nowMillis - waiting.atMillis() < RETRY_MILLIS) {
+        unlogged.values().removeIf(waiting -> isDue(waiting, nowMillis) && isOfAnotherTarget(waiting.notice()));
+        unlogged.replaceAll((_, waiting) -> {
+            if (!isDue(waiting, nowMillis)) {
                 return waiting;
             }
             toLog.accept(waiting.notice());
             return new Timed(waiting.notice(), nowMillis);
         });
+    }
+
+    private boolean isDue(Timed waiting, long nowMillis) {
+        return waiting.notice().getEpoch() <= state.last().getEpoch() && nowMillis - waiting.atMillis() >= RETRY_MILLIS;
+    }
+
+    /** A replica that has left never learned that the epoch went to another. */
+    private boolean isOfAnotherTarget(Notice notice) {
+        return notice.hasSeq() && state.seqOf(notice.getEpoch()).orElse(notice.getSeq()) != notice.getSeq();
+    }
+
+    /** All that the log still lacks, for a replica that stops. */
+    List<Notice> unlogged() {
+        return unlogged.values().stream().map(Timed::notice).toList();
     }
 
     Stream<Long> unloggedEpochs() {

@@ -1,6 +1,7 @@
 package tidewell.dispatch;
 
 import java.util.OptionalLong;
+import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice;
 
 /**
@@ -8,7 +9,7 @@ import tidewell.protocol.log.Notice;
  * and is never counted, since no replica knows what the others have told, or what it told itself before a restart. Two
  * replicas that say the same at the same moment give it the same number.
  */
-final class Repeats {
+public final class Repeats {
     /** A target's verdict. */
     static final int FIRST = 0;
 
@@ -23,11 +24,16 @@ final class Repeats {
 
     private Repeats() {}
 
+    /** For an alarm under an epoch that cannot be dated. */
+    public static int undated(Clock clock) {
+        return at(clock, OptionalLong.empty(), false);
+    }
+
     /** @param dueMillis the epoch's. Empty if it is not known, or if the epoch may yet go to another target */
-    static int at(Surroundings world, OptionalLong dueMillis, boolean awaitingMeters) {
+    static int at(Clock clock, OptionalLong dueMillis, boolean awaitingMeters) {
         long step = dueMillis.isPresent()
-                ? Math.floorMod((world.nowMillis() - dueMillis.getAsLong()) / STEP_MILLIS, STEPS)
-                : STEPS + Math.floorMod(world.clock().wallMicros() / 1_000 / STEP_MILLIS, STEPS);
+                ? Math.floorMod((clock.nowMillis() - dueMillis.getAsLong()) / STEP_MILLIS, STEPS)
+                : STEPS + Math.floorMod(clock.wallMicros() / 1_000 / STEP_MILLIS, STEPS);
         return Math.toIntExact(FINAL + 1 + 2 * step + (awaitingMeters ? 1 : 0));
     }
 

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import tidewell.dispatch.wire.PeerMessage;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Loop;
@@ -39,6 +40,7 @@ final class Bench {
     final VirtualTime time = new VirtualTime(0);
     boolean committing = true;
     long tokenBase;
+    List<Integer> members = List.of(0, 1, 2);
     /** How long a message between replicas takes. */
     int delayMillis = 1;
     /** How long the log takes to prove that a replica is current. */
@@ -86,12 +88,20 @@ final class Bench {
 
     /** A new process with a clock of its own, which reads the log back from its disk. */
     Node restart(int id) {
-        node(id).replica.stop();
         node(id).cutOff = true;
+        node(id).replica.stop();
         var node = new Node(id);
         node.appended = entries.size();
         nodes.set(id, node);
         node.start();
+        return node;
+    }
+
+    /** The same, for one whose disk lacks the entries that it has missed. */
+    Node restartBehind(int id) {
+        int stored = node(id).appended;
+        Node node = restart(id);
+        node.appended = stored;
         return node;
     }
 
@@ -149,6 +159,9 @@ final class Bench {
         /** It hears its peers, and gets no entry. */
         boolean logHeldUp;
 
+        /** Its summaries lack what those of 0.4.0 lack. */
+        boolean releaseBefore;
+
         boolean caughtUp = true;
         private final long originMillis = (++processes % 2 == 0 ? 1 : -1) * processes * 1_000_003;
         private final Queue<Runnable> overdue = new ArrayDeque<>();
@@ -193,12 +206,21 @@ final class Bench {
             }
         }
 
-        private void send(int to, ByteString message) {
+        private void send(int to, ByteString bytes) {
+            ByteString message = releaseBefore ? asTheReleaseBefore(bytes) : bytes;
             Node peer = node(to);
             if (!cutOff && !mute && !peer.cutOff) {
                 peer.received.add(message);
                 peer.schedule(() -> peer.replica.receive(id, message), delayMillis);
             }
+        }
+
+        private static ByteString asTheReleaseBefore(ByteString bytes) {
+            var message = Messages.trusted(PeerMessage.parser(), bytes).toBuilder();
+            if (message.hasSummary()) {
+                message.getSummaryBuilder().clearFinishesVerdicts();
+            }
+            return message.build().toByteString();
         }
 
         private void runUnlessPaused(Runnable task) {
@@ -264,7 +286,7 @@ final class Bench {
 
         @Override
         public List<Integer> members() {
-            return List.of(0, 1, 2);
+            return members;
         }
 
         @Override

@@ -34,6 +34,10 @@ final class ScriptedPlanner implements Planner {
     /** In a lapse, power lies between the former aim and this one, which is inside the corridor until the deadline. */
     boolean halfway;
 
+    /** If set, power is proved to be zero from this time on, and a target is judged by that. */
+    @Nullable
+    Long zeroSinceMillis;
+
     private long dueMillis;
 
     Figures figures = Figures.NONE;
@@ -106,6 +110,9 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
+        if (zeroSinceMillis != null && zeroSinceMillis < Math.min(nowMillis, dueMillis + Bench.POOL.getDeadlineMs())) {
+            return new Outlook.Met();
+        }
         return outlookByEpoch.getOrDefault(epoch, outlook);
     }
 
@@ -124,7 +131,9 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public Proof proof(long nowMillis) {
-        return Proof.NONE;
+        return zeroSinceMillis == null
+                ? Proof.NONE
+                : Proof.atRest(zeroSinceMillis, (int) Math.max(0, nowMillis - zeroSinceMillis) / Proof.TICK_MILLIS);
     }
 
     @Override

@@ -1,0 +1,87 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidewell.planner.Outlook;
+import tidewell.protocol.log.Notice;
+
+/** A replica that cannot date a target closely takes no power for proof that may have come after its deadline. */
+class MetOnlyInTimeTest {
+    private static final Outlook DOUBT = new Outlook.Unconfirmed(30_000, "not shown");
+
+    private final Bench bench =
+            new Bench(Bench.POOL.toBuilder().setKeepTargetMs(120_000).build());
+
+    @Test
+    void notWhenTheProcessThatProposedItIsGone() {
+        Bench.Node late = catchUpOnATargetOfSixSecondsAgo();
+        late.planner.zeroSinceMillis = late.nowMillis() + 1_000;
+        bench.run(15_000);
+
+        assertThat(kinds()).contains(Notice.Kind.UNCONFIRMED).doesNotContain(Notice.Kind.MET, Notice.Kind.RESTORED);
+    }
+
+    @Test
+    void norDoesItsCorridorPutOffTheNextWarning() {
+        Bench.Node late = catchUpOnATargetOfSixSecondsAgo();
+        late.planner.halfway = true;
+        bench.run(12_000);
+
+        List<Long> micros = late.notices.stream()
+                .filter(notice -> !Repeats.isVerdict(notice))
+                .map(Notice::getRaisedUs)
+                .toList();
+        long beforeMicros = bench.time.wallMicros() - 12_000_000;
+        for (long atMicros : micros) {
+            assertThat(atMicros - beforeMicros).isLessThanOrEqualTo(4_000_000);
+            beforeMicros = atMicros;
+        }
+        assertThat(micros).hasSizeGreaterThan(2);
+    }
+
+    @Test
+    void notWhenItWasLongOnItsWayToTheCoordinator() {
+        reachAForwardedTargetAfter(4_100);
+        assertThat(kinds()).contains(Notice.Kind.UNCONFIRMED).doesNotContain(Notice.Kind.MET);
+    }
+
+    @Test
+    void butPowerThatSurelyCameInTimeStillProvesIt() {
+        reachAForwardedTargetAfter(2_000);
+        assertThat(kinds()).contains(Notice.Kind.MET);
+    }
+
+    /** The readings come after the deadline. */
+    private void reachAForwardedTargetAfter(int millis) {
+        bench.delayMillis = 400;
+        bench.run(30_000);
+        bench.nodes.forEach(node -> node.planner.outlook = DOUBT);
+        bench.node(1).offer(1, 0, 0);
+        bench.run(6_000);
+        bench.node(0).planner.zeroSinceMillis = bench.node(0).nowMillis() - 6_000 + millis;
+        bench.run(10_000);
+    }
+
+    /** It is then left alone. */
+    private Bench.Node catchUpOnATargetOfSixSecondsAgo() {
+        bench.node(2).cutOff = true;
+        bench.nodes.forEach(node -> node.planner.outlook = node.planner.lapse = DOUBT);
+        bench.answer(0, 1, 0);
+        bench.node(0).paused = true;
+        bench.run(5_500);
+        Bench.Node late = bench.restartBehind(2);
+        late.planner.outlook = late.planner.lapse = DOUBT;
+        late.logHeldUp = true;
+        bench.run(500);
+        late.logHeldUp = false;
+        bench.run(10);
+        bench.node(1).paused = true;
+        return late;
+    }
+
+    private List<Notice.Kind> kinds() {
+        return bench.heard.stream().map(Notice::getKind).toList();
+    }
+}

@@ -1,0 +1,13 @@
+# N15b: A replica that was moved away took its last warnings with it
+
+**Showed.** In three audits a streamed `unconfirmed` was missing from `notices.csv`. Each was the last word of a replica on a node that was drained, or that a lower `replicas` let go.
+
+**Cause.** Such a replica runs on for some seconds after it has left the log. It hears nobody, so it warns, and it passed warnings only to a coordinator that it heard. Then it was dropped.
+
+**Fix.** A replica that stops sends all that the log lacks to every other replica that it knows of. They stream and log it, unless its epoch went to another target.
+
+**Tests.** `EveryWarningIsRecordedTest.aReplicaThatHasLeftTheLogHandsItsWarningsOn` and the two after it.
+
+**Limit.** It is sent once, so a node that is cut off just then still loses it.
+
+**Cost.** That needless warning now reaches every stream of the pool.
