@@ -19,6 +19,7 @@ import tidewell.input.InputException;
 import tidewell.node.api.ConditionRoute;
 import tidewell.node.api.Description;
 import tidewell.node.api.EventStreams;
+import tidewell.node.api.Lookout;
 import tidewell.node.api.NoticeRoute;
 import tidewell.node.api.TargetRoute;
 import tidewell.node.api.Targets;
@@ -166,6 +167,7 @@ public final class Node implements AutoCloseable {
         station.serve(new ClusterPlant(catalog, parts.pools(), targets, calls, clock));
         var streams = new EventStreams();
         new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool), streams).mount(router);
+        Lookout.of(premises, catalog, parts.pools(), calls).keepLooking(loop("looking for unwatched pools"));
         new ConditionRoute(parts.pools(), streams).mount(router);
         new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
         new TroubleRoute(catalog, parts.pools(), calls).mount(router);

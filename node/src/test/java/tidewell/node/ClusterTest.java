@@ -39,10 +39,7 @@ class ClusterTest {
     @Test
     void aNodeWithoutThePoolForwardsTargetsAndPointsOthersOnward() throws Exception {
         List<Integer> replicas = replicas("up");
-        int outsider = IntStream.range(0, 4)
-                .filter(id -> !replicas.contains(id))
-                .findAny()
-                .orElseThrow();
+        int outsider = outsiderTo(replicas);
 
         long epoch = cluster.accepted(outsider, "up", 1, 12.5);
         assertThat(cluster.accepted(replicas.getLast(), "up", 1, 12.5)).isEqualTo(epoch);
@@ -62,6 +59,29 @@ class ClusterTest {
 
         cluster.stop(replicas.getFirst());
         assertThat(cluster.accepted(outsider, "up", 2, 13)).isGreaterThan(epoch);
+    }
+
+    @Test
+    void aNodeWithoutThePoolWarnsWhenNoReplicaIsLeft() throws Exception {
+        List<Integer> replicas = replicas("up");
+        int outsider = outsiderTo(replicas);
+        cluster.accepted(outsider, "up", 1, 12.5);
+        for (int node : replicas) {
+            cluster.stop(node);
+        }
+
+        try (var listener = listen(outsider, "none yet")) {
+            JsonNode notice =
+                    listener.until(event -> event.path("pool").asString().equals("up"));
+            assertThat(notice.path("kind").asString()).isEqualTo("unconfirmed");
+        }
+    }
+
+    private static int outsiderTo(List<Integer> replicas) {
+        return IntStream.range(0, 4)
+                .filter(id -> !replicas.contains(id))
+                .findAny()
+                .orElseThrow();
     }
 
     @Test

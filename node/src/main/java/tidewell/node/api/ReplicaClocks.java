@@ -40,13 +40,18 @@ final class ReplicaClocks {
         calls.answer(CLOCK, _ -> CompletableFuture.completedFuture(new Reading(processId, clock.nowMillis())));
     }
 
+    /** Every release answers this, from when its node serves operators. */
+    static CompletableFuture<Reading> read(Calls calls, int node) {
+        return calls.ask(node, CLOCK, "", PATIENCE);
+    }
+
     /** Asks for the node's clock, unless that was done lately. */
     synchronized void refresh(int node) {
         long nowMillis = clock.nowMillis();
         if (nowMillis - askedMillisByNode.getOrDefault(node, nowMillis - ASKED_EVERY_MILLIS) >= ASKED_EVERY_MILLIS) {
             askedMillisByNode.put(node, nowMillis);
             // A node that does not answer is asked again with the next target.
-            var _ = calls.ask(node, CLOCK, "", PATIENCE).thenAccept(reading -> heard(node, reading));
+            var _ = read(calls, node).thenAccept(reading -> heard(node, reading));
         }
     }
 
