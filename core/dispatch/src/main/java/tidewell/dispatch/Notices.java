@@ -134,7 +134,7 @@ final class Notices {
             case SHORT, UNCONFIRMED -> {
                 trouble.warned(notice, nowMillis);
                 if (state.isRecent(epoch) && !mayBeAnOldCopy(notice, nowMillis)) {
-                    warnedMillis = Math.max(warnedMillis, nowMillis - ageMillis(notice));
+                    warnedMillis = Math.max(warnedMillis, raisedMillis(notice, nowMillis));
                 }
             }
             case MET -> {
@@ -158,9 +158,15 @@ final class Notices {
                 && nowMillis > dueMillis + state.settings().getDeadlineMs();
     }
 
-    /** A peer's warning was first heard when that peer raised it. A wrong clock can only bring the next one forward. */
-    private long ageMillis(Notice notice) {
-        return Math.max(0, (world.clock().wallMicros() - notice.getRaisedUs()) / 1_000);
+    /** A peer's warning was first heard when that peer raised it. Its wall clock may be ahead, so its number counts too. */
+    private long raisedMillis(Notice notice, long nowMillis) {
+        long millis = nowMillis - Math.max(0, (world.clock().wallMicros() - notice.getRaisedUs()) / 1_000);
+        return notice.getNode() == world.node()
+                ? millis
+                : Math.min(
+                        millis,
+                        Repeats.raisedByMillis(notice, target.dueMillis(notice.getEpoch()))
+                                .orElse(millis));
     }
 
     private boolean post(Notice notice) {

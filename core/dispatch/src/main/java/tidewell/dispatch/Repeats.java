@@ -37,6 +37,14 @@ public final class Repeats {
         return Math.toIntExact(FINAL + 1 + 2 * step + (awaitingMeters ? 1 : 0));
     }
 
+    /** The latest that a notice of an epoch with this due time can have been raised, if its number says so. */
+    static OptionalLong raisedByMillis(Notice notice, OptionalLong dueMillis) {
+        long step = Math.floorDiv(notice.getRepeat() - FINAL - 1, 2);
+        return dueMillis.isPresent() && step >= 0 && step < STEPS
+                ? OptionalLong.of(dueMillis.getAsLong() + (step + 1) * STEP_MILLIS)
+                : OptionalLong.empty();
+    }
+
     /** Whether it says if a target was reached in time, and not if it is kept. */
     static boolean isVerdict(Notice notice) {
         return notice.getRepeat() <= FINAL;

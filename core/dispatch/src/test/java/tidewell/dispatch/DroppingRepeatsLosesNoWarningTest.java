@@ -88,6 +88,27 @@ class DroppingRepeatsLosesNoWarningTest {
         assertThat(bench.heard).anyMatch(notice -> !Repeats.isVerdict(notice));
     }
 
+    /** The client heard it from that peer at once. */
+    @Test
+    void whenAPeerWhoseClockIsAheadPassesItsWarningOnLate() {
+        bench.answer(0, 1, 50_000);
+        bench.run(5_000);
+        bench.node(1).planner.lapse = BLIND;
+        bench.node(1).cutOff = true;
+        while (bench.node(1).notices.isEmpty()) {
+            bench.run(1);
+        }
+        bench.node(1).paused = true;
+        bench.nodes.forEach(node -> node.planner.lapse = BLIND);
+        bench.run(2_000);
+        var late = bench.node(1).notices.getFirst().toBuilder().setRaisedUs(bench.time.wallMicros());
+
+        bench.node(0).replica.receive(1, PeerMessage.newBuilder().setNotice(late).build().toByteString());
+        bench.run(2_000);
+
+        assertThat(bench.heard).filteredOn(notice -> !Repeats.isVerdict(notice)).hasSizeGreaterThan(1);
+    }
+
     private void warnAloneFor(long millis) {
         bench.answer(0, 1, 50_000);
         bench.run(5_000);
