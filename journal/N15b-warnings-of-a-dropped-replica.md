@@ -4,10 +4,10 @@
 
 **Cause.** Such a replica runs on for some seconds after it has left the log. It hears nobody, so it warns, and it passed warnings only to a coordinator that it heard. Then it was dropped.
 
-**Fix.** A replica that stops sends all that the log lacks to every other replica that it knows of. They stream and log it, unless its epoch went to another target.
+**Fix.** A replica that hears no majority sends its warnings to every other that it knows of, once a second. When it stops it sends the rest, whose epochs it has not seen committed. They stream and log it, unless its epoch went to another target.
 
 **Tests.** `EveryWarningIsRecordedTest.aReplicaThatHasLeftTheLogHandsItsWarningsOn` and the two after it.
 
-**Limit.** It is sent once, so a node that is cut off just then still loses it.
+**Limit.** A node that is cut off until its replica is dropped still loses them.
 
 **Cost.** That needless warning now reaches every stream of the pool.

@@ -8,4 +8,7 @@
 
 **Test.** `DroppingRepeatsLosesNoWarningTest.whenAPeerGivesAnOldTargetItsVerdictAgain`.
 
+**Found later.** A peer's repeat that came late was dated by that peer's wall clock, so one that was ahead put the next warning off too. Its `repeat` now bounds its time as well.
+Test: `whenAPeerWhoseClockIsAheadPassesItsWarningOnLate`.
+
 **Cost.** A lapse's warning can come just after a late verdict.

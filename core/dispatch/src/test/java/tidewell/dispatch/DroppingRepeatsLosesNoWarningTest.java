@@ -103,7 +103,9 @@ class DroppingRepeatsLosesNoWarningTest {
         bench.run(2_000);
         var late = bench.node(1).notices.getFirst().toBuilder().setRaisedUs(bench.time.wallMicros());
 
-        bench.node(0).replica.receive(1, PeerMessage.newBuilder().setNotice(late).build().toByteString());
+        bench.node(0)
+                .replica
+                .receive(1, PeerMessage.newBuilder().setNotice(late).build().toByteString());
         bench.run(2_000);
 
         assertThat(bench.heard).filteredOn(notice -> !Repeats.isVerdict(notice)).hasSizeGreaterThan(1);
