@@ -8,4 +8,7 @@
 
 **Test.** `AcceptedWaitsForEveryShardTest.andACoordinatorThatHandsOverWaitsToo`.
 
+**Found later.** A third node that had forwarded the target offered it to the successor too, and passed on that one's "not ready" as `unknown`. It now waits for both tries, while it hears the former coordinator.
+Test: `andSoDoesAThirdNodeThatForwardedTheTarget`. Cost: after a crash such an `unknown` comes up to 0.3 s later.
+
 **Cost.** A coordinator that is cut off in that wait says `unknown` after 2.8 s, and not when it steps down.

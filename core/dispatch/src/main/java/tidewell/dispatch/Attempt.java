@@ -1,5 +1,7 @@
 package tidewell.dispatch;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** An operator's attempt at a target, which is answered exactly once and in bounded time. */
@@ -57,14 +59,19 @@ final class Attempt {
         return nowMillis - arrivedMillis >= LONGEST_MILLIS;
     }
 
-    /** The first try may yet take effect, so no refusal of the second can be passed on as one. */
-    Attempt secondTry() {
-        return new Attempt(
-                offer,
-                arrivedMillis,
-                transitMillis,
-                answer -> answer(
-                        answer instanceof Answer.Refused refused ? new Answer.Unknown(refused.reason()) : answer));
+    /** Two tries, of which either may be accepted. Any other answer waits for both, and is never a refusal. */
+    List<Attempt> split() {
+        var open = new AtomicInteger(2);
+        Consumer<Answer> either = answer -> {
+            if (answer instanceof Answer.Accepted || open.decrementAndGet() == 0) {
+                answer(answer instanceof Answer.Refused refused ? new Answer.Unknown(refused.reason()) : answer);
+            }
+        };
+        return List.of(withReply(either), withReply(either));
+    }
+
+    private Attempt withReply(Consumer<Answer> other) {
+        return new Attempt(offer, arrivedMillis, transitMillis, other);
     }
 
     void answer(Answer answer) {

@@ -1,10 +1,12 @@
 package tidewell.dispatch;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import tidewell.dispatch.wire.Forward;
 import tidewell.dispatch.wire.PeerMessage;
@@ -15,7 +17,8 @@ import tidewell.protocol.log.ClockEcho;
 final class Forwarder {
     private static final int MAX_FORWARDED = 256;
 
-    private record Forwarded(Attempt attempt, int coordinator) {}
+    /** @param recalled a second try has gone to a successor */
+    private record Forwarded(Attempt attempt, int coordinator, boolean recalled) {}
 
     private final Surroundings world;
     private final Dating dating;
@@ -35,7 +38,7 @@ final class Forwarder {
             attempt.refuse(Answer.Cause.UNAVAILABLE, "too many targets are waiting on this node: try another");
             return;
         }
-        forwarded.put(nextId, new Forwarded(attempt, coordinator));
+        forwarded.put(nextId, new Forwarded(attempt, coordinator, false));
         ClockEcho clock = world.readClock();
         var forward = Forward.newBuilder()
                 .setClock(clock)
@@ -84,11 +87,24 @@ final class Forwarder {
         remove(_ -> true).forEach(Forwarder::giveUp);
     }
 
-    /** Takes back the targets that went to another node than this one, so that they can be offered again. */
+    /** Second tries of the targets that went to another node than this one. One that has handed over may still accept the first. */
     List<Attempt> recall(int coordinator) {
-        return remove(waiting -> waiting.coordinator() != coordinator).stream()
-                .map(waiting -> waiting.attempt().secondTry())
-                .toList();
+        var seconds = new ArrayList<Attempt>();
+        forwarded.replaceAll((_, waiting) -> {
+            if (waiting.recalled() || waiting.coordinator() == coordinator) {
+                return waiting;
+            }
+            List<Attempt> tries = waiting.attempt().split();
+            seconds.add(tries.getLast());
+            return new Forwarded(tries.getFirst(), waiting.coordinator(), true);
+        });
+        return seconds;
+    }
+
+    /** Gives up the first tries that went to such a node. */
+    void abandonRecalled(IntPredicate gone) {
+        remove(waiting -> waiting.recalled() && gone.test(waiting.coordinator()))
+                .forEach(Forwarder::giveUp);
     }
 
     private List<Forwarded> remove(Predicate<Forwarded> which) {

@@ -9,6 +9,9 @@ final class TargetRouter {
     /** More than a resting replica's summary takes to come back as an echo, beside the round trip. */
     private static final int UNHEARD_MILLIS = 1_400;
 
+    /** A former coordinator that still runs sends three summaries in this time. */
+    private static final int GONE_MILLIS = 300;
+
     private final Parts parts;
     private final Forwarder forwarder;
     private final Leadership leadership;
@@ -54,6 +57,7 @@ final class TargetRouter {
                         ? 0
                         : Math.min(
                                 2 * parts.peers().roundTripMillis(), Attempt.LONGEST_MILLIS - Attempt.PATIENCE_MILLIS));
+        forwarder.abandonRecalled(node -> !parts.peers().heardWithin(node, GONE_MILLIS));
         if (forwarder.isIdle()) {
             return;
         }
