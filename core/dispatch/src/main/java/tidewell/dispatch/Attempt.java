@@ -59,11 +59,13 @@ final class Attempt {
         return nowMillis - arrivedMillis >= LONGEST_MILLIS;
     }
 
-    /** Two tries, of which either may be accepted. Any other answer waits for both, and is never a refusal. */
+    /** Two tries, of which either may be accepted. One that found no coordinator ready waits for the other. Neither can refuse. */
     List<Attempt> split() {
         var open = new AtomicInteger(2);
         Consumer<Answer> either = answer -> {
-            if (answer instanceof Answer.Accepted || open.decrementAndGet() == 0) {
+            boolean unjudged = answer instanceof Answer.Unknown
+                    || (answer instanceof Answer.Refused refused && refused.cause() == Answer.Cause.UNAVAILABLE);
+            if (!unjudged || open.decrementAndGet() == 0) {
                 answer(answer instanceof Answer.Refused refused ? new Answer.Unknown(refused.reason()) : answer);
             }
         };
