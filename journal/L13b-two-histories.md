@@ -8,7 +8,7 @@ A [founder on an old disk](L2-grown-from-one.md) that had made more changes than
 
 **Fix.** A leader signs its first change, and the directory keeps the last 256 authors. Every poll, answer and page names the author of its version.
 A node takes nothing that does not follow on from its own copy. A leader that hears another history refuses changes, and `status` names the nodes.
-A pool's log also takes no definition that puts another unit in one of its slots, since one of its replicas may have obeyed the other history before the two met.
+A pool's log also takes no definition that puts another unit in one of its slots, since one of its replicas may have obeyed the other history before the two met. The catalog then refuses changes too.
 Only a node that takes itself for the whole catalog gives up its copy, whole, for a longer one from a node that it does not know.
 
 **Tests.** `RebuildTest`, from `aChangeThatWasConfirmed...` to `changesGoOnOnce...`; `OldSoleFounderTest`; dispatch's `RosterTest`.

@@ -84,11 +84,12 @@ final class Attendance {
                 .toList();
     }
 
-    /** A pool or shard whose log has taken a later definition. */
-    Optional<String> groupAheadOf(long version) {
-        return heard.values().stream()
-                .flatMap(last -> last.poll().getReplicasList().stream())
-                .filter(report -> report.getEnrolmentVersion() > version)
+    /** A pool or shard whose log has taken a definition that is none of the versions up to this one. */
+    Optional<String> groupBeyond(long version) {
+        return heard.entrySet().stream()
+                .flatMap(last -> last.getValue().poll().getReplicasList().stream()
+                        .filter(report -> report.getEnrolmentVersion() > version
+                                || (report.getDisputesSlot() && report.getCoordinator() == last.getKey())))
                 .map(ReplicaReport::getPool)
                 .findFirst();
     }

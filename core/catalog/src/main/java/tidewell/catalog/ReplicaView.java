@@ -14,6 +14,7 @@ import tidewell.catalog.wire.ReplicaReport;
  * @param answering the units that it hears, itself or through other holders
  * @param epoch the newest that it has applied
  * @param blank its log has no entry
+ * @param disputesSlot its log has another unit in some slot than its definition
  */
 public record ReplicaView(
         String pool,
@@ -25,7 +26,8 @@ public record ReplicaView(
         long enrolmentVersion,
         int answering,
         long epoch,
-        boolean blank) {
+        boolean blank,
+        boolean disputesSlot) {
 
     ReplicaReport report() {
         return ReplicaReport.newBuilder()
@@ -39,6 +41,7 @@ public record ReplicaView(
                 .setAnswering(answering)
                 .setEpoch(epoch)
                 .setBlank(blank)
+                .setDisputesSlot(disputesSlot)
                 .build();
     }
 }

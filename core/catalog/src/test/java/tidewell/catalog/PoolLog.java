@@ -101,7 +101,8 @@ final class PoolLog implements StateMachine {
                 enrolmentVersion,
                 0,
                 0,
-                status.lastIndex() == 0);
+                status.lastIndex() == 0,
+                false);
     }
 
     @Override

@@ -248,6 +248,21 @@ class RebuildTest {
         assertThat(change().getProblem()).contains("log of p1", "restore");
     }
 
+    /** No enrolment would reach that pool, and a backup would pair its record with the wrong units. */
+    @Test
+    void nothingIsConfirmedOrListedWhileAPoolsLogDisputesASlot() {
+        cluster.disputing.add("p1");
+        cluster.run(1_000);
+
+        assertThat(cluster.ask(0, enrolment("new")).getProblem()).contains("log of p1", "restore");
+        assertThat(cluster.ask(
+                                0,
+                                CatalogRequest.newBuilder()
+                                        .setListUnits(UnitQuery.newBuilder().setPool("p1")))
+                        .getStatus())
+                .isEqualTo(Outcome.Status.UNAVAILABLE);
+    }
+
     @Test
     void aFormerMemberBringsNoLogOfBeforeTheRebuildBack() {
         cluster.start(4);

@@ -139,7 +139,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.pool().map(PoolStatus::enrolmentVersion).orElse(0L),
                 seen.pool().map(status -> status.figures().answering()).orElse(0),
                 seen.pool().map(PoolStatus::epoch).orElse(0L),
-                seen.log().lastIndex() == 0);
+                seen.log().lastIndex() == 0,
+                seen.disputedSlot().isPresent());
     }
 
     @Override
