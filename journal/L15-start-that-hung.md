@@ -7,4 +7,9 @@ The service manager then starts it again, and a drill warns of it as of any cras
 
 **Tests.** `StartWatchTest`, `LocalNodeTest.eachStartThatHangs...`.
 
+**Tried, to find the cause.** An agent held a drawn twelfth of all static initialisers open for 60 ms, to widen every race between the threads that load classes. The node had one or two processors, peers, and
+units dialling. None of 142 starts of this release hung, nor of 135 of 0.4.0, which was asked for its status too. The slowest took 12 s. The node that hung caught up later, which speaks against a deadlock, and for a stall of the machine.
+
+**Cost.** One thread during the start. A start that waits that long for a stalled disk, or is too slow for two minutes, is ended though it might have finished, and so is each one after it.
+
 **Limit.** The watch ends when the ports are open. After that, `/v1/health` tells of a pool's thread that is stuck.

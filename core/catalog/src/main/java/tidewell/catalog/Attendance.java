@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import tidewell.catalog.wire.Poll;
+import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ReplicaReport;
 import tidewell.protocol.Clock;
+import tidewell.protocol.Shards;
 
 /** Each node's last poll, from which a leader takes its {@link Census}. */
 final class Attendance {
@@ -84,14 +86,22 @@ final class Attendance {
                 .toList();
     }
 
-    /** A pool or shard whose log has taken a definition that is none of the versions up to this one. */
-    Optional<String> groupBeyond(long version) {
+    /** A pool or shard whose log has taken a definition that is not in this history. A replica that is kept out has no say. */
+    Optional<String> groupBeyond(Directory directory) {
         return heard.entrySet().stream()
                 .flatMap(last -> last.getValue().poll().getReplicasList().stream()
-                        .filter(report -> report.getEnrolmentVersion() > version
-                                || (report.getDisputesSlot() && report.getCoordinator() == last.getKey())))
+                        .filter(report -> report.getCoordinator() == last.getKey()))
+                .filter(report -> report.getDisputesDefinition()
+                        || report.getEnrolmentVersion() > definedAt(directory, report.getPool()))
                 .map(ReplicaReport::getPool)
                 .findFirst();
+    }
+
+    private static long definedAt(Directory directory, String group) {
+        return directory
+                .poolRow(Shards.poolOf(group))
+                .map(PoolRow::getDefinitionVersion)
+                .orElse(0L);
     }
 
     boolean anyKnowsLaterThan(long version) {

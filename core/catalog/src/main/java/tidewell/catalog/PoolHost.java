@@ -1,6 +1,7 @@
 package tidewell.catalog;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 
@@ -15,8 +16,10 @@ public interface PoolHost {
     /**
      * What a hosted pool should hold. It may come long after {@link #host}: until then the pool runs on what its own
      * log says.
+     *
+     * @param authors see {@link Authors#of}
      */
-    void define(long version, PoolSettings settings, List<Unit> unitsBySlot);
+    void define(long version, PoolSettings settings, List<Unit> unitsBySlot, LongUnaryOperator authors);
 
     /** The pool's Raft group has let this replica go, and its successor is whole. Its data may be deleted. */
     void drop(String pool);

@@ -14,7 +14,7 @@ import tidewell.catalog.wire.ReplicaReport;
  * @param answering the units that it hears, itself or through other holders
  * @param epoch the newest that it has applied
  * @param blank its log has no entry
- * @param disputesSlot its log has another unit in some slot than its definition
+ * @param disputesDefinition its log has taken a definition of another history
  */
 public record ReplicaView(
         String pool,
@@ -27,7 +27,7 @@ public record ReplicaView(
         int answering,
         long epoch,
         boolean blank,
-        boolean disputesSlot) {
+        boolean disputesDefinition) {
 
     ReplicaReport report() {
         return ReplicaReport.newBuilder()
@@ -41,7 +41,7 @@ public record ReplicaView(
                 .setAnswering(answering)
                 .setEpoch(epoch)
                 .setBlank(blank)
-                .setDisputesSlot(disputesSlot)
+                .setDisputesDefinition(disputesDefinition)
                 .build();
     }
 }

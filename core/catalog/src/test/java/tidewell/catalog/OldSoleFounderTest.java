@@ -67,7 +67,7 @@ class OldSoleFounderTest {
         oldDisk.run();
         cluster.start(0);
         for (int change = 1; change <= changes; change++) {
-            cluster.insist(0, Edits.pools(1000 + change));
+            cluster.insist(0, Edits.pools(1000 + change, 500));
         }
         cluster.cutOff = Set.of();
         cluster.run(20_000);

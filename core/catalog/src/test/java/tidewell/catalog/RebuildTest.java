@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Delta;
 import tidewell.catalog.wire.FoundUnit;
@@ -234,10 +236,14 @@ class RebuildTest {
         assertThat(names()).contains("lost").hasSize(4_001);
     }
 
-    @Test
-    void aVersionThatOnlyAPoolsLogRemembersIsNotMadeAgain() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aVersionThatOnlyAPoolsLogRemembersIsMissed(int changesOfAnotherPool) {
         Runnable oldCopy = cluster.copyDisk(3);
         rollBackUnseen("lost");
+        for (int change = 1; change <= changesOfAnotherPool; change++) {
+            cluster.insist(0, Edits.pools(8000 + change));
+        }
         cluster.logged.putAll(cluster.node(3).defined);
         cluster.kill(3);
         oldCopy.run();
@@ -250,7 +256,7 @@ class RebuildTest {
 
     /** No enrolment would reach that pool, and a backup would pair its record with the wrong units. */
     @Test
-    void nothingIsConfirmedOrListedWhileAPoolsLogDisputesASlot() {
+    void nothingIsConfirmedOrListedWhileAPoolsLogDisputesItsDefinition() {
         cluster.disputing.add("p1");
         cluster.run(1_000);
 

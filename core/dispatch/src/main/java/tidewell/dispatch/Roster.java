@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.PoolSettings;
@@ -20,11 +21,13 @@ final class Roster {
     private final Map<String, Integer> slotByName = new HashMap<>();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private long version = -1;
+    private long author;
     private List<ByteString> chunks = List.of();
 
     void apply(Enrolment enrolment) {
         settings = enrolment.getSettings();
         version = enrolment.getVersion();
+        author = enrolment.getAuthor();
         chunks = List.of();
         for (Unit unit : enrolment.getUnitsList()) {
             if (unit.getSlot() < units.size()) {
@@ -38,31 +41,41 @@ final class Roster {
 
     /** The next step toward the wanted roster. Only the last step carries its version. */
     Optional<Enrolment> stepToward(Enrolment wanted) {
-        if (!wanted.hasSettings()
-                || wanted.getVersion() <= version
-                || disputedSlot(wanted).isPresent()) {
+        if (!wanted.hasSettings() || wanted.getVersion() <= version) {
             return Optional.empty();
         }
-        var step = Enrolment.newBuilder().setVersion(wanted.getVersion()).setSettings(wanted.getSettings());
+        var step = Enrolment.newBuilder()
+                .setVersion(wanted.getVersion())
+                .setAuthor(wanted.getAuthor())
+                .setSettings(wanted.getSettings());
         for (Unit unit : wanted.getUnitsList()) {
             if (has(unit.getSlot()) && unit(unit.getSlot()).equals(unit)) {
                 continue;
             }
             if (step.getUnitsCount() == MAX_UNITS_PER_ENTRY) {
-                return Optional.of(step.setVersion(version).build());
+                return Optional.of(step.setVersion(version).setAuthor(author).build());
             }
             step.addUnits(unit);
         }
         return Optional.of(step.build());
     }
 
-    /** One that is wanted for a second unit, as by a catalog that went back to old disks. The record knows units by slot. */
-    Optional<Integer> disputedSlot(Enrolment wanted) {
-        return wanted.getUnitsList().stream()
-                .filter(unit ->
-                        has(unit.getSlot()) && !unit(unit.getSlot()).getName().equals(unit.getName()))
-                .map(Unit::getSlot)
-                .findFirst();
+    /**
+     * The wanted roster does not follow on from this one, so the catalog has lost changes. Where authors are not known, a
+     * slot that is wanted for a second unit still shows it.
+     *
+     * @param authors of the versions up to the wanted one
+     */
+    boolean disputes(Enrolment wanted, LongUnaryOperator authors) {
+        if (!defined() || wanted.getVersion() < version) {
+            return false;
+        }
+        long theirs = authors.applyAsLong(version);
+        return (author != 0 && theirs != 0 && author != theirs)
+                || (wanted.getVersion() > version
+                        && wanted.getUnitsList().stream()
+                                .anyMatch(unit -> has(unit.getSlot())
+                                        && !unit(unit.getSlot()).getName().equals(unit.getName())));
     }
 
     /** Enrolments that rebuild this roster. They are kept, since rosters change far less often than snapshots. */
@@ -79,6 +92,7 @@ final class Roster {
         int from = number * MAX_UNITS_PER_ENTRY;
         return Enrolment.newBuilder()
                 .setVersion(version)
+                .setAuthor(author)
                 .setSettings(settings)
                 .addAllUnits(units.subList(from, Math.min(units.size(), from + MAX_UNITS_PER_ENTRY)))
                 .build()

@@ -219,12 +219,12 @@ public final class SelfCheck {
         }
         pool.sighting().ifPresent(seen -> {
             checkWait("its pools", seen.log(), found, name);
-            seen.disputedSlot()
-                    .ifPresent(slot -> found.add(Finding.critical(
-                            "the catalog has another unit in slot " + slot
-                                    + " than the log has, so no change reaches that log",
-                            "The catalog has lost changes that the pool had taken. Restore the cluster.",
-                            name)));
+            if (seen.disputesDefinition()) {
+                found.add(Finding.critical(
+                        "the catalog has lost changes that a pool's log has taken, so no further change reaches it",
+                        "Take a backup, and restore the cluster from it.",
+                        name));
+            }
             if (seen.log().phase() == ReplicaStatus.Phase.CATCHING_UP || !seen.whole()) {
                 found.add(Finding.warning(
                         self + " is still catching up", "Wait. Stop no other replica of these pools meanwhile.", name));

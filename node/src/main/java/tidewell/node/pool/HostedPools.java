@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
 import tidewell.catalog.PoolHost;
@@ -100,8 +101,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     }
 
     @Override
-    public void define(long version, PoolSettings settings, List<Unit> unitsBySlot) {
-        find(settings.getName()).ifPresent(pool -> pool.define(version, settings, unitsBySlot));
+    public void define(long version, PoolSettings settings, List<Unit> unitsBySlot, LongUnaryOperator authors) {
+        find(settings.getName()).ifPresent(pool -> pool.define(version, settings, unitsBySlot, authors));
     }
 
     @Override
@@ -140,7 +141,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.pool().map(status -> status.figures().answering()).orElse(0),
                 seen.pool().map(PoolStatus::epoch).orElse(0L),
                 seen.log().lastIndex() == 0,
-                seen.disputedSlot().isPresent());
+                seen.disputesDefinition());
     }
 
     @Override

@@ -10,14 +10,14 @@ import tidewell.replication.ReplicaStatus;
  *
  * @param pool empty until the log has defined the pool
  * @param whole it holds every sealed segment
- * @param disputedSlot see {@code PoolReplica.disputedSlot}
+ * @param disputesDefinition see {@code PoolReplica.disputesDefinition}
  */
 public record Sighting(
         Optional<PoolStatus> pool,
         ReplicaStatus log,
         List<Integer> members,
         boolean whole,
-        Optional<Integer> disputedSlot,
+        boolean disputesDefinition,
         long takenMillis) {
     /** A replica that has not been seen for this long is stuck. */
     public static final long STALE_MILLIS = 5_000;

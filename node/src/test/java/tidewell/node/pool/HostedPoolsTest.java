@@ -127,7 +127,7 @@ class HostedPoolsTest {
         var settings = Pools.defaults(name, 100_000);
         var layout = new Layout(1, List.of(new Layout.Holder(0, "127.0.0.1:1")));
         pools.host(new Placement(settings, layout, List.of(0), List.of(0), List.of()));
-        pools.define(1, settings, List.of());
+        pools.define(1, settings, List.of(), _ -> 0);
         return pools.find(name).orElseThrow();
     }
 
