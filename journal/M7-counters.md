@@ -38,11 +38,6 @@ A unit's last fall was dropped if a command followed that had come too late, and
 **Cost.** A report grows by 30 bytes, which is 5 MB a day to each holder. A sealed row grows by 0.3 to 0.7 bytes, about 25 kB for a unit's day at 0.8 commands a second.
 A journal entry grows by 24 bytes, and 26 in the example. Each replica keeps 128 bytes more for a unit.
 
-**Open.**
-- A trip loses what followed the last report that was heard: up to the unit's period, or its whole open record if it could not be heard or never returns. An owner of one unit lost up to 3.4% in the runs with trips. Noting the open record in the journal would end most of that, for about twice the writes to flash. It was not built.
-- A unit's last fall is modelled if no record follows within ten minutes in the same boot. On real hardware that was 4.5 Wh, or 3%, off for one unit, and 19 Wh for one whose meter is 3 s late.
-- Agents without counters keep the errors above.
-
-`CountedEnergyTest` and `StatedEnergyThroughFaultsTest` expect each of these to fail.
+**What was left** is in [M7c](M7c-notes.md).
 
 **With 0.4.0.** Its every query and `verify` end with "is in format 4, which needs a newer release", before any row. So a replica of a pool that has not been upgraded cannot answer for a shard whose replicas all have.

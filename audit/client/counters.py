@@ -8,11 +8,12 @@ FALL_S = 10
 class Counters:
     """Of one boot. They must be read at least twice a second."""
 
-    def __init__(self, battery: Battery, at: float) -> None:
+    def __init__(self, battery: Battery, at: float, carried_fall_j: tuple[float, float]) -> None:
         self.battery, self.read_at = battery, at
         self.read_j = battery.energy_ws(at)
         self.start_clock_ms = 0
-        self.up_j = self.down_j = self.fall_up_j = self.fall_down_j = 0.0
+        self.up_j = self.down_j = 0.0
+        self.fall_up_j, self.fall_down_j = carried_fall_j
         self.is_open = False
         self.fall_ends = at
 

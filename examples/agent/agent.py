@@ -28,7 +28,7 @@ import unit_pb2 as pb
 
 LEAST_PERIOD_MS, MAX_PERIOD_MS = 500, 10_000
 HELLO_PERIOD_S, TICK_S, LOST_AFTER_S, BROKER_HELLO_PERIOD_S = 1.0, 0.02, 5.0, 60.0
-RETRY_SAVE_MS, LINGER_S, COUNT_PERIOD_MS, FALL_MS = 500, 3.0, 250, 10_000
+RETRY_SAVE_MS, LINGER_S, COUNT_PERIOD_MS, NOTE_AFTER_MS, FALL_MS = 500, 3.0, 250, 400, 10_000
 MAX_HOLD_MS, MAX_RECORDS_PER_REPORT, MAX_RECORDS_KEPT = 10_000, 64, 65_536
 
 
@@ -155,10 +155,12 @@ def counters_of(bridged: bool, start_ms: int, up_j: int, down_j: int, fall_up_j:
 class RecordMeter:
     """Makes one boot's records out of the running total."""
 
-    def __init__(self) -> None:
+    def __init__(self, carried: pb.Counters) -> None:
+        """The fall after an earlier boot's last record goes into this boot's first."""
         self.stamp: tuple[int, int] | None = None
-        self.start_ms, self.fall_ends_ms, self.total_j, self.first_since_boot, self.bridged = 0, -1, 0.0, True, False
-        self.in_force_j, self.fall_j = [0.0, 0.0], [0.0, 0.0]  # up and down
+        self.start_ms, self.fall_ends_ms, self.total_j, self.first_since_boot = 0, -1, 0.0, True
+        self.in_force_j, self.fall_j = [0.0, 0.0], [float(carried.fall_up_j), float(carried.fall_down_j)]  # up, down
+        self.bridged = carried.bridged
 
     def counting(self, now_ms: int) -> bool:
         return self.stamp is not None or now_ms <= self.fall_ends_ms
@@ -169,40 +171,41 @@ class RecordMeter:
             (self.in_force_j if self.stamp else self.fall_j)[moved_j < 0] += abs(moved_j)
             self.bridged |= bridged
 
-    def so_far(self, now_ms: int) -> pb.DeliveryRecord | None:
-        if self.stamp is None:
-            return None
-        in_force_ms = now_ms - self.start_ms
+    def so_far(self, now_ms: int) -> pb.DeliveryRecord:
+        """With none open, it has no stamp and only the fall."""
+        (epoch, revision), in_force_ms = (self.stamp, now_ms - self.start_ms) if self.stamp else ((0, 0), 0)
         up_j, down_j = self.in_force_j if in_force_ms else (0.0, 0.0)
         mean_w = round((up_j - down_j) * 1000 / max(in_force_ms, 1))
         whole_j = [min(round(joules), 2**32 - 1) for joules in (up_j, down_j, *self.fall_j)]
         return pb.DeliveryRecord(
-            epoch=self.stamp[0], revision=self.stamp[1], in_force_ms=in_force_ms,
+            epoch=epoch, revision=revision, in_force_ms=in_force_ms,
             delivered_w=max(-2**31, min(mean_w, 2**31 - 1)), first_since_boot=self.first_since_boot,
             counters=counters_of(self.bridged, self.start_ms, *whole_j))
 
     def close(self, now_ms: int) -> pb.DeliveryRecord | None:
-        if record := self.so_far(now_ms):
+        if record := self.so_far(now_ms) if self.stamp else None:
             self.stamp, self.fall_ends_ms, self.first_since_boot, self.bridged = None, now_ms + FALL_MS, False, False
             self.in_force_j, self.fall_j = [0.0, 0.0], [0.0, 0.0]
         return record
 
 
 class Journal:
-    """One pool's token and closed records. It appends 59 bytes for each, and a receipt costs no write.
+    """One pool's token, closed records and last note. It appends 59 bytes for each, and a receipt costs no write.
 
     After a reboot some acknowledged records are sent again, which is harmless.
     """
 
     HEADER = re.compile(rb"tidewell example journal (?:2|([34]) ([\w.-]*))\n")
     ENTRY_BEFORE_4 = struct.Struct("<QQIiI?")  # the token, and a record unless its epoch is 0
-    ENTRY = struct.Struct(ENTRY_BEFORE_4.format + "??Q4I")  # and whether that has counters, and those
+    ENTRY = struct.Struct(ENTRY_BEFORE_4.format + "B?Q4I")  # and its marks and counters
+    COUNTED, CUT_SHORT, NOTE = 1, 2, 4
     SPARE_ENTRIES = 4_096
 
     def __init__(self, path: Path, pool: str = "") -> None:
         """A file that names no pool becomes this one's."""
         self.path, self.pool, self.token, self.entries, self.sound = path, pool, 0, 0, False
         self.records: dict[tuple[int, int], pb.DeliveryRecord] = {}
+        self.noted: pb.DeliveryRecord | None = None  # what was counted since the last record
         stored = path.read_bytes() if path.exists() else b""
         if stored.startswith(b"SQLite"):
             self.read_version_1()
@@ -224,7 +227,7 @@ class Journal:
         """Those of other pools that still hold records."""
         others = [Journal(path) for path in sorted(self.path.parent.iterdir())
                   if path.name.startswith(self.path.name + "@") and path.suffix == ".old"]
-        return [other for other in others if other.records and other.pool != self.pool]
+        return [other for other in others if (other.records or other.noted and other.noted.epoch) and other.pool != self.pool]
 
     @classmethod
     def move(cls, path: Path, to: Path) -> None:
@@ -252,12 +255,17 @@ class Journal:
                 if at + size < len(stored):  # a power cut tears only the last
                     sys.exit(f"{self.path} is damaged at byte {at}")
                 return
-            self.token, epoch, revision, watts, in_force_ms, first, counted, *counters = (
+            self.token, epoch, revision, watts, in_force_ms, first, marks, *counters = (
                 self.ENTRY.unpack(body.ljust(self.ENTRY.size, b"\0")))
-            if epoch:
-                self.records[epoch, revision] = pb.DeliveryRecord(
-                    epoch=epoch, revision=revision, delivered_w=watts, in_force_ms=in_force_ms, first_since_boot=first,
-                    counters=counters_of(*counters) if counted else None)
+            record = pb.DeliveryRecord(
+                epoch=epoch, revision=revision, delivered_w=watts, in_force_ms=in_force_ms, first_since_boot=first,
+                counters=counters_of(*counters) if marks & self.COUNTED else None)
+            if marks & self.CUT_SHORT:
+                record.counters.cut_short = True
+            if marks & self.NOTE:
+                self.noted = record
+            elif epoch:
+                self.records[epoch, revision], self.noted = record, None
 
     @staticmethod
     def sealed(body: bytes) -> bytes:
@@ -265,9 +273,11 @@ class Journal:
 
     def entry(self, record: pb.DeliveryRecord) -> bytes:
         counters = record.counters
+        marks = (self.COUNTED * record.HasField("counters") + self.CUT_SHORT * counters.cut_short
+                 + self.NOTE * (record is self.noted))
         return self.sealed(self.ENTRY.pack(
             self.token, record.epoch, record.revision, record.delivered_w, record.in_force_ms, record.first_since_boot,
-            record.HasField("counters"), counters.bridged, counters.start_clock_ms,
+            marks, counters.bridged, counters.start_clock_ms,
             counters.up_j, counters.down_j, counters.fall_up_j, counters.fall_down_j))
 
     def save_token(self, token: int) -> None:
@@ -275,8 +285,19 @@ class Journal:
         self.append(pb.DeliveryRecord())
 
     def save_record(self, record: pb.DeliveryRecord) -> None:
-        self.records[record.epoch, record.revision] = record
+        self.records[record.epoch, record.revision], self.noted = record, None
         self.append(record)
+
+    def note(self, so_far: pb.DeliveryRecord) -> None:
+        self.noted = so_far
+        self.append(so_far)
+
+    def take_up(self) -> pb.Counters:
+        """After a reboot: closes the record that was open, or gives the fall that followed the last."""
+        if self.noted and self.noted.epoch:
+            self.noted.counters.cut_short = True
+            self.save_record(self.noted)
+        return self.noted.counters if self.noted else pb.Counters()
 
     def forget(self, epoch: int, revision: int) -> None:
         for stamp in list(itertools.takewhile(lambda stamp: stamp <= (epoch, revision), self.records)):
@@ -294,7 +315,7 @@ class Journal:
                 self.rewrite()
 
     def rewrite(self) -> None:
-        entries = [self.entry(record) for record in (pb.DeliveryRecord(), *self.records.values())]
+        entries = [self.entry(record) for record in (pb.DeliveryRecord(), *self.records.values(), self.noted) if record]
         draft = self.path.with_name(self.path.name + ".new")
         self.write(draft, "wb", f"tidewell example journal 4 {self.pool}\n".encode() + b"".join(entries))
         draft.replace(self.path)
@@ -325,9 +346,10 @@ class Agent:
         self.battery, self.in_doubt, self.stopped = battery, False, False
         self.steer(0)
         self.journal, self.save_due_ms = Journal.of_pool(journal, pool) if pool else Journal(journal), 0
+        self.meter, self.noted_ms = RecordMeter(self.journal.take_up()), -NOTE_AFTER_MS
         self.boot_id, self.recorded_before_boot = secrets.randbits(64) | 1, max(self.journal.records, default=(0, 0))
         self.applied, self.applied_ms = (0, 0), 0
-        self.tally, self.meter, self.count_due_ms, self.setpoint_w = Tally(), RecordMeter(), 0, 0
+        self.tally, self.count_due_ms, self.setpoint_w = Tally(), 0, 0
         self.hold_ends_ms: int | None = None
         self.command_gap_ms, self.gap_ends_ms = command_gap_ms, 0
         self.turn, self.turns_per_report, self.report_owed = secrets.randbits(32), 1, False
@@ -372,6 +394,7 @@ class Agent:
             self.hold_ends_ms = now_ms + min(command.hold_ms, MAX_HOLD_MS)
             if starts_gap:
                 self.gap_ends_ms = now_ms + self.command_gap_ms
+            self.note(now_ms)
 
     def expire(self, now_ms: int) -> None:
         if self.hold_ends_ms is not None and now_ms >= self.hold_ends_ms:
@@ -381,6 +404,7 @@ class Agent:
             self.steer(self.setpoint_w)
         if now_ms >= self.count_due_ms and self.meter.counting(now_ms):
             self.count(now_ms)
+            self.note(now_ms, NOTE_AFTER_MS)
         if not self.journal.sound and now_ms >= self.save_due_ms:
             self.save_due_ms = now_ms + RETRY_SAVE_MS
             self.journal.save_token(self.journal.token)
@@ -400,6 +424,11 @@ class Agent:
         self.tally.counted(self.counter(), now_ms)
         self.meter.count(*self.tally.total(now_ms), now_ms)
 
+    def note(self, now_ms: int, unless_within_ms: int = 0) -> None:
+        if self.meter.counting(now_ms) and now_ms - self.noted_ms >= unless_within_ms:
+            self.noted_ms = now_ms
+            self.journal.note(self.meter.so_far(now_ms))
+
     def change_to(self, setpoint_w: int, now_ms: int) -> None:
         """Counts the delivery up to where this setpoint takes over, and closes the record of the one in force."""
         self.count(now_ms)
@@ -418,13 +447,14 @@ class Agent:
         now_ms = clock_ms()
         self.expire(now_ms)
         self.count(now_ms)
+        self.note(now_ms, 1)  # a reboot hands in the note, so that must have all that the pool may have heard
         report = pb.Report(
             slot=slot, boot_id=self.boot_id, clock_ms=now_ms, epoch=self.applied[0], revision=self.applied[1],
             applied_age_ms=min(now_ms - self.applied_ms, 2**31 - 1) if self.applied[0] else 0,
             setpoint_w=self.setpoint_w, hold_left_ms=(self.hold_ends_ms or now_ms) - now_ms,
             period_ms=self.turns_per_report * LEAST_PERIOD_MS, least_period_ms=LEAST_PERIOD_MS,
             gap_left_ms=max(0, self.gap_ends_ms - now_ms),
-            open_record=self.meter.so_far(now_ms), records_held=len(self.journal.records),
+            open_record=self.meter.so_far(now_ms) if self.meter.stamp else None, records_held=len(self.journal.records),
             records=itertools.islice(self.journal.records.values(), MAX_RECORDS_PER_REPORT))
         report.MergeFrom(self.readings(now_ms))
         return report

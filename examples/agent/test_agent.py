@@ -63,7 +63,7 @@ class AgentTest(unittest.TestCase):
 
     def test_whichever_calls_fail_the_hold_ends_and_every_record_is_saved(self) -> None:
         for calls in 1, 3, 30:
-            for first in range(1, 60):
+            for first in range(1, 100):
                 with self.subTest(first=first, calls=calls):
                     bench, path = Bench(range(first, first + calls)), self.path()
                     applied, unit = bench.play(path, 6)
@@ -117,6 +117,22 @@ class AgentTest(unittest.TestCase):
                          [pb.Counters(start_clock_ms=1, up_j=3_000, down_j=400)])
         self.assertEqual((report.records_held, report.open_record.in_force_ms, report.open_record.counters),
                          (1, 500, pb.Counters(start_clock_ms=12_501, up_j=500, fall_up_j=750)))
+
+    def test_a_power_cut_loses_neither_the_open_record_nor_a_fall(self) -> None:
+        bench, path = Bench(), self.path()
+        with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms):
+            for epoch, powers_w in {1: [2_000] * 3, 2: [1_000] * 4 + [600], 0: [], 3: [0]}.items():
+                unit = agent.Agent(bench, path, pool="north")
+                unit.handle(1, (epoch, 0), pb.Command(
+                    boot_id=unit.boot_id, apply_by_ms=bench.now_ms + 1, setpoint_w=2_000, hold_ms=2_000))
+                for watts in powers_w:
+                    bench.now_ms, bench.joules = bench.now_ms + 500, bench.joules + watts / 2
+                    unit.expire(bench.now_ms)
+            owed, = agent.Journal.of_pool(path, "south").owed()
+            agent.Agent(agent.Absent(0), owed.path)
+        self.assertEqual([record.counters for record in agent.Journal(owed.path).records.values()], [
+            pb.Counters(start_clock_ms=1, up_j=3_000, cut_short=True), pb.Counters(start_clock_ms=1_501, up_j=2_000),
+            pb.Counters(start_clock_ms=4_001, fall_up_j=300, cut_short=True)])
 
     def released(self) -> Path:
         return Path(shutil.copy(Path(__file__).with_name("samples") / "0.4.0.journal", self.path()))

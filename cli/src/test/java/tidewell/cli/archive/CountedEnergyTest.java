@@ -31,6 +31,10 @@ class CountedEnergyTest {
     private static final String LINKS_DOWN_HALF_THE_TIME =
             "events: [{at_s: 10, do: flap, units: {share: 1}, every_s: 14}]";
 
+    private static final String UNHEARD_TRIPS = """
+            duration_s: 60, events: [{at_s: 28, for_s: 7, do: silence, direction: up, units: {share: 1}},
+              {at_s: 29.8, for_s: 4, do: trip, units: {share: 1}}]""";
+
     /** A unit that hardly works shows mostly its meter's noise, which counts by how often it is read. */
     private static final double NOISE_KWH = 0.002;
 
@@ -80,13 +84,26 @@ class CountedEnergyTest {
                 pool -> pool.committingIn(millis -> 5 + (millis % 20_000 < 10_000 ? millis % 20_000 / 5 : 0)));
     }
 
-    /** The open record is in no journal, so a trip loses what followed the last report that was heard. */
+    /** The pool hears nothing of these records until the units are back. Only what followed their last notes is lost. */
+    @Test
+    void aTripLosesAtMostHalfASecondOfEachUnitThoughNoneCanBeHeard() throws IOException {
+        Scenario scenario = Recipe.parse("{pools: 1, units: 120, seed: 2, shape: sharp, " + UNHEARD_TRIPS + "}")
+                .generate();
+        var pool = new VirtualPool(scenario, scenario.pools().getFirst(), archive).watchingMeters();
+        var _ = pool.run();
+        Truth paid = ArchiveFigures.stated(Chain.in(new SegmentFolder(archive.resolve("p01"))))
+                .delivered();
+
+        double lastHalfSecondKwh =
+                Math.abs(pool.wattsByMillis().floorEntry(29_700L).getValue()) / 7_200_000;
+        assertThat(total(paid)).isCloseTo(total(pool.byMeters()), within(lastHalfSecondKwh));
+    }
+
+    /** No note has a unit's last moments. With all of them in a run of one minute, that is over 0.5%. */
     @Test
     @ExpectedToFail("M7")
     void throughTripsOfUnitsThatCannotBeHeard() throws IOException {
-        expectPaid("""
-                duration_s: 60, events: [{at_s: 28, for_s: 7, do: silence, direction: up, units: {share: 1}},
-                  {at_s: 29.8, for_s: 4, do: trip, units: {share: 1}}]""", pool -> pool);
+        expectPaid(UNHEARD_TRIPS, pool -> pool);
     }
 
     /** The same cause: with one unit, a few trips in five minutes are over 1%. */

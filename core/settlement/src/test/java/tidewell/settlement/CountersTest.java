@@ -72,6 +72,22 @@ class CountersTest {
         }
     }
 
+    /** The command between them never came, but for all that the rows show it might have replaced the first. */
+    @Test
+    void aFallBeforeARebootIsPaidByTheNextRecord() {
+        Books books = books();
+        books.command(1, 0, 10_000, 2_000);
+        books.report(0, 1, 2_000, 3_000, true, FIRST);
+        books.command(2, 3_200, 10_000, 2_000);
+        books.command(3, 20_000, 10_000, 1_000);
+        books.report(0, 3, 1_000, 2_000, true, new Counted(CUT_SHORT, 77, 2_000, 0, 1_537, 100));
+
+        expectJoules(books, OWNERS, "delivered_up_kwh", 6_400 + 1_537 + 2_000);
+        double poolDownJoules = books.sum(STATEMENT, "delivered_down_kwh") * 3.6e6;
+        expectJoules(books, STATEMENT, "delivered_up_kwh", 9_937 - 500 + poolDownJoules);
+        assertThat(books.sum(STATEMENT, "modelled_kwh")).isZero();
+    }
+
     @Test
     void aFallThatNoCounterHasShownIsModelledAndSaidToBe() {
         Books books = books();

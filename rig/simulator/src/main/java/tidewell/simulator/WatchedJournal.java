@@ -1,6 +1,7 @@
 package tidewell.simulator;
 
 import java.util.Collection;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tidewell.agent.Journal;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -11,6 +12,16 @@ record WatchedJournal(Journal journal, Consumer<DeliveryRecord> watcher) impleme
     public void append(DeliveryRecord record) {
         journal.append(record);
         watcher.accept(record);
+    }
+
+    @Override
+    public void note(DeliveryRecord soFar) {
+        journal.note(soFar);
+    }
+
+    @Override
+    public Optional<DeliveryRecord> noted() {
+        return journal.noted();
     }
 
     @Override

@@ -89,7 +89,7 @@ class UnitEventsTest {
     }
 
     @Test
-    void aTripStopsPowerAtOnceAndLosesOnlyTheOpenRecord() {
+    void aTripStopsPowerAtOnceAndCutsTheOpenRecordShort() {
         Rig rig = rig(Link.DIRECT, Rig.event(Rig.ALL, new UnitFault.Trip())).until(1);
         long firstBoot = rig.lastReport().getBootId();
         rig.command(1_000, 9_000).until(2).command(3_000, 9_000);
@@ -101,7 +101,9 @@ class UnitEventsTest {
         assertThat(rig.truth().deliveredWatts()).isZero();
         assertThat(rig.lastReport().getBootId()).isNotEqualTo(firstBoot);
         assertThat(rig.lastReport().getRecordsList()).isEqualTo(rig.records);
-        assertThat(rig.records).extracting(DeliveryRecord::getEpoch).containsExactly(1L);
+        assertThat(rig.records).extracting(DeliveryRecord::getEpoch).containsExactly(1L, 2L);
+        assertThat(rig.records.getLast().getCounters().getCutShort()).isTrue();
+        assertThat(rig.records.getLast().getInForceMs()).isBetween(2_200, 3_000);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -23,7 +24,7 @@ import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;
 
 /**
- * A journal in one file, kind to flash: a record or a new token is one small append and one sync, and a receipt is no
+ * A journal in one file, kind to flash: a record, a note or a new token is one small append and one sync, and a receipt is no
  * write at all. Every entry repeats the token and the last receipt. The file is replaced only when it is mostly stale.
  * Its first line names its pool, except in version 1. {@link PoolJournals} keeps one for each pool. The first record
  * with counters has the file written anew as version 3, whose entries have room for them.
@@ -38,6 +39,8 @@ public final class FileJournal implements Journal {
     private static final int FIRST_SINCE_BOOT = 1;
     private static final int HAS_COUNTERS = 2;
     private static final int BRIDGED = 4;
+    private static final int CUT_SHORT = 8;
+    private static final int NOTE = 16;
     private static final DeliveryRecord NO_RECORD = DeliveryRecord.getDefaultInstance();
 
     private final Path file;
@@ -86,7 +89,7 @@ public final class FileJournal implements Journal {
 
     @Override
     public void saveToken(long token) {
-        write(token, NO_RECORD);
+        write(token, NO_RECORD, false);
         memory.saveToken(token);
     }
 
@@ -97,8 +100,19 @@ public final class FileJournal implements Journal {
 
     @Override
     public void append(DeliveryRecord record) {
-        write(token(), record);
+        write(token(), record, false);
         memory.append(record);
+    }
+
+    @Override
+    public void note(DeliveryRecord soFar) {
+        write(token(), soFar, true);
+        memory.note(soFar);
+    }
+
+    @Override
+    public Optional<DeliveryRecord> noted() {
+        return memory.noted();
     }
 
     @Override
@@ -143,29 +157,32 @@ public final class FileJournal implements Journal {
         memory.saveToken(entry.getLong());
         forgetThrough(entry.getLong());
         long stamp = entry.getLong();
-        if (stamp != Stamp.NONE) {
-            var record = DeliveryRecord.newBuilder()
-                    .setEpoch(Stamp.epoch(stamp))
-                    .setRevision(Stamp.revision(stamp))
-                    .setDeliveredW(entry.getInt())
-                    .setInForceMs(entry.getInt());
-            byte flags = entry.get();
-            if ((flags & HAS_COUNTERS) != 0) {
-                record.getCountersBuilder()
-                        .setStartClockMs(entry.getLong())
-                        .setUpJ(entry.getInt())
-                        .setDownJ(entry.getInt())
-                        .setFallUpJ(entry.getInt())
-                        .setFallDownJ(entry.getInt())
-                        .setBridged((flags & BRIDGED) != 0);
-            }
-            memory.append(
-                    record.setFirstSinceBoot((flags & FIRST_SINCE_BOOT) != 0).build());
+        var record = DeliveryRecord.newBuilder()
+                .setEpoch(Stamp.epoch(stamp))
+                .setRevision(Stamp.revision(stamp))
+                .setDeliveredW(entry.getInt())
+                .setInForceMs(entry.getInt());
+        byte flags = entry.get();
+        if ((flags & HAS_COUNTERS) != 0) {
+            record.getCountersBuilder()
+                    .setStartClockMs(entry.getLong())
+                    .setUpJ(entry.getInt())
+                    .setDownJ(entry.getInt())
+                    .setFallUpJ(entry.getInt())
+                    .setFallDownJ(entry.getInt())
+                    .setBridged((flags & BRIDGED) != 0)
+                    .setCutShort((flags & CUT_SHORT) != 0);
+        }
+        record.setFirstSinceBoot((flags & FIRST_SINCE_BOOT) != 0);
+        if ((flags & NOTE) != 0) {
+            memory.note(record.build());
+        } else if (stamp != Stamp.NONE) {
+            memory.append(record.build());
         }
     }
 
     /** Writes at the end of the last whole entry, and so over one that was torn. */
-    private void write(long token, DeliveryRecord record) {
+    private void write(long token, DeliveryRecord record, boolean isNote) {
         try {
             if (record.hasCounters() && !counted) {
                 rewrite(pool, true);
@@ -174,7 +191,7 @@ public final class FileJournal implements Journal {
             }
             try (var channel = FileChannel.open(file, WRITE)) {
                 channel.position(header(pool, counted).length + (long) entries * entryBytes(counted));
-                writeDurably(channel, put(ByteBuffer.allocate(entryBytes(counted)), token, record, counted));
+                writeDurably(channel, put(ByteBuffer.allocate(entryBytes(counted)), token, record, isNote, counted));
             }
             entries++;
         } catch (IOException problem) {
@@ -197,11 +214,12 @@ public final class FileJournal implements Journal {
 
     private void rewrite(String ofPool, boolean withCounters) throws IOException {
         byte[] header = header(ofPool, withCounters);
-        int kept = memory.records().size() + 1;
+        int kept = memory.records().size() + (memory.noted().isPresent() ? 2 : 1);
         ByteBuffer bytes = ByteBuffer.allocate(header.length + kept * entryBytes(withCounters))
                 .put(header);
-        memory.records().forEach(record -> put(bytes, token(), record, withCounters));
-        put(bytes, token(), NO_RECORD, withCounters);
+        memory.records().forEach(record -> put(bytes, token(), record, false, withCounters));
+        memory.noted().ifPresent(note -> put(bytes, token(), note, true, withCounters));
+        put(bytes, token(), NO_RECORD, false, withCounters);
         Path next = file.resolveSibling(file.getFileName() + ".new");
         try (var channel = FileChannel.open(next, CREATE, WRITE, TRUNCATE_EXISTING)) {
             writeDurably(channel, bytes);
@@ -219,7 +237,7 @@ public final class FileJournal implements Journal {
         }
     }
 
-    private ByteBuffer put(ByteBuffer bytes, long token, DeliveryRecord record, boolean withCounters) {
+    private ByteBuffer put(ByteBuffer bytes, long token, DeliveryRecord record, boolean isNote, boolean withCounters) {
         int start = bytes.position();
         Counters counters = record.getCounters();
         bytes.putLong(token)
@@ -229,7 +247,9 @@ public final class FileJournal implements Journal {
                 .putInt(record.getInForceMs())
                 .put((byte) ((record.getFirstSinceBoot() ? FIRST_SINCE_BOOT : 0)
                         | (record.hasCounters() ? HAS_COUNTERS : 0)
-                        | (counters.getBridged() ? BRIDGED : 0)));
+                        | (counters.getBridged() ? BRIDGED : 0)
+                        | (counters.getCutShort() ? CUT_SHORT : 0)
+                        | (isNote ? NOTE : 0)));
         if (withCounters) {
             bytes.putLong(counters.getStartClockMs())
                     .putInt(counters.getUpJ())

@@ -45,6 +45,17 @@ final class GuardedJournal {
         save();
     }
 
+    /** None is written before an unsaved record, which it would overtake. One that fails is made good by the next. */
+    void note(DeliveryRecord soFar) {
+        try {
+            if (unsaved.isEmpty()) {
+                journal.note(soFar);
+            }
+        } catch (RuntimeException e) {
+            warnings.failed("note the open record in the journal", e);
+        }
+    }
+
     /** Writes whatever is unsaved, in order. */
     void save() {
         try {

@@ -1,6 +1,7 @@
 package tidewell.agent;
 
 import java.util.Collection;
+import java.util.Optional;
 import tidewell.protocol.unit.DeliveryRecord;
 
 /** All that survives a reboot. A token or record is durable when the call that saves it returns. A call that fails throws an unchecked exception, and is made again. */
@@ -15,6 +16,18 @@ public interface Journal {
 
     /** Called only while there is room, and with rising (epoch, revision). */
     void append(DeliveryRecord record);
+
+    /**
+     * Saves what has been counted since the last record, which is with no stamp if that is only a fall. The next note or
+     * record replaces it. It comes about twice a second while the unit works. A journal that keeps none leaves a reboot
+     * to lose whatever the pool had not heard.
+     */
+    default void note(DeliveryRecord soFar) {}
+
+    /** The last note, unless a record has followed it. */
+    default Optional<DeliveryRecord> noted() {
+        return Optional.empty();
+    }
 
     /** The records not yet forgotten, oldest first. The caller only reads them. */
     Collection<DeliveryRecord> records();

@@ -2,6 +2,8 @@ package tidewell.agent;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.DeliveryRecord;
 
@@ -10,6 +12,7 @@ public final class MemoryJournal implements Journal {
     private final int capacity;
     private final ArrayDeque<DeliveryRecord> records = new ArrayDeque<>(4);
     private long token;
+    private @Nullable DeliveryRecord noted;
 
     public MemoryJournal(int capacity) {
         this.capacity = capacity;
@@ -36,6 +39,17 @@ public final class MemoryJournal implements Journal {
             throw new IllegalStateException("the journal is full");
         }
         records.addLast(record);
+        noted = null;
+    }
+
+    @Override
+    public void note(DeliveryRecord soFar) {
+        noted = soFar;
+    }
+
+    @Override
+    public Optional<DeliveryRecord> noted() {
+        return Optional.ofNullable(noted);
     }
 
     @Override

@@ -46,7 +46,11 @@ public record PoolJournals(FileJournal current, List<FileJournal> owed) {
                 String name = other.getFileName().toString();
                 if (name.startsWith(file.getFileName() + "@") && name.endsWith(ASIDE)) {
                     var journal = FileJournal.open(other, capacity);
-                    if (!journal.records().isEmpty() && !journal.pool().equals(pool)) {
+                    boolean hasOpen = journal.noted()
+                            .filter(noted -> noted.getEpoch() != 0)
+                            .isPresent();
+                    if ((hasOpen || !journal.records().isEmpty())
+                            && !journal.pool().equals(pool)) {
                         owed.add(journal);
                     }
                 }

@@ -41,14 +41,21 @@ final class RecordMeter {
         }
     }
 
+    /** The fall after an earlier boot's last record goes into this boot's first. */
+    void carryOver(Counters noted) {
+        fallUpJoules = Integer.toUnsignedLong(noted.getFallUpJ());
+        fallDownJoules = Integer.toUnsignedLong(noted.getFallDownJ());
+        bridged = noted.getBridged();
+    }
+
     void open(long commandStamp, long nowMillis) {
         stamp = commandStamp;
         startMillis = nowMillis;
     }
 
-    /** As of the last count. */
+    /** As of the last count. With none open, it has no stamp and only the fall. */
     DeliveryRecord soFar(long nowMillis) {
-        long inForceMillis = nowMillis - startMillis;
+        long inForceMillis = stamp == Stamp.NONE ? 0 : nowMillis - startMillis;
         long meanWatts = inForceMillis == 0 ? 0 : Math.round((upJoules - downJoules) * 1000 / inForceMillis);
         return DeliveryRecord.newBuilder()
                 .setEpoch(Stamp.epoch(stamp))

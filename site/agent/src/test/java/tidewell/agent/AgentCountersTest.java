@@ -15,7 +15,7 @@ class AgentCountersTest implements Inverter {
     private final MemoryJournal journal = new MemoryJournal(10);
     private double joules = 1e9;
     private long nowMillis = 7_000;
-    private final Agent agent = new Agent(1, this, journal);
+    private Agent agent = new Agent(1, this, journal);
 
     private void command(long epoch, int holdMillis) {
         var command = Command.newBuilder()
@@ -78,6 +78,52 @@ class AgentCountersTest implements Inverter {
         assertThat(stopped.getRecordsList()).containsExactly(running.getOpenRecord());
         assertThat(stopped.hasOpenRecord()).isFalse();
         assertThat(stopped.getRecordsHeld()).isOne();
+    }
+
+    @Test
+    void aRebootLosesOnlyWhatFollowedTheLastNote() {
+        command(1, 10_000);
+        give(2_000, 1_500);
+        joules += 900;
+        agent = new Agent(1, this, journal);
+        agent = new Agent(1, this, journal);
+
+        assertThat(agent.report(0, nowMillis).getRecordsList())
+                .extracting(DeliveryRecord::getCounters)
+                .containsExactly(Counters.newBuilder()
+                        .setStartClockMs(7_000)
+                        .setUpJ(3_000)
+                        .setCutShort(true)
+                        .build());
+    }
+
+    @Test
+    void aRebootLosesNothingThatWasReported() {
+        command(1, 10_000);
+        nowMillis += 100;
+        joules += 200;
+        DeliveryRecord.Builder reported = agent.report(0, nowMillis).getOpenRecord().toBuilder();
+        reported.getCountersBuilder().setCutShort(true);
+        agent = new Agent(1, this, journal);
+
+        assertThat(journal.records()).containsExactly(reported.build());
+    }
+
+    @Test
+    void aFallOutlastsRebootsAndIsHandedInOnce() {
+        command(1, 3_000);
+        give(2_000, 3_000);
+        give(1_500, 1_000);
+        agent = new Agent(1, this, journal);
+        give(700, 1_000);
+        for (int epoch = 2; epoch <= 4; epoch++) {
+            agent = new Agent(1, this, journal);
+            command(epoch, 3_000);
+        }
+
+        assertThat(journal.records())
+                .extracting(record -> record.getCounters().getFallUpJ())
+                .containsExactly(0, 1_500, 0);
     }
 
     @Test

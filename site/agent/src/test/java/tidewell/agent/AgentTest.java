@@ -285,7 +285,7 @@ class AgentTest {
     }
 
     @Test
-    void aRebootKeepsTheTokenAndClosedRecordsAndStopsTheInverter() {
+    void aRebootKeepsTheTokenAndEveryRecordAndStopsTheInverter() {
         send(7, 1, 0, command(100), 0);
         send(7, 2, 0, command(200), 1_000);
         agent = new Agent(BOOT + 1, inverter, journal);
@@ -298,7 +298,7 @@ class AgentTest {
         assertThat(send(7, 3, 0, command(1).setBootId(BOOT + 1), 5)).isEqualTo(Outcome.APPLIED);
         assertThat(agent.report(0, inverter.at(4_005)).getRecordsList())
                 .extracting(DeliveryRecord::getEpoch, DeliveryRecord::getFirstSinceBoot)
-                .containsExactly(tuple(1L, true), tuple(3L, true));
+                .containsExactly(tuple(1L, true), tuple(2L, false), tuple(3L, true));
     }
 
     @Test

@@ -101,6 +101,11 @@ class FailSafeTest {
         }
 
         @Override
+        public void note(DeliveryRecord soFar) {
+            save(() -> flash.note(soFar));
+        }
+
+        @Override
         public Collection<DeliveryRecord> records() {
             call();
             return flash.records();

@@ -123,6 +123,29 @@ class FileJournalTest {
     }
 
     @Test
+    void theLastNoteIsKeptThroughRewritesUntilARecordFollows() throws IOException {
+        FileJournal journal = open();
+        journal.append(record(1));
+        for (int joules = 1; joules <= 40; joules++) {
+            DeliveryRecord note = (joules % 2 == 0 ? record(2).toBuilder() : DeliveryRecord.newBuilder())
+                    .setCounters(Counters.newBuilder().setFallUpJ(joules))
+                    .build();
+            journal.note(note);
+            journal.saveToken(joules);
+            assertThat(open().noted()).contains(note);
+            assertThat(open().records()).containsExactly(record(1));
+            assertThat(Files.size(file())).isLessThan(1_000);
+        }
+        DeliveryRecord cutShort = record(2).toBuilder()
+                .setCounters(Counters.newBuilder().setCutShort(true))
+                .build();
+        journal.append(cutShort);
+
+        assertThat(open().noted()).isEmpty();
+        assertThat(open().records()).containsExactly(record(1), cutShort);
+    }
+
+    @Test
     void refusesDamageAndOtherFiles() throws IOException {
         FileJournal journal = open();
         journal.append(record(1));

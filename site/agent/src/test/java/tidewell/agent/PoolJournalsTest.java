@@ -53,6 +53,14 @@ class PoolJournalsTest {
     }
 
     @Test
+    void aRecordThatWasOpenAtTheMoveIsOwed() throws IOException {
+        open("north");
+        open("south").current().note(DeliveryRecord.newBuilder().setEpoch(1).build());
+
+        assertThat(open("north").owed()).extracting(FileJournal::pool).containsExactly("south");
+    }
+
+    @Test
     void eachPoolSeesOnlyItsOwnTokenAndRecords() throws IOException {
         open("north");
         PoolJournals moved = open("south");

@@ -118,6 +118,11 @@ record Command(
                 : OptionalLong.empty();
     }
 
+    /** The unit's previous record ran out in an earlier boot, and its journal kept the fall after that. */
+    boolean bringsFallOfEarlierBoot() {
+        return !continuesRecords() && counted.fall().gross() > 0;
+    }
+
     /**
      * Whether its record ended with its hold or its lease, and not because another command came. A lease is in no row:
      * that it ran out shows in a record that ended before the next command could have replaced it.

@@ -37,7 +37,7 @@ final class CounterRules {
 
     private static void expectSound(DeliveryRecord record) {
         require(record.hasCounters(), "a record lacks its counters");
-        require(!record.getCounters().getCutShort(), "it set cut_short, which only a node does");
+        require(!record.getCounters().getCutShort(), "it set cut_short with no reboot");
         require(
                 Counted.of(record).fitsMean(record.getDeliveredW(), record.getInForceMs()),
                 "up_j less down_j is not the record's energy in joules");
