@@ -43,6 +43,11 @@ final class Attempt {
         return arrivedMillis - ageOnArrivalMillis();
     }
 
+    /** See {@link Offer}. */
+    long slackMillis() {
+        return offer.slackMillis();
+    }
+
     long latestDueMillis() {
         return dueMillis() + transitMillis;
     }

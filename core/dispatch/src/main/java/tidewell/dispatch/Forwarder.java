@@ -42,6 +42,8 @@ final class Forwarder {
         ClockEcho clock = world.readClock();
         var forward = Forward.newBuilder()
                 .setClock(clock)
+                .setSentUs(world.clock().wallMicros())
+                .setSlackMs(attempt.slackMillis())
                 .setId(nextId++)
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
@@ -62,7 +64,14 @@ final class Forwarder {
                     Answer.Cause.UNAVAILABLE, "the coordinator cannot tell how old the target is yet: try again"));
             return Optional.empty();
         }
-        var offer = new Offer(forward.getSeq(), forward.getTargetW(), forward.getAgeMs(), forward.getSetpointId());
+        var offer = new Offer(
+                        forward.getSeq(),
+                        forward.getTargetW(),
+                        forward.getAgeMs(),
+                        forward.getSetpointId(),
+                        forward.getSlackMs())
+                .afterWayOfAtMost(
+                        transitMillis, forward.getSentUs(), world.clock().wallMicros());
         return Optional.of(new Attempt(offer, nowMillis, Math.max(0, transitMillis), reply));
     }
 

@@ -9,8 +9,9 @@ import tidewell.protocol.log.PoolSettings;
  *
  * @param ageMillis how long ago it was due
  * @param setpointId tells one IEC 104 setpoint from another with the same seq and value. It is above 0, or one of the constants
+ * @param slackMillis how much later it was most likely due than its deadline assumes. Only the record uses that
  */
-public record Offer(long seq, long targetWatts, long ageMillis, long setpointId) {
+public record Offer(long seq, long targetWatts, long ageMillis, long setpointId, long slackMillis) {
     /** Release 0.4.0 neither sends nor logs an id, whichever way a target came. */
     public static final long UNKNOWN_ORIGIN = 0;
 
@@ -22,6 +23,10 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId)
 
     public Offer(long seq, long targetWatts, long ageMillis) {
         this(seq, targetWatts, ageMillis, UNKNOWN_ORIGIN);
+    }
+
+    public Offer(long seq, long targetWatts, long ageMillis, long setpointId) {
+        this(seq, targetWatts, ageMillis, setpointId, 0);
     }
 
     /** Why this value makes no sense for the pool, if it does not. */
@@ -42,6 +47,16 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId)
     }
 
     public Offer olderBy(long millis) {
-        return new Offer(seq, targetWatts, ageMillis + millis, setpointId);
+        return new Offer(seq, targetWatts, ageMillis + millis, setpointId, slackMillis);
+    }
+
+    /**
+     * It has come from another node, whose wall clock is believed only within the longest that the way can have taken.
+     *
+     * @param sentMicros 0 from a node of 0.4.0
+     */
+    public Offer afterWayOfAtMost(long mostMillis, long sentMicros, long nowMicros) {
+        long doubtMillis = Math.clamp(mostMillis - (nowMicros - sentMicros) / 1_000, 0, Math.max(0, mostMillis));
+        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis + doubtMillis);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 
@@ -82,6 +84,33 @@ class AcceptingTargetsTest {
         bench.node(0).paused = false;
         bench.run(300);
         assertThat(bench.allocations()).extracting(Allocation::getSeq).containsOnly(1L);
+    }
+
+    /** The echoes leave one message's delay in doubt, which counts against the deadline, and must not count as requested. */
+    @Test
+    void aForwardedTargetIsRecordedAsDueWhenItWas() {
+        bench.delayMillis = 150;
+        bench.restart(1);
+        bench.run(3_000);
+        long dueMicros = bench.time.wallMicros() - 40_000;
+        bench.node(1).offer(1, 5_000, 40);
+        bench.run(500);
+
+        assertThat(bench.allocations().getFirst().getAgeMs()).isGreaterThanOrEqualTo(340);
+        assertThat(bench.allocations().getFirst().getDueUs()).isEqualTo(dueMicros);
+    }
+
+    /** A node that is no replica passed it on, in at most 300 ms. Its wall clock says 10, or is an hour off. */
+    @ParameterizedTest
+    @CsvSource({"10, 10", "-3600000, 0", "3600000, 300"})
+    void aWallClockDatesATargetOnlyWithinItsDoubt(long byWallMillis, long recordedAgeMillis) {
+        long nowMicros = bench.time.wallMicros();
+        var offer = new Offer(1, 5_000, 300).afterWayOfAtMost(300, nowMicros - byWallMillis * 1_000, nowMicros);
+        bench.node(1).replica.offer(offer, _ -> {});
+        bench.run(100);
+
+        assertThat(bench.allocations().getFirst().getAgeMs()).isGreaterThanOrEqualTo(300);
+        assertThat(bench.allocations().getFirst().getDueUs()).isEqualTo(nowMicros - recordedAgeMillis * 1_000);
     }
 
     @Test

@@ -34,10 +34,20 @@ public final class Targets {
     private static final Answer AGE_UNKNOWN =
             unavailable("this node has just stood still, so the target may be older than it says: send it again");
 
-    private record Forwarded(String pool, Offer offer) {}
+    private record Forwarded(String pool, Offer offer, long sentMicros) {}
 
-    /** @param due on the receiver's clock */
-    private record Dated(String pool, long seq, long targetWatts, long setpointId, ReplicaClocks.Reading due) {}
+    /**
+     * @param due on the receiver's clock
+     * @param ageMillis as it was sent
+     */
+    private record Dated(
+            String pool,
+            long seq,
+            long targetWatts,
+            long setpointId,
+            ReplicaClocks.Reading due,
+            long ageMillis,
+            long sentMicros) {}
 
     /** Half the longest round trip between nodes, for a target whose receiver's clock is not known yet. */
     private static final long LONGEST_WAY_MILLIS = 500;
@@ -67,7 +77,14 @@ public final class Targets {
         calls.answer(DATED, dated -> offerHere(dated).thenApply(Reply::of));
         calls.answer(
                 FORWARD,
-                forwarded -> offerHere(forwarded.pool(), forwarded.offer(), 0).thenApply(Reply::of));
+                forwarded -> offerHere(
+                                forwarded.pool(),
+                                forwarded
+                                        .offer()
+                                        .afterWayOfAtMost(
+                                                LONGEST_WAY_MILLIS, forwarded.sentMicros(), clock.wallMicros()),
+                                0)
+                        .thenApply(Reply::of));
     }
 
     /**
@@ -114,7 +131,11 @@ public final class Targets {
                 ? CompletableFuture.completedFuture(unavailable("node " + calls.self() + " has just restarted"))
                 : offerHere(
                         target.pool(),
-                        new Offer(target.seq(), target.targetWatts(), ageMillis.getAsLong(), target.setpointId()),
+                        new Offer(target.seq(), target.targetWatts(), ageMillis.getAsLong(), target.setpointId())
+                                .afterWayOfAtMost(
+                                        ageMillis.getAsLong() - target.ageMillis(),
+                                        target.sentMicros(),
+                                        clock.wallMicros()),
                         0);
     }
 
@@ -140,12 +161,19 @@ public final class Targets {
         long waitedMillis = clock.nowMillis() - arrivedMillis;
         // All replicas share one patience, however many are asked in turn.
         Duration patience = left(FORWARD_PATIENCE, waitedMillis);
-        var undated = new Forwarded(pool, offer.olderBy(waitedMillis + LONGEST_WAY_MILLIS));
+        var undated = new Forwarded(pool, offer.olderBy(waitedMillis + LONGEST_WAY_MILLIS), clock.wallMicros());
         return clocks.onClockOf(node, arrivedMillis - offer.ageMillis())
                 .map(due -> calls.ask(
                         node,
                         DATED,
-                        new Dated(pool, offer.seq(), offer.targetWatts(), offer.setpointId(), due),
+                        new Dated(
+                                pool,
+                                offer.seq(),
+                                offer.targetWatts(),
+                                offer.setpointId(),
+                                due,
+                                offer.ageMillis() + waitedMillis,
+                                clock.wallMicros()),
                         patience))
                 .orElseGet(() -> calls.ask(node, FORWARD, undated, patience))
                 .thenApply(Reply::toAnswer)
