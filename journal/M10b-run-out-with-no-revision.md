@@ -1,11 +1,14 @@
-# M10b: A target was requested for longer than it was kept
+# M10b: A target was requested for longer than it was kept, or for less
 
-**Showed.** In an audit, all nodes restarted under a standing target, and `keep_target_ms` was then lowered. The statement went on counting the target as requested and short, until the next or for the old time.
+**Showed.** In an audit, all nodes restarted under a standing target, and `keep_target_ms` was then lowered. The statement went on counting the target as requested and short, until the next or for the old time. A raise was missed alike.
 
-**Cause.** `Requests` learnt of new settings only from a revision, and a target whose age is lost gets none. A change of settings has no time in the log.
+**Cause.** `Requests` learnt of new settings only from a revision, and a target whose age is lost gets none. A change of settings had no time.
 
-**Fix.** The pool's `operator_silent` has one, and is what ends the target for the dispatcher too. It now ends a request whose revisions have stopped.
+**Fix.** The catalog notes when `keep_target_ms` changed, in the settings themselves, so every later segment has it. A change moves the end of a request that had not ended by then.
+`operator_silent` still ends one too, for changes that a node of 0.4.0 took.
 
-**Test.** `SettingsOfTheirTimeTest.aTargetThatIsNotFollowed*`.
+**Tests.** `SettingsOfTheirTimeTest.aTargetThatIsNotFollowed*`, and `ScheduleDeskTest.theLatestChangesOfTheKeepHaveTheirTimes`.
 
-**Open.** If `keep_target_ms` is raised in that state, the request still ends by the old value. A late notice cannot lengthen it, since an outage makes one late too. That needs the time of a change in the log. Pay is not affected.
+**Tried.** The notice alone: a late one cannot lengthen a request, since an outage makes it late too.
+
+**Cost.** The settings carry the last 16 changes, about 250 bytes.

@@ -10,3 +10,5 @@ Up less down now agrees, since both statements follow the same commands through 
 **Tests.** `OwnersAndPoolAddUpTest`, and the month's shares in `StatementTest`.
 
 **Left.** Without a schedule, what is taken off the pool for a lost record is taken off no owner.
+
+**Cost.** The owners' statement follows every unit's power as the pool's does, and under a schedule it works out the pool's statement as well. Whoever divided pay by `delivered_*` must change to `energy_share`.

@@ -6,4 +6,4 @@
 
 **Test.** `ScheduleThroughAClockStepTest`.
 
-**Cost.** None. An outage within one epoch no longer counts as scheduled energy.
+**Cost.** None. For outages see [M13b](M13b-schedule-in-an-outage.md).

@@ -11,3 +11,5 @@ whether the lease before it ran out. That is a guess and no bound, so it is not 
 **Test.** `StatedEnergyThroughFaultsTest.commandsThatAreAllLateArePaidWithinHalfAPercentOfTheTruth`.
 
 **Tried.** Carrying a run's lateness back over a pause gained about 0.2 points. Not looking back from a short record only gave the error of 0.4.0 again.
+
+**Cost.** No time or space to speak of. A unit that is prompt while the rest are late is placed up to one fence window too late, unless its counters tie it to a command from before or after. Issued days with such a spell get a correction.

@@ -1,9 +1,22 @@
-# M7b: The stated time in band is off the truth (open)
+# M7b: The stated time in band is off the truth (partly fixed)
 
-**Showed.** On real hardware the audit's `in-band` found `in_band_s` off by -3.3 to +4.7% of `requested_s`, where it allows 2%. In virtual time a pool of 30 units on a sharp signal has 184 s stated and 174.1 s true, of 208, and one of 60 has 185 and 170.6. Each is the worst of four seeds. With 60 ideal units all four are within 0.5 s.
+**Showed.** On real hardware the audit's `in-band` found `in_band_s` off by -3.3 to +4.7% of `requested_s`, where it allows 2%. In virtual time a pool of 60 units had 185 s stated and 170.6 s true, of 208.
 
-**Cause, by reading.** The statement has only mean power for each second, and judges it by a corridor that spans that whole second. A second in which power is partly outside counts as all in or all out.
+**Cause.** The statement judged each second's mean power, by a corridor that spanned that whole second. The -3.3% was the audit's: after a silence its corridor kept a target that had long run out.
 
-**Fix.** None was tried.
+**Fix.** Time in band and shortfall are judged each tenth of a second, on the curve that the energy comes from. Sixteen pools of 120 units from eight audits, stated again, are within 1.6%. That pool of 60 has 172 s.
 
-**Test.** `StatedTimeInBandTest`, which is expected to fail.
+**Test.** `TimeInBandTest`.
+
+**Open.** Within a record power is modelled, and on real hardware the curve is off by 1 to 2% of what was sold. That is half the band, and a small pool stays near the band's edge for long. `StatedTimeInBandTest` is expected to fail.
+
+| error in % of `requested_s`, six seeds | 30 units | 60 units | 200 units |
+| --- | --- | --- | --- |
+| as it is | -6.9 to -0.3 | -2.3 to +0.7 | -1.2 to +0.4 |
+| tried: 18 parts to a step, not 6 | -4.5 to +0.3 | -1.8 to +1.2 | -0.9 to +0.5 |
+| tried: also shapes that overshoot, and each change moved in time to fit its counters | -4.1 to +0.3 | -1.7 to +2.6 | -0.7 to +0.4 |
+| tried: the curve smoothed over 1.6 s | -1.7 to +1.2 | -1.6 to +3.6 | -1.2 to +0.3 |
+
+None is within 2% throughout, and the finer models take several times the work for each row. Smoothing only trades one bias for the other. Meters are themselves up to 1% off. Only stored power readings would end it.
+
+**Cost.** A pool's statement takes 14 MB more memory. Issued days get a correction.

@@ -22,13 +22,21 @@ import tidewell.testkit.ExpectedToFail;
 /** A statement's {@code in_band_s} is within 2% of the requested time of what true power did. */
 class StatedTimeInBandTest {
     @TempDir
-    Path archive;
+    Path root;
 
+    /** Power stays near the band's edge for long, and the rebuilt curve of so few units is off by half the band. */
     @Test
     @ExpectedToFail("M7b")
     void theTimeInBandOfRealHardwareIsTrue() throws IOException {
+        for (int seed = 4; seed <= 12; seed++) {
+            expectTrue(seed, root.resolve("seed" + seed));
+        }
+    }
+
+    private static void expectTrue(int seed, Path archive) throws IOException {
         Scenario scenario = Recipe.parse(
-                        "{pools: 1, seed: 4, units: 30, duration_s: 200, shape: sharp, hardware: real}")
+                        "{pools: 1, seed: %d, units: 30, duration_s: 200, shape: sharp, hardware: real}"
+                                .formatted(seed))
                 .generate();
         PoolRow row = scenario.pools().getFirst();
         PoolSettings settings = Pools.defaults(row.name(), row.soldWatts());

@@ -17,10 +17,14 @@ import tidewell.input.InputException;
 import tidewell.input.Replicas;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.KeepChange;
 import tidewell.protocol.log.PoolSettings;
 
 /** Creates and places pools, and changes their settings. */
 final class PoolEditor {
+    /** Each segment of the record carries them. */
+    private static final int MAX_KEEP_CHANGES = 16;
+
     private final Draft draft;
     private final Tally tally;
     private final int defaultReplicas;
@@ -54,7 +58,9 @@ final class PoolEditor {
             if (earlier != null) {
                 throw refusal(edit, "is a duplicate of line " + earlier + ". List each pool once.");
             }
-            directory.poolRow(name).ifPresentOrElse(pool -> change(pool, edit), () -> created.add(create(edit)));
+            directory
+                    .poolRow(name)
+                    .ifPresentOrElse(pool -> change(pool, edit, request.getAskedUs()), () -> created.add(create(edit)));
         }
         if (spellings.size() > tidewell.input.PoolRow.MAX_POOLS) {
             throw Tally.refusal(0, "a cluster holds at most " + tidewell.input.PoolRow.MAX_POOLS + " pools.");
@@ -157,7 +163,7 @@ final class PoolEditor {
         }
     }
 
-    private void change(PoolRow pool, PoolEdit edit) {
+    private void change(PoolRow pool, PoolEdit edit, long askedMicros) {
         var old = pool.getSettings();
         var settings = merged(old, edit);
         int replicas = replicas(edit, pool.getWantedReplicas());
@@ -186,9 +192,19 @@ final class PoolEditor {
             changed.setWantedShards(edit.getShards());
         }
         if (!settings.equals(old)) {
-            changed.setSettings(settings).setDefinitionVersion(draft.version());
+            changed.setSettings(withKeepChange(old, settings, askedMicros)).setDefinitionVersion(draft.version());
         }
         tally.changed("changed", () -> "change " + old.getName() + ": " + differences);
+    }
+
+    private static PoolSettings withKeepChange(PoolSettings old, PoolSettings settings, long askedMicros) {
+        if (askedMicros == 0 || settings.getKeepTargetMs() == old.getKeepTargetMs()) {
+            return settings;
+        }
+        var noted = settings.toBuilder()
+                .addKeepChanges(
+                        KeepChange.newBuilder().setFromUs(askedMicros).setKeepTargetMs(settings.getKeepTargetMs()));
+        return (noted.getKeepChangesCount() > MAX_KEEP_CHANGES ? noted.removeKeepChanges(0) : noted).build();
     }
 
     private static PoolSettings merged(PoolSettings old, PoolEdit edit) {

@@ -140,7 +140,10 @@ public final class CatalogApi {
         var sheet = Sheets.pools(source(request), text(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
         checkLeap(leap);
-        return change(request, question().setPools(sheet.edits().setLeap(leap)), sheet.unread());
+        return change(
+                request,
+                question().setPools(sheet.edits().setLeap(leap).setAskedUs(clock.wallMicros())),
+                sheet.unread());
     }
 
     static void checkLeap(long leap) {

@@ -18,6 +18,7 @@ import tidewell.input.InputException;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.query.Scan.PartReader;
 import tidewell.settlement.query.Scan.Visitor;
@@ -208,6 +209,28 @@ public final class ChainScan {
                 visitor.visit(revision);
             }
         }
+    }
+
+    /** At the cut of each segment that is read, and of those on either side if they still have them. */
+    void settings(Visitor<PoolSettings> visitor) throws IOException {
+        NavigableSet<Long> numbers = segments();
+        numbers.addAll(List.of(lowestConsulted, Math.max(lowestConsulted, last) + 1));
+        for (long number : numbers.headSet(chain.head().number(), true)) {
+            SegmentFile file = chain.open(number);
+            if (!file.isStub()) {
+                visitor.visit(file.contents().getSettings());
+            }
+        }
+        if (tail.isPresent()) {
+            visitor.visit(tail.get().settings());
+        }
+    }
+
+    long lastProposedMicros() {
+        return tail.stream()
+                .flatMap(entries -> entries.revisions().stream())
+                .mapToLong(revision -> revision.getAllocation().getProposedUs())
+                .reduce(chain.head().lastMicros(), Math::max);
     }
 
     /** The records that stand beside no command. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.wire.Revision;
@@ -78,6 +79,16 @@ public final class Scan {
     /** The pool's own, which hold its targets. */
     public void poolRevisions(Visitor<Revision> visitor) throws IOException {
         scanOf(record.own().name()).revisions(visitor);
+    }
+
+    /** The pool's settings at several times from before the selection to after it, oldest first. */
+    public void poolSettings(Visitor<PoolSettings> visitor) throws IOException {
+        scanOf(record.own().name()).settings(visitor);
+    }
+
+    /** When the pool's newest revision was proposed, selected or not. */
+    public long lastProposedMicros() throws IOException {
+        return scanOf(record.own().name()).lastProposedMicros();
     }
 
     /** The records that stand beside no command. */

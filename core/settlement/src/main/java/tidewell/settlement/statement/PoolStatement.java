@@ -1,5 +1,8 @@
 package tidewell.settlement.statement;
 
+import static tidewell.settlement.statement.PowerCurve.TICKS_PER_SECOND;
+import static tidewell.settlement.statement.PowerCurve.TICK_MILLIS;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -25,6 +28,7 @@ public final class PoolStatement {
             + "estimated_up_kwh,estimated_down_kwh,impossible_records,time_in_doubt,sold_up_kw,sold_down_kw,metered_up_kwh,metered_down_kwh,"
             + "scheduled_up_kwh,scheduled_down_kwh,off_schedule_kwh,modelled_kwh,doubtful_counters";
     private static final long SECOND_MICROS = 1_000_000;
+    private static final long TICK_MICROS = TICK_MILLIS * 1_000L;
     private static final int PRODUCT_HOURS = 4;
     private static final double SCORE_DECIMALS = 1e4;
 
@@ -33,13 +37,16 @@ public final class PoolStatement {
     private final PowerCurve power;
     private final PowerCurve scheduled;
     private final List<Energy> requested;
+    /** The corridor, by tick. Both are infinite where no target has been in force lately. */
+    private final double[] lowWatts;
+
+    private final double[] highWatts;
     /** The rest are by second. */
     private final double[] meanWatts;
 
     private final double[] scheduledWatts;
+    private final double[] missedWatts;
     private final double[] targetWatts;
-    private final double[] lowWatts;
-    private final double[] highWatts;
     /** Zero while no target is in force. */
     private final double[] soldWatts;
 
@@ -58,11 +65,12 @@ public final class PoolStatement {
         meanWatts = power.wattsBySecond();
         scheduled = parts.scheduled();
         scheduledWatts = scheduled.wattsBySecond();
+        missedWatts = parts.missed().wattsBySecond();
         targetWatts = new double[day.seconds()];
         soldWatts = new double[day.seconds()];
         awards = new Award[day.seconds()];
-        lowWatts = new double[day.seconds()];
-        highWatts = new double[day.seconds()];
+        lowWatts = new double[day.seconds() * TICKS_PER_SECOND];
+        highWatts = new double[lowWatts.length];
         Arrays.fill(lowWatts, Double.POSITIVE_INFINITY);
         Arrays.fill(highWatts, Double.NEGATIVE_INFINITY);
         day.scheduled.forEach(stretch -> scheduleAlone.set(
@@ -108,15 +116,20 @@ public final class PoolStatement {
             scheduleAlone.clear(second(request.fromMicros()), second(woundDownMicros));
         }
 
-        for (long second = Math.max(0, fromMicros / SECOND_MICROS);
-                second < day.seconds() && second * SECOND_MICROS < lingersMicros;
-                second++) {
-            int t = (int) second;
+        for (long tick = Math.max(0, fromMicros / TICK_MICROS);
+                tick < lowWatts.length && tick * TICK_MICROS + TICK_MICROS / 2 < lingersMicros;
+                tick++) {
+            int t = (int) tick;
             // Where another epoch's schedule has been taken off the power, this one's corridor moves by the difference.
-            boolean alone = second * SECOND_MICROS >= fromMicros && (second + 1) * SECOND_MICROS <= toMicros;
-            double owedWatts = request.watts() + (alone ? 0 : request.scheduledWatts() - scheduledWatts[t]);
+            boolean alone = tick * TICK_MICROS >= fromMicros && (tick + 1) * TICK_MICROS <= toMicros;
+            double owedWatts = request.watts() + (alone ? 0 : request.scheduledWatts() - scheduled.watts(t));
             lowWatts[t] = Math.min(lowWatts[t], owedWatts - bandWatts);
             highWatts[t] = Math.max(highWatts[t], owedWatts + bandWatts);
+        }
+        for (long second = Math.max(0, fromMicros / SECOND_MICROS);
+                second < day.seconds() && second * SECOND_MICROS < toMicros;
+                second++) {
+            int t = (int) second;
             long middleMicros = second * SECOND_MICROS + SECOND_MICROS / 2;
             if (middleMicros >= fromMicros && middleMicros < toMicros) {
                 targetWatts[t] = (double) request.watts();
@@ -140,12 +153,13 @@ public final class PoolStatement {
             requested.get(quarter).write(table);
             delivered(quarter).write(table);
             table.whole(requestedSeconds(quarter).count());
-            table.whole(requestedSeconds(quarter)
-                    .filter(t -> corridor(t).contains(meanWatts[t]))
-                    .count());
-            table.number(Energy.kwh(1_000
-                    * requestedSeconds(quarter)
-                            .mapToDouble(t -> corridor(t).shortWatts(meanWatts[t]))
+            table.whole(Math.round((double) requestedTicks(quarter)
+                            .filter(t -> corridor(t).contains(power.watts(t)))
+                            .count()
+                    / TICKS_PER_SECOND));
+            table.number(Energy.kwh(TICK_MILLIS
+                    * requestedTicks(quarter)
+                            .mapToDouble(t -> corridor(t).shortWatts(power.watts(t)))
                             .sum()));
             table.whole(day.commands[quarter]).whole(day.withoutRecord[quarter]);
             writePjm(quarter, table);
@@ -167,8 +181,7 @@ public final class PoolStatement {
                     .write(table);
             table.number(Energy.kwh(1_000
                     * seconds(quarter)
-                            .filter(scheduleAlone::get)
-                            .mapToDouble(t -> meanWatts[t])
+                            .mapToDouble(t -> missedWatts[t] + (scheduleAlone.get(t) ? meanWatts[t] : 0))
                             .sum()));
             table.number(Energy.kwh((double) day.modelled[quarter])).whole(day.doubtfulCounters[quarter]);
             table.endRow();
@@ -214,8 +227,15 @@ public final class PoolStatement {
                 && quarters.start(quarter).getHour() % PRODUCT_HOURS == 0;
     }
 
-    private Corridor corridor(int second) {
-        return new Corridor(lowWatts[second], highWatts[second]);
+    private Corridor corridor(int tick) {
+        return new Corridor(lowWatts[tick], highWatts[tick]);
+    }
+
+    /** Those of the requested seconds, from the first target on. */
+    private IntStream requestedTicks(int quarter) {
+        return requestedSeconds(quarter)
+                .flatMap(second -> IntStream.range(second * TICKS_PER_SECOND, (second + 1) * TICKS_PER_SECOND))
+                .filter(tick -> Double.isFinite(lowWatts[tick]));
     }
 
     private IntStream requestedSeconds(int quarter) {

@@ -4,9 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import tidewell.protocol.Award;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.KeepChange;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
@@ -17,12 +21,20 @@ final class Requests {
     /** A target, in force until the next is due, the settings change, or the pool stops keeping it. */
     record Request(long fromMicros, long toMicros, long watts, long scheduledWatts, PoolSettings settings) {
         private Request endedBy(long micros) {
-            return new Request(fromMicros, Math.min(toMicros, micros), watts, scheduledWatts, settings);
+            return endingAt(Math.min(toMicros, micros));
+        }
+
+        private Request endingAt(long micros) {
+            return new Request(fromMicros, micros, watts, scheduledWatts, settings);
         }
     }
 
-    /** An epoch's last revision, and the place of its last request. */
-    private record Latest(long proposedMicros, int request) {}
+    /**
+     * An epoch's last revision, and the place of its last request.
+     *
+     * @param standingSinceMicros when its target was due, unless that had run out
+     */
+    private record Latest(long proposedMicros, int request, OptionalLong standingSinceMicros) {}
 
     private final List<Request> all = new ArrayList<>();
     /** Each that the pool had, oldest first. */
@@ -44,13 +56,40 @@ final class Requests {
         } else if (changed && revision.getProposedUs() < all.getLast().toMicros()) {
             add(revision, endLast(revision.getProposedUs(), settings), revision.getDueUs());
         }
-        byEpoch.put(epoch, new Latest(revision.getProposedUs(), all.size() - 1));
+        OptionalLong since =
+                hasRunOut(revision) || revision.getProposedUs() >= all.getLast().toMicros()
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(revision.getDueUs() - revision.getKeptMs() * 1_000L);
+        byEpoch.put(epoch, new Latest(revision.getProposedUs(), all.size() - 1, since));
     }
 
-    /**
-     * After all revisions. A target that cannot be followed gets none, so only its notice shows when a change of settings
-     * made it run out.
-     */
+    /** After all revisions. A target that cannot be followed gets none, but later settings say when its keep changed. */
+    void followKeepChanges(List<PoolSettings> settings) {
+        var keepMillisFrom = new TreeMap<Long, Integer>();
+        Stream.concat(settingsSeen.stream(), settings.stream())
+                .flatMap(each -> each.getKeepChangesList().stream())
+                .forEach(change -> keepMillisFrom.put(change.getFromUs(), change.getKeepTargetMs()));
+        for (Latest latest : byEpoch.values()) {
+            latest.standingSinceMicros().ifPresent(dueMicros -> follow(keepMillisFrom, latest.request(), dueMicros));
+        }
+    }
+
+    private void follow(NavigableMap<Long, Integer> keepMillisFrom, int place, long dueMicros) {
+        Request request = all.get(place);
+        List<KeepChange> known = request.settings().getKeepChangesList();
+        long nextMicros = place + 1 < all.size() ? all.get(place + 1).fromMicros() : Long.MAX_VALUE;
+        long toMicros = request.toMicros();
+        for (var change : keepMillisFrom
+                .tailMap(known.isEmpty() ? 0 : known.getLast().getFromUs(), false)
+                .entrySet()) {
+            if (change.getKey() < toMicros && nextMicros >= request.toMicros()) {
+                toMicros = Math.min(nextMicros, Math.max(change.getKey(), dueMicros + change.getValue() * 1_000L));
+            }
+        }
+        all.set(place, request.endingAt(Math.max(request.fromMicros(), toMicros)));
+    }
+
+    /** Last of all. Where a change of the keep has no time, as with 0.4.0, only the notice shows that a target ran out. */
     void add(Notice notice) {
         Latest latest = byEpoch.get(notice.getEpoch());
         if (notice.getKind() == Notice.Kind.OPERATOR_SILENT
@@ -83,9 +122,7 @@ final class Requests {
 
     private void add(Allocation target, long fromMicros, long dueMicros) {
         PoolSettings settings = settingsSeen.getLast();
-        // A target that the pool gave up was still asked for.
-        boolean ranOut = target.hasRunOut() && !target.getRunOut().getGivenUp();
-        int keepMillis = ranOut ? target.getRunOut().getKeepTargetMs() : settings.getKeepTargetMs();
+        int keepMillis = hasRunOut(target) ? target.getRunOut().getKeepTargetMs() : settings.getKeepTargetMs();
         long leftMillis = Math.max(0, keepMillis - target.getKeptMs());
         all.add(new Request(
                 fromMicros,
@@ -93,6 +130,11 @@ final class Requests {
                 target.getTargetW(),
                 target.getScheduledW(),
                 settings));
+    }
+
+    /** A target that the pool gave up was still asked for. */
+    private static boolean hasRunOut(Allocation target) {
+        return target.hasRunOut() && !target.getRunOut().getGivenUp();
     }
 
     /** Gives the time from which the next request counts. */

@@ -1,0 +1,73 @@
+package tidewell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.protocol.log.Schedule;
+import tidewell.protocol.log.Steps;
+
+/** What was traded is stated, and what the pool lacked of it, even for a time in which no node ran. No unit delivers here. */
+class ScheduleThroughAnOutageTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    @TempDir
+    Path root;
+
+    /** The pool has bought 36 kW for this time. */
+    private Books bought(long fromMillis, long untilMillis) {
+        var steps = Steps.newBuilder()
+                .addFromS(Books.micros(fromMillis) / 1_000_000)
+                .addWatts(-36_000)
+                .addFromS(Books.micros(untilMillis) / 1_000_000)
+                .addWatts(0);
+        var settings = Books.POOL.toBuilder()
+                .setScheduleRampMs(0)
+                .setSchedule(Schedule.newBuilder().setEnergy(steps));
+        return new Books(root, settings.build(), "Ash");
+    }
+
+    private static void carryOn(Books books, long epoch, long atMillis, int watts) {
+        books.revise(Books.epoch(epoch, atMillis).setScheduledW(watts).setKeptMs(60_000));
+        books.replicas.sealAll();
+    }
+
+    private static void expectMissed(Books books, double kwh) {
+        assertThat(books.sum(Document.STATEMENT, "scheduled_down_kwh")).isCloseTo(kwh, within(1e-4));
+        assertThat(books.sum(Document.STATEMENT, "off_schedule_kwh")).isCloseTo(kwh, within(1e-4));
+        assertThat(books.sum(Document.STATEMENT, "delivered_up_kwh")).isZero();
+    }
+
+    @Test
+    void aScheduleThatEndsInTheOutageIsStatedUntilThen() {
+        Books books = bought(0, 100_000);
+        carryOn(books, 1, 0, -36_000);
+        carryOn(books, 2, 200_000, 0);
+        expectMissed(books, 1);
+    }
+
+    @Test
+    void whatItLacksIsNoDeliveryOfAStandingTarget() {
+        Books books = bought(0, 100_000);
+        books.revise(Books.epoch(1, 0).setTargetW(10_000).setScheduledW(-36_000));
+        carryOn(books, 2, 200_000, 0);
+        expectMissed(books, 1);
+    }
+
+    @Test
+    void anOutageMayLastAllDay() {
+        Books books = bought(HOUR_MILLIS, 2 * HOUR_MILLIS);
+        carryOn(books, 1, -10 * HOUR_MILLIS, 0);
+        carryOn(books, 2, 20 * HOUR_MILLIS, 0);
+        expectMissed(books, 36);
+    }
+
+    @Test
+    void theTimeAfterTheRecordsEndIsNoOutageYet() {
+        Books books = bought(0, HOUR_MILLIS);
+        carryOn(books, 1, 0, -36_000);
+        expectMissed(books, 0.1);
+    }
+}

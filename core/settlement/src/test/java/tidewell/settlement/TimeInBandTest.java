@@ -1,0 +1,27 @@
+package tidewell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TimeInBandTest {
+    @TempDir
+    Path root;
+
+    /** Asked for 8 kW, a unit gives 6 and 10 by turns, for half a second each. Every second's mean is on target. */
+    @Test
+    void powerThatSwingsThroughTheBandIsNotInIt() {
+        var books = new Books(root, Books.POOL, "Ash");
+        for (int epoch = 1; epoch <= 200; epoch++) {
+            books.command(epoch, (epoch - 1) * 500L, 4_000, 8_000);
+            books.report(0, epoch, epoch % 2 == 0 ? 6_000 : 10_000, 500);
+        }
+        books.command(201, 100_000, 4_000, 8_000);
+
+        assertThat(books.sum(Document.STATEMENT, "in_band_s")).isZero();
+        assertThat(books.sum(Document.STATEMENT, "delivered_up_kwh") * 3_600).isCloseTo(800, within(1.0));
+    }
+}
