@@ -10,4 +10,7 @@
 
 **Open.** The house. While the inverter is steered, none of its registers shows what it would have done, so two houses that differ give the same readings. Only a meter at the house could tell them apart. The error now lasts at most five minutes. `whatTheHouseWouldHaveDrawnMeanwhileIsNoDelivery` is expected to fail. A hybrid with neither model 714 nor 802 cannot be told from a plain battery either.
 
+That is impossible only with the models that the agent reads. A site's own meter would show the house, and a guess that the inverter follows it would then mend the commonest case. That was not built.
+It stays a guess, since an inverter's own control also follows tariffs and charge. A shorter baseline age trades the error for time withdrawn.
+
 **Cost.** A unit that is steered without pause is withdrawn for 2 to 5% of the time. While the sun shines, the battery's AC power is known only to within its losses.

@@ -12,4 +12,4 @@ And if model 802 had no power at a reconnect, the sun counted as the battery fro
 **Rejected.** Following the sun while steered: an inverter that curtails it to meet `WSet` would be asked for ever less, and a late model 802 would feed each step back.
 Learning what `WSet` means: a battery that lags looks like either kind.
 
-**Cost.** Where `WSet` includes the sun, the battery makes up for its changes until the next baseline, as in 0.4.0. It now reports that. A hybrid's availability is lower while the sun shines.
+**Cost.** Where `WSet` includes the sun, the battery makes up for its changes: see [S5c](S5c-clouds.md). A hybrid's availability is lower while the sun shines.

@@ -36,6 +36,20 @@ class HybridTest {
         assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(2));
     }
 
+    /** The battery makes up for the sun until the baseline is taken anew, and may even go the wrong way. */
+    @ParameterizedTest
+    @CsvSource({"714, 500, 1000", "714, 500, -1000", "802, 3500, 1000", "802, 3500, -1000"})
+    void aCloudCostsOnlySecondsAndTheRecordsStayTrue(int model, int sunWatts, int watts) {
+        Bench bench = inTheSun(model, true);
+        bench.keep(watts, 10_000);
+        device.sunWatts = sunWatts;
+        bench.keep(watts, 50_000);
+        assertThat(device.batteryWatts).isCloseTo(300 + watts, within(10));
+
+        bench.pass(12_000);
+        assertThat(bench.recordedJoules()).as("but for 2 s of 1.5 kW").isCloseTo(device.trueJoules, within(3_000.0));
+    }
+
     @Test
     void whatTheSunTakesOfTheInverterIsNotOffered() {
         Bench bench = inTheSun(714, true);
