@@ -93,6 +93,7 @@ class Tally:
         self.read_j, self.bridging = 0.0, False  # what the readings have shown since, and whether that counts
         self.readings_used = False
         self.ahead_j = 0.0  # what the total has, and a counter that is only late may still show
+        self.digit_j: float = self.STEP_J  # the smallest step that the counter has made
 
     def sum(self, now_ms: int) -> None:
         watts = sorted((0, self.watts, self.setpoint_w))[1]
@@ -124,6 +125,9 @@ class Tally:
         suspect = now_ms < self.suspect_until_ms or (self.bridging and self.read_j)
         if suspect and abs(new_j - self.read_j) > self.STEP_J + 0.1 * abs(self.read_j):
             new_j, self.readings_used = self.read_j, True
+        self.digit_j = min(self.digit_j, abs(moved_j))
+        if suspect and self.read_j and abs(self.ahead_j + self.read_j - moved_j) < self.digit_j:
+            new_j = self.read_j  # following a coarse counter's rounding would add energy in both directions
         self.joules += new_j
         most_j = self.steered_span_w / 2 * self.LATEST_COUNTER_S
         self.ahead_j = max(-most_j, min(self.ahead_j + new_j - moved_j, most_j))
@@ -227,7 +231,8 @@ class Journal:
         """Those of other pools that still hold records."""
         others = [Journal(path) for path in sorted(self.path.parent.iterdir())
                   if path.name.startswith(self.path.name + "@") and path.suffix == ".old"]
-        return [other for other in others if (other.records or other.noted and other.noted.epoch) and other.pool != self.pool]
+        return [other for other in others
+                if (other.records or (other.noted and other.noted.epoch)) and other.pool != self.pool]
 
     @classmethod
     def move(cls, path: Path, to: Path) -> None:

@@ -41,6 +41,9 @@ final class EnergyTally {
     /** What the total has and the counter has not shown, as far as a counter that is only late may still show it. */
     private double aheadJoules;
 
+    /** The smallest step that the counter has made. */
+    private double digitJoules = STEP_JOULES;
+
     private boolean bridging;
     private boolean readingsUsed;
 
@@ -110,6 +113,11 @@ final class EnergyTally {
         if (suspect && Math.abs(newJoules - readJoules) > STEP_JOULES + AGREEMENT * Math.abs(readJoules)) {
             newJoules = readJoules;
             readingsUsed = true;
+        }
+        // Following a coarse counter's rounding would add energy in both directions.
+        digitJoules = Math.min(digitJoules, Math.abs(movedJoules));
+        if (suspect && readJoules != 0 && Math.abs(aheadJoules + readJoules - movedJoules) < digitJoules) {
+            newJoules = readJoules;
         }
         joules += newJoules;
         double mostAheadJoules = steeredSpanWatts / 2 * LATEST_COUNTER_SECONDS;
