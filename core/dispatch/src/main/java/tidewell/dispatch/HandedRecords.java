@@ -16,6 +16,7 @@ record HandedRecords(long storedThrough, FormerRecords next) {
     /** @param maker who had them, or {@link FormerMakers#BY_STAMP} */
     static HandedRecords sort(Report report, String maker, PoolState state, long restoredEpoch) {
         int slot = report.getSlot();
+        String present = state.roster().unit(slot).getMaker();
         long storedThrough = Stamp.NONE;
         var next = FormerRecords.newBuilder();
         Report.Builder unstored = next.getReportBuilder().setSlot(slot);
@@ -24,8 +25,11 @@ record HandedRecords(long storedThrough, FormerRecords next) {
             String makerThen = state.formerMakers()
                     .at(slot, stamp)
                     .map(FormerMaker::getMaker)
-                    .orElse(state.roster().unit(slot).getMaker());
-            String mark = makerThen.equals(maker) && record.getEpoch() > restoredEpoch ? FormerMakers.BY_STAMP : maker;
+                    .orElse(present);
+            // Only the log that sent a command knows whose it was, so the name goes with a record until there.
+            boolean ofThisLog = record.getEpoch() > Math.max(restoredEpoch, state.afterEpoch());
+            String mark =
+                    ofThisLog && (maker.equals(makerThen) || maker.equals(present)) ? FormerMakers.BY_STAMP : maker;
             if (unstored.getRecordsCount() == 0 && stamp <= state.storedThrough(slot, stamp, mark)) {
                 storedThrough = stamp;
             } else if (unstored.getRecordsCount() == 0 || mark.equals(next.getMaker())) {

@@ -70,13 +70,17 @@ final class PoolState {
     private void noteFormerMaker(Unit next) {
         int slot = next.getSlot();
         if (roster.has(slot) && !roster.unit(slot).getMaker().equals(next.getMaker())) {
+            String maker = roster.unit(slot).getMaker();
+            // One that had the unit before has a mark by name already, and the unit's may be that of the maker between.
+            if (formerMakersOf(slot).noneMatch(maker::equals)) {
+                stored(slot, storedThrough[slot], maker);
+            }
             formerMakers.add(FormerMaker.newBuilder()
                     .setSlot(slot)
-                    .setMaker(roster.unit(slot).getMaker())
+                    .setMaker(maker)
                     .setUntil(lastStamp())
                     .setStoredThrough(storedThrough[slot])
                     .build());
-            stored(slot, storedThrough[slot], roster.unit(slot).getMaker());
         }
     }
 
@@ -260,6 +264,11 @@ final class PoolState {
         return maker.equals(FormerMakers.BY_STAMP)
                 ? storedThrough(slot, stamp)
                 : formerMakers.storedThrough(new FormerMakers.Name(slot, maker));
+    }
+
+    boolean hasFormerMakers(int slot) {
+        return roster.unit(slot).getFormerMakersCount() > 0
+                || !formerMakers.of(slot).isEmpty();
     }
 
     /** A catalog of 0.4.0 names none, and only a log that saw the change then knows it. */

@@ -166,6 +166,54 @@ class RecordsOfAFormerMakerTest {
         assertThat(stored).containsExactly(new Stored(0, 0, later), inPool(1), inPool(2));
     }
 
+    /** The restored log takes volta for the maker of all before it, and the unit then leaves that log, or acme again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMakerThatGetsTheUnitBackAfterARestoreHandsThemIn(boolean split) {
+        giveTo("volta");
+        restore();
+        long later = target();
+        volta.held.add(later);
+        giveTo("acme");
+        volta.handIn();
+        if (split) {
+            split();
+        } else {
+            giveTo("volta");
+        }
+
+        acme.handIn();
+
+        assertThat(stored).containsExactly(inPool(later), inPool(1), inPool(2));
+    }
+
+    @Test
+    void aMakerThatHasTheUnitTwiceHandsThemInAfterASplit() {
+        giveTo("volta");
+        volta.held.add(target());
+        split();
+        volta.handIn();
+        giveTo("acme");
+        giveTo("volta");
+
+        acme.handIn();
+
+        assertThat(stored).containsExactly(inPool(3), inPool(1), inPool(2));
+    }
+
+    /** The unit's own journal comes through whichever cloud has the unit. */
+    @Test
+    void aMakerThatGetsTheUnitBackMayBringTheRecordsOfTheOneBetween() {
+        giveTo("volta");
+        acme.held.add(target());
+        giveTo("acme");
+        split();
+
+        acme.handIn();
+
+        assertThat(stored).containsExactly(inPool(1), inPool(2), inPool(3));
+    }
+
     @Test
     void theyReachTheSlotThatTheUnitHadThen() {
         Unit first = units.getFirst();
