@@ -121,7 +121,8 @@ class AgentTest(unittest.TestCase):
     def test_a_power_cut_loses_neither_the_open_record_nor_a_fall(self) -> None:
         bench, path = Bench(), self.path()
         with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms):
-            for epoch, powers_w in {1: [2_000] * 3, 2: [1_000] * 4 + [600], 0: [], 3: [0]}.items():
+            boots: dict[int, list[int]] = {1: [2_000] * 3, 2: [1_000] * 4 + [600], 0: [], 3: [0]}
+            for epoch, powers_w in boots.items():
                 unit = agent.Agent(bench, path, pool="north")
                 unit.handle(1, (epoch, 0), pb.Command(
                     boot_id=unit.boot_id, apply_by_ms=bench.now_ms + 1, setpoint_w=2_000, hold_ms=2_000))
