@@ -5,7 +5,9 @@
 **Cause.** A log stores no record beyond its newest revision, and a restored log has none until it gets a share. A shard that has handed all its units on never gets one.
 A receipt covers all earlier records, so the unit's later ones waited too, until its journal was full. A unit that was offline through a finished split met the same.
 
-**Fix.** A shard says that it has no revision since a restore. If it is spent, the coordinator grants it 0 W until it has one. It commands nothing, so no answer or fence waits for it.
+**Fix.** A shard that is given a record says so if it has no revision since a restore. If it is spent, the coordinator grants it 0 W until it has one. It commands nothing, so no answer or fence waits for it.
+
+**What failed.** At first every spent shard asked, with a record or without. `RestoreTest.everyShardIsObeyedAgain` found their needless rows.
 
 Letting it store records without a revision was weighed. Those of lost commands would then lie in no period.
 

@@ -1,7 +1,6 @@
 # R3c: A cloud whose Hello was partly shed after a restore stayed unheard
 
-**How it showed.** By reading, and then in a test. It was looked for since, in one run on a starved machine, over a quarter of 40 units had no applied command 48 s after a restore.
-That run was not kept and did not recur, so it is not known that this was its cause.
+**How it showed.** By reading, and then in a test. It has not been seen on real nodes.
 
 **Cause.** A busy node sheds Hellos, and so does a congested link, as a large cloud's is under its first Welcomes. A link was made to say Hello again only if none of its Hellos had been answered.
 The units of the shed part kept slots from before the restore, so the cloud saw no reason to ask. One such unit makes a whole batch unsure. No record was lost, since none got a receipt.

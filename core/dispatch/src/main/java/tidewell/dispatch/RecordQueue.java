@@ -35,6 +35,7 @@ final class RecordQueue {
     private final Map<FormerMakers.Name, Long> queuedByName = new HashMap<>();
     private final Deque<Deliveries.Builder> entries = new ArrayDeque<>();
     private long[] queuedThrough = new long[0];
+    private boolean offered;
 
     RecordQueue(PoolState state) {
         this.state = state;
@@ -85,6 +86,7 @@ final class RecordQueue {
     /** @param lastEpoch the unit's later commands are another log's */
     void take(Report report, long lastEpoch, String maker) {
         int slot = report.getSlot();
+        offered |= report.getRecordsCount() > 0;
         for (DeliveryRecord record : report.getRecordsList()) {
             long stamp = Stamp.of(record.getEpoch(), record.getRevision());
             long mark = mark(slot, stamp, maker);
@@ -130,6 +132,11 @@ final class RecordQueue {
      */
     private int recordsPerEntry() {
         return Math.max(LEAST_RECORDS_PER_ENTRY, state.roster().size() / 2);
+    }
+
+    /** Any record, whether or not it was taken. */
+    boolean wasOffered() {
+        return offered;
     }
 
     boolean hasFullEntry() {

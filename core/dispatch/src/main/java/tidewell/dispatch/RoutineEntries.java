@@ -1,6 +1,7 @@
 package tidewell.dispatch;
 
 import tidewell.protocol.Ledger;
+import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
@@ -30,6 +31,11 @@ final class RoutineEntries {
 
     RecordRouter records() {
         return router;
+    }
+
+    /** A restored log has been given a record, and has no revision yet to store it under. */
+    boolean awaitsRevision() {
+        return records.wasOffered() && state.lastStamp() == Stamp.NONE && ledger.epochBase() > 0;
     }
 
     void log(Notice notice) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tidewell.dispatch.shares.Aggregates;
 import tidewell.dispatch.shares.RunDown;
@@ -60,6 +61,7 @@ final class ShardReporter {
     private final Surroundings world;
     private final Planner planner;
     private final Supplier<ShardStatus> status;
+    private final BooleanSupplier awaitsRevision;
     private final SharesInForce shares;
     private final RunDown runDown = new RunDown();
     private final Deque<Start> starts = new ArrayDeque<>();
@@ -78,7 +80,8 @@ final class ShardReporter {
     private long closedBelow;
     private long closedEndMillis;
 
-    ShardReporter(Parts parts, Planner planner, Supplier<ShardStatus> status) {
+    ShardReporter(Parts parts, Planner planner, Supplier<ShardStatus> status, BooleanSupplier awaitsRevision) {
+        this.awaitsRevision = awaitsRevision;
         this.parts = parts;
         this.world = parts.world();
         this.planner = planner;
@@ -207,8 +210,7 @@ final class ShardReporter {
                 .setTerm(parts.log().term())
                 .setClock(clock)
                 .setAfterEpoch(parts.state().afterEpoch())
-                .setAwaitsRevision(
-                        parts.ledger().epochBase() > 0 && parts.state().last().getEpoch() == 0)
+                .setAwaitsRevision(awaitsRevision.getAsBoolean())
                 .setSteering(shares.at(clock.getClockMs()))
                 .setClosedBelow(closedBelow)
                 .setOpenMs(
