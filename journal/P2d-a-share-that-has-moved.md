@@ -1,4 +1,4 @@
-# P2d: A log went on delivering load that had gone to another (partly open)
+# P2d: A log went on delivering load that had gone to another
 
 **Showed.** Twelve units gave -113 kW for a target of -74 as the first shard of a split took over. In the lab, a split of the real fleet in two overshot a steady target by 14 to 38%, on four seeds of four.
 
@@ -14,6 +14,6 @@
 
 **Tried.** The first part alone left 14% with twelve units, from the second cause.
 
-**Still open.** Two of the four splits still overshoot by 3.5 and 3.7% (`whicheverUnitsCarryIt`, expected to fail). That is not traced.
+Those splits still overshot for [other reasons](P2e-the-last-units-of-a-parent.md).
 
 **Cost.** In those splits 97.5% of the targets were reached, where 99.2% were. On slow links it stayed at 85.7%, and in splits of ideal units at 100%.

@@ -43,6 +43,11 @@ public final class Handover {
                         .flatMap(epoch -> after(shard, tree, epoch, epochs, nowMillis)));
     }
 
+    private static boolean isLastHeir(Shard shard, ShardTree tree) {
+        return tree.shards().stream()
+                .noneMatch(other -> other.getParent() == shard.getParent() && other.getNumber() > shard.getNumber());
+    }
+
     private Optional<Shard> after(
             Shard shard, ShardTree tree, long epoch, IntFunction<Optional<Long>> epochs, long nowMillis) {
         if (!shard.equals(step)) {
@@ -57,7 +62,9 @@ public final class Handover {
                 boolean shifting =
                         shard.getNumber() > 0 && epochs.apply(Shards.NONE).orElse(1L) > 0;
                 if (!shifting || waitedMillis >= Shards.SHIFTING_MILLIS + SETTLING_MILLIS) {
-                    next.setStage(Shard.Stage.DRAINING);
+                    // Zeros would stop quick units seconds before the slow ones that they cancel, and a parent with
+                    // no other units could not make up for that. Holds end in step.
+                    next.setStage(isLastHeir(shard, tree) ? Shard.Stage.RELEASED : Shard.Stage.DRAINING);
                 }
             }
             case DRAINING -> {

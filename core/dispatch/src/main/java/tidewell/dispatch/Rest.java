@@ -21,8 +21,13 @@ final class Rest {
         boolean woundDown = ageMillis > Pools.releasedAfterMillis(pool) + RELEASING_MILLIS
                 || (ageMillis > Pools.woundDownAfterMillis(pool) + WATCHED_MILLIS
                         && !parts.planner().isLoaded(nowMillis));
-        return woundDown
-                && revision.getScheduledW() == 0
-                && (revision.getKeptMs() == 0 || epochAgeMillis > pool.getDeadlineMs() + RELEASING_MILLIS);
+        if (!woundDown || revision.getScheduledW() != 0 || revision.getKeptMs() == 0) {
+            return woundDown && revision.getScheduledW() == 0;
+        }
+        // An epoch that began after the ramp, as at the end of a schedule, is wound down like a new target of zero.
+        boolean released = TargetInForce.carriedMillis(pool, revision) > 0
+                || epochAgeMillis > Pools.releasedAfterMillis(parts.state().settings()) + RELEASING_MILLIS
+                || !parts.planner().isLoaded(nowMillis);
+        return released && epochAgeMillis > pool.getDeadlineMs() + RELEASING_MILLIS;
     }
 }

@@ -58,15 +58,22 @@ public final class RunDown {
     public List<Long> watts(long nowMillis, double[] lingeringWatts) {
         List<Long> inForce = watts(nowMillis);
         double[] watts = new double[inForce.isEmpty() ? 0 : inForce.size() + lingeringWatts.length];
-        double allWatts = (double) Arrays.stream(endingWatts).map(Math::abs).sum();
+        // Quick units that cancel slow ones have later ends, and nothing of theirs lingers.
+        int sign = Arrays.stream(lingeringWatts).sum() < 0 ? -1 : 1;
+        double allWatts = (double) Math.max(
+                1,
+                Arrays.stream(endingWatts).map(each -> Math.max(0, sign * each)).sum());
         for (int ends = 0; ends < inForce.size(); ends++) {
             watts[ends] += (double) inForce.get(ends);
-            double share = (double) Math.abs(endingWatts[index(step + ends)]) / allWatts;
+            double share = (double) Math.max(0, sign * endingWatts[index(step + ends)]) / allWatts;
             for (int after = 0; after < lingeringWatts.length; after++) {
                 watts[ends + 1 + after] += share * lingeringWatts[after];
             }
         }
-        return Arrays.stream(watts).mapToObj(Math::round).toList();
+        // The planner has fitted the holds of loads that cancel each other, by more than is known of them here.
+        return Arrays.stream(watts)
+                .mapToObj(each -> Math.round(Math.clamp(each, Math.min(0, watts[0]), Math.max(0, watts[0]))))
+                .toList();
     }
 
     /** Reads such a list some time after it was made. */

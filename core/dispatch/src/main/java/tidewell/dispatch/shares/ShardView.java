@@ -157,6 +157,10 @@ final class ShardView {
         keptPart = part;
     }
 
+    boolean isGivingUp() {
+        return keptPart < 1;
+    }
+
     int leader() {
         return leader;
     }

@@ -27,7 +27,11 @@ final class Sharing {
     /** So much of the band may be counted on twice for a moment, or each drift of the weights would cost a round. */
     private static final double DOUBLED_BANDS = 0.5;
 
+    /** A split shifts load in steps this far apart. In a large one the taker's quick units would run ahead of the giver's. */
+    private static final int SHIFT_STEP_MILLIS = 650;
+
     private final ShardTable table;
+    private long drawnMillis;
     private Map<Integer, Long> wattsByShard = Map.of();
     private Map<Integer, Long> grantedByShard = Map.of();
 
@@ -55,6 +59,7 @@ final class Sharing {
                 restWatts,
                 inTouch(epoch, nowMillis).stream().map(view -> view.offer(sign)).toList()));
         wattsByShard = shares;
+        drawnMillis = nowMillis;
     }
 
     /** Says whether the shares have changed. */
@@ -74,7 +79,10 @@ final class Sharing {
         long unplacedWatts = targetWatts - sum(shares);
         double misplacedWatts =
                 Math.min(excessWatts, roomWatts) + Math.min(loadWatts(shards, 1), loadWatts(shards, -1));
-        if (shards.isEmpty() || Math.abs(unplacedWatts) + misplacedWatts <= NEGLIGIBLE_BANDS * bandWatts) {
+        boolean stepDue = nowMillis >= drawnMillis + SHIFT_STEP_MILLIS
+                && shards.stream().anyMatch(view -> view.isGivingUp() && wattsOf(view) != 0);
+        if (shards.isEmpty()
+                || (!stepDue && Math.abs(unplacedWatts) + misplacedWatts <= NEGLIGIBLE_BANDS * bandWatts)) {
             return false;
         }
         drawUp(epoch, targetWatts, nowMillis);

@@ -2,6 +2,7 @@ package tidewell.planner.control;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.log.Setpoints;
 
@@ -27,6 +28,22 @@ final class Commands {
 
     double wattsOr(int slot, double uncommandedWatts) {
         return slots.get(slot) ? watts[slot] : uncommandedWatts;
+    }
+
+    boolean has(int slot) {
+        return slots.get(slot);
+    }
+
+    double holdSeconds(int slot) {
+        return holdMillis[slot] / 1e3;
+    }
+
+    void lengthen(int slot, double seconds) {
+        add(slot, watts[slot], holdSeconds(slot) + seconds);
+    }
+
+    IntStream slots() {
+        return slots.stream();
     }
 
     void clear() {

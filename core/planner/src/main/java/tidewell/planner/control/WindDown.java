@@ -25,6 +25,9 @@ final class WindDown {
     /** Loads that cancel each other come off by this share of the sold power in a round. */
     private static final double PACE_SHARE = 0.005;
 
+    /** In a tiny pool that is less than a unit's least load, which would then never come off, or only on one side. */
+    private static final double LEAST_PACE_WATTS = 1.1 * Tuning.PRUDENT_MIN_WATTS;
+
     /** They slow down as power strays, and wait once it does so by this share of the sold power. */
     private static final double HALTING_SHARE = 0.0075;
 
@@ -68,7 +71,7 @@ final class WindDown {
         this.targets = targets;
         movedWatts = new double[tiers.size()];
         opposedWatts = Math.min(loadedWatts(1), loadedWatts(-1));
-        double pacedShare = Math.min(1, PACE_SHARE * soldWatts / Math.max(1, opposedWatts));
+        double pacedShare = Math.min(1, Math.max(PACE_SHARE * soldWatts, LEAST_PACE_WATTS) / Math.max(1, opposedWatts));
         double strayShare = Math.abs(backWatts(movedWatts, FIRST_CAUGHT_STEP, 0)) / soldWatts;
         boolean released = targets.newest().watts == 0 && pacedShare == 1 && staysIfReleased(soldWatts);
         catches = !released && leftSeconds > LAST_CATCH_SECONDS;
@@ -90,10 +93,20 @@ final class WindDown {
         Targets.Target aim = targets.newest();
         double beyondWatts = Math.min(sign * forecastWatts[ANSWER_STEP], sign * forecastWatts[Forecast.STEPS])
                 - Math.max(0, sign * aim.watts);
-        double watts = evenShare * opposedWatts + Math.max(0, beyondWatts);
+        double watts = evenShare * opposedWatts + Math.max(beyondWatts, comingStrayWatts(sign));
         double loadedWatts = loadedWatts(sign);
         boolean last = aim.watts == 0 && loadedWatts - watts < aim.bandWatts;
         return Math.min(mostShare(tier), last ? 1 : watts / Math.max(1, loadedWatts));
+    }
+
+    /**
+     * How far power will have strayed this way by the end of the forecast, as slow units come down and leave what cancelled
+     * them. That load comes off ahead of time, as far as power does not then stray the other way.
+     */
+    private double comingStrayWatts(int sign) {
+        double strayWatts = sign * forecastWatts[Forecast.STEPS] - Math.max(0, sign * targets.firstWatts());
+        double roomWatts = sign * forecastWatts[ANSWER_STEP] + Math.max(0, -sign * targets.firstWatts());
+        return Math.max(0, Math.min(strayWatts, roomWatts));
     }
 
     /** The load that a tier takes on, once shedding has moved it this far. Only the last takes any. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.testkit.ExpectedToFail;
 
 /** A schedule outlasts the operator's last target, and then ends. */
 class EndOfAScheduleTest {
@@ -16,7 +15,6 @@ class EndOfAScheduleTest {
     }
 
     @Test
-    @ExpectedToFail("P3c")
     void powerDoesNotStrayOnceItsDeadlineHasPassed() {
         assertThat(Math.max(mostWattsFrom(55_000, 1), mostWattsFrom(55_000, 3)))
                 .isLessThan(Scene.POOL.getSoldW() / 100);

@@ -208,13 +208,19 @@ public final class ShardWorld {
     /** A node hears of a change in its own time, so the logs seldom agree on who owns a bucket. */
     private void followCatalog() {
         catalog.step(shard -> log(shard).leader().flatMap(leader -> leader.tenant.replica.status()))
-                .filter(shard -> shard.getStage() == Shard.Stage.DRAINING && !calm)
+                .filter(shard -> isFirstLetGo(shard) && !calm)
                 .ifPresent(shard -> sites.stream()
                         .filter(site -> Shards.owns(shard, site.slot) && timeline.chance(0.3))
                         .forEach(site -> unheardFromMillis.put(site, timeline.nowMillis())));
         logs.forEach((shard, log) -> log.running().stream()
                 .filter(_ -> timeline.chance(0.7))
                 .forEach(replica -> replica.life.execute(() -> inform(shard, replica.tenant))));
+    }
+
+    /** The units of a parent's last heir are released without being drained. */
+    private boolean isFirstLetGo(Shard shard) {
+        boolean last = shard.getNumber() == catalog.shards().size() - 1;
+        return shard.getStage() == (last ? Shard.Stage.RELEASED : Shard.Stage.DRAINING);
     }
 
     private void inform(int shard, Host host) {

@@ -1,0 +1,193 @@
+package tidewell.planner.control;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import tidewell.planner.estimate.Decay;
+import tidewell.planner.estimate.Response;
+
+/**
+ * Where power goes if no revision follows this one. After a jump quick units cancel slow ones, and would stop seconds
+ * before them. So the holds of a revision are lengthened, unit by unit, until power would stay between the target and zero.
+ */
+final class RunOut {
+    private static final double STEP_SECONDS = 0.125;
+    private static final int STEPS = 96;
+
+    /** Holds are left alone while power would stray by less than this share of the sold power. */
+    private static final double SLACK_SHARE = 0.003;
+
+    /** And while less than this share of it is opposed. */
+    private static final double LEAST_OPPOSED_SHARE = 0.01;
+
+    private final Survey survey;
+    private final UnitTable table;
+    private final Leeway leeway;
+    private final Commands commands;
+    private final Holds holds;
+
+    /** The power of the steerable units at each step, and the span that it should keep to. */
+    private final double[] watts = new double[STEPS];
+
+    private double lowWatts;
+    private double highWatts;
+
+    RunOut(Survey survey, Commands commands, Holds holds) {
+        this.survey = survey;
+        table = survey.table;
+        leeway = new Leeway(table);
+        this.commands = commands;
+        this.holds = holds;
+    }
+
+    /** Fits the holds of the commands that the tiers have been given. */
+    void fit(double targetWatts, double soldWatts) {
+        commands.slots().forEach(slot -> survey.renewEarlier(slot, 0));
+        if (Math.min(mostWatts(1), mostWatts(-1)) < LEAST_OPPOSED_SHARE * soldWatts) {
+            return;
+        }
+        double ownWatts = targetWatts - survey.absentees.heldWatts();
+        lowWatts = Math.min(0, ownWatts) - SLACK_SHARE * soldWatts;
+        highWatts = Math.max(0, ownWatts) + SLACK_SHARE * soldWatts;
+        Arrays.fill(watts, 0);
+        List<Load> loads = Arrays.stream(survey.tiers)
+                .filter(tier -> tier.count > 0)
+                .flatMap(tier -> Stream.of(new Load(tier, 1), new Load(tier, -1)))
+                .toList();
+        // The end of a quick unit's power is known best.
+        loads.stream().sorted(Comparator.comparingInt(load -> load.lagSteps)).forEach(Load::fit);
+    }
+
+    /** What lies one way before or after this revision. Slow units still give what they are no longer asked for. */
+    private double mostWatts(int sign) {
+        double addedWatts = commands.slots()
+                .mapToDouble(slot -> Math.max(0, sign * commands.wattsOr(slot, 0))
+                        - Math.max(0, sign * table.value(slot, UnitTable.SETPOINT_WATTS)))
+                .sum();
+        return Math.max(0, addedWatts)
+                + Arrays.stream(survey.tiers)
+                        .mapToDouble(tier -> Math.max(tier.side(sign).loadedWatts, sign * tier.meteredWatts))
+                        .sum();
+    }
+
+    private double goalWatts(int slot) {
+        return commands.has(slot)
+                ? commands.wattsOr(slot, 0) * table.value(slot, UnitTable.GAIN)
+                : table.value(slot, UnitTable.GOAL_WATTS);
+    }
+
+    private int endStep(int slot) {
+        return step(commands.has(slot) ? commands.holdSeconds(slot) : holds.leftSeconds(slot));
+    }
+
+    private static int step(double seconds) {
+        return Math.clamp(Math.round(seconds / STEP_SECONDS), 0, STEPS - 1);
+    }
+
+    private double squaredStray(double powerWatts) {
+        double strayWatts = powerWatts - Math.clamp(powerWatts, lowWatts, highWatts);
+        return strayWatts * strayWatts;
+    }
+
+    /** The units of one tier whose power lies one way. They are taken to stop alike. */
+    private final class Load {
+        private final int[] slots;
+
+        /** The share of a unit's load that is left so many steps after its hold has ended. */
+        private final double[] leftShares = new double[STEPS];
+
+        /** Until half of it is gone. */
+        private int lagSteps;
+
+        /** Adds their power to the pool's. */
+        Load(Tier tier, int sign) {
+            slots = Arrays.stream(tier.slots, 0, tier.count)
+                    .filter(slot -> !leeway.isWaiting(slot)
+                            && sign * (goalWatts(slot) == 0 ? meteredWatts(slot) : goalWatts(slot)) > 0)
+                    .toArray();
+            if (slots.length == 0) {
+                return;
+            }
+            double[] endingWatts = new double[STEPS];
+            double backlogWatts = 0;
+            double rampWattsPerSecond = 0;
+            for (int slot : slots) {
+                double goalWatts = goalWatts(slot);
+                endingWatts[endStep(slot)] += goalWatts;
+                backlogWatts += meteredWatts(slot) - goalWatts;
+                rampWattsPerSecond += goalWatts == 0 ? 0 : table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
+            }
+            double loadWatts = Arrays.stream(endingWatts).sum();
+            double delaySeconds = mean(UnitTable.DELAY_SECONDS);
+            double tauSeconds = mean(UnitTable.TAU_SECONDS);
+            for (int step = 0; step < STEPS; step++) {
+                double seconds = Math.max(0, step * STEP_SECONDS - delaySeconds);
+                leftShares[step] = loadWatts == 0
+                        ? 0
+                        : Response.approach(loadWatts, 0, seconds, tauSeconds, rampWattsPerSecond) / loadWatts;
+                lagSteps += leftShares[step] > 0.5 ? 1 : 0;
+                watts[step] += backlogWatts * Decay.after(seconds / tauSeconds);
+            }
+            for (int end = 0; end < STEPS; end++) {
+                add(endingWatts[end], end);
+            }
+        }
+
+        private double meteredWatts(int slot) {
+            return table.value(slot, UnitTable.METERED_WATTS);
+        }
+
+        /** By the units' power. */
+        private double mean(int column) {
+            double weighted = 0;
+            double weights = 0;
+            for (int slot : slots) {
+                double weight = Math.max(Math.abs(goalWatts(slot)), Math.abs(meteredWatts(slot)));
+                weighted += weight * table.value(slot, column);
+                weights += weight;
+            }
+            return weighted / weights;
+        }
+
+        private void add(double loadWatts, int endStep) {
+            for (int step = 0; step < STEPS && loadWatts != 0; step++) {
+                watts[step] += loadWatts * (step < endStep ? 1 : leftShares[step - endStep]);
+            }
+        }
+
+        void fit() {
+            for (int slot : slots) {
+                if (commands.has(slot) && goalWatts(slot) != 0) {
+                    fit(slot, goalWatts(slot), endStep(slot));
+                }
+            }
+        }
+
+        private void fit(int slot, double loadWatts, int end) {
+            int best = bestEnd(loadWatts, end);
+            if (best > end) {
+                add(-loadWatts, end);
+                add(loadWatts, best);
+                commands.lengthen(slot, (best - end) * STEP_SECONDS);
+                survey.renewEarlier(slot, (best - end) * STEP_SECONDS);
+            }
+        }
+
+        /** The one that leaves least stray. An earlier end would need an earlier renewal, which a jump has no budget for. */
+        private int bestEnd(double loadWatts, int end) {
+            int latest = Math.min(step(holds.longestSeconds()) - 1, STEPS - lagSteps);
+            int best = end;
+            double gain = 0;
+            double bestGain = 0;
+            for (int step = end; step < latest; step++) {
+                gain += squaredStray(watts[step + lagSteps]) - squaredStray(watts[step + lagSteps] + loadWatts);
+                if (gain > bestGain) {
+                    bestGain = gain;
+                    best = step + 1;
+                }
+            }
+            return best;
+        }
+    }
+}

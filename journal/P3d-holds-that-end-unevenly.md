@@ -1,0 +1,25 @@
+# P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)
+
+**Showed.** In the audit's run 8311 a pool lost its majority 1 s after a jump, and power passed zero by 24% of what was sold. Units were loaded by +281 and -326 kW, where 353 kW were sold.
+
+**Cause.** After a jump quick units cancel slow ones. All had the same holds, so the quick ones stopped seconds before the power that they cancelled was gone. Which units had been renewed last added to that.
+
+**Fix.** While loads are opposed, each revision works out where power would go if it were the last (`RunOut`). It lengthens holds, unit by unit, until that lies between the target and zero.
+Those units are renewed as often as before. What a shard says of its run-down keeps to the same span.
+
+**Test.** `StrayPowerTest.opposedLoadsRunOutInStepWhenTheMajorityIsLost`. A jump from 90% to 3%, with the majority lost 0.3 to 4.5 s later, on twelve seeds, strayed by this much of what was sold:
+
+| units | before: median, worst | now |
+| --- | --- | --- |
+| 1,000 ideal | 11.5%, 14.2% | 2.7%, 4.3% |
+| 1,000 real | 10.1%, 20.1% | 1.5%, 5.6% |
+| 500, nine tenths slow | 8.5%, 20.5% | 4.4%, 9.4% |
+| 120 ideal | 11.4%, 14.4% | 3.0%, 4.6% |
+| 120 real | 14.6%, 40.9% | 4.4%, 40.9% |
+
+**Tried.** Shortening holds as well. That took the worst run to 22%, but the earlier renewals spent the units' command budget in the middle of a jump, which then overshot by 11% with no fault.
+
+**Still open** (`andThenStrayByUnderOnePercent`, expected to fail). Holds alone cannot reach 1%. None lasts over 8.5 s, when a slow unit can still give a tenth of its load, and in a small pool one unit can carry over 1%.
+Only units that a revision commands get a new hold. In the worst run four large units carried 42% and had no budget left, so they stopped before the load that was set against them.
+
+**Cost.** With no fault, none was seen. A unit that falls silent while it cancels others can stay in doubt for 8.5 s, and not 3.75 s. Fewer of its renewals are keep-alives.
