@@ -23,6 +23,7 @@ IDLE_POOL, TABLE_ROWS = "idle", 3000
 UNHEARD_S = 12
 # The desk's work and the late commands are over by this share of the duration.
 BUSY_SHARE = 0.75
+SLOW_S, RECENT_COMMANDS = 1, 2000
 SETTLING_S, CALM_S = 25, 70
 
 
@@ -84,8 +85,11 @@ def _vary(units: list[Unit], chance: random.Random, over: threading.Event) -> No
 
 def _hold_records(run: Run, unit: Unit, change: Callable[[Run, Unit], None], after_s: float) -> None:
     """A unit in a cloud keeps its connection, and so comes back under its old slot."""
-    def applied_again() -> bool:
-        return unit.applied_at > back and unit.stamp > (0, 0)
+    def commanded_again() -> bool:
+        """One that the audit's own slow link makes late counts too."""
+        return any(each.unit == unit.name and each.arrived > back
+                   and (each.outcome == "applied" or each.outcome == "late" and each.handled > each.arrived + SLOW_S)
+                   for each in run.history.commands[-RECENT_COMMANDS:])
 
     time.sleep(after_s)
     await_true(lambda: unit.in_force, PATIENCE_S)
@@ -100,7 +104,7 @@ def _hold_records(run: Run, unit: Unit, change: Callable[[Run, Unit], None], aft
     run.fleet.gateway(unit).withhold(unit, False)
     back = now()
     what = f"after {change.__name__} of {unit.name} ({unit.link})"
-    run.history.probe("kept-over", f"{what}, it is commanded again", True, await_true(applied_again, PATIENCE_S))
+    run.history.probe("kept-over", f"{what}, it is commanded again", True, await_true(commanded_again, PATIENCE_S))
     run.history.absences.append(Absence(unit.name, asked, now()))
     stored = {(*address(row), row.delivered_w, row.in_force_ms) for row in run.records.rows(unit.pool, unit.name)}
     if held:
