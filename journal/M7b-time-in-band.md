@@ -5,6 +5,7 @@
 **Cause.** The statement judged each second's mean power, by a corridor that spanned that whole second. The -3.3% was the audit's: after a silence its corridor kept a target that had long run out.
 
 **Fix.** Time in band and shortfall are judged each tenth of a second, on the curve that the energy comes from. Sixteen pools of 120 units from eight audits, stated again, are within 1.6%. That pool of 60 has 172 s.
+Shortfall had been up to half too low, also since it left out the part of a second before the first target after a silence. Four pools are now within 0.5% of their requested energy.
 
 **Test.** `TimeInBandTest`.
 

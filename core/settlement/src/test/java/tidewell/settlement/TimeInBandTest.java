@@ -24,4 +24,14 @@ class TimeInBandTest {
         assertThat(books.sum(Document.STATEMENT, "in_band_s")).isZero();
         assertThat(books.sum(Document.STATEMENT, "delivered_up_kwh") * 3_600).isCloseTo(800, within(1.0));
     }
+
+    /** Nothing is delivered of 100 kW, less its band, for 1.8 s that hold the middle of one second. */
+    @Test
+    void aShortfallCountsFromTheTenthInWhichItsTargetWasDue() {
+        var books =
+                new Books(root, Books.POOL.toBuilder().setKeepTargetMs(1_800).build(), "Ash");
+        books.revise(Books.epoch(1, 600).setTargetW(100_000));
+
+        assertThat(books.sum(Document.STATEMENT, "shortfall_kwh") * 3_600).isCloseTo(97 * 1.8, within(0.01));
+    }
 }

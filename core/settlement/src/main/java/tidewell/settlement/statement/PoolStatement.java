@@ -41,6 +41,8 @@ public final class PoolStatement {
     private final double[] lowWatts;
 
     private final double[] highWatts;
+    /** The ticks in whose middle a target was in force. */
+    private final BitSet asked = new BitSet();
     /** The rest are by second. */
     private final double[] meanWatts;
 
@@ -125,6 +127,10 @@ public final class PoolStatement {
             double owedWatts = request.watts() + (alone ? 0 : request.scheduledWatts() - scheduled.watts(t));
             lowWatts[t] = Math.min(lowWatts[t], owedWatts - bandWatts);
             highWatts[t] = Math.max(highWatts[t], owedWatts + bandWatts);
+            long middleMicros = tick * TICK_MICROS + TICK_MICROS / 2;
+            if (middleMicros >= fromMicros && middleMicros < toMicros) {
+                asked.set(t);
+            }
         }
         for (long second = Math.max(0, fromMicros / SECOND_MICROS);
                 second < day.seconds() && second * SECOND_MICROS < toMicros;
@@ -158,7 +164,9 @@ public final class PoolStatement {
                             .count()
                     / TICKS_PER_SECOND));
             table.number(Energy.kwh(TICK_MILLIS
-                    * requestedTicks(quarter)
+                    * seconds(quarter)
+                            .flatMap(PoolStatement::ticks)
+                            .filter(asked::get)
                             .mapToDouble(t -> corridor(t).shortWatts(power.watts(t)))
                             .sum()));
             table.whole(day.commands[quarter]).whole(day.withoutRecord[quarter]);
@@ -233,13 +241,15 @@ public final class PoolStatement {
 
     /** Those of the requested seconds, from the first target on. */
     private IntStream requestedTicks(int quarter) {
-        return requestedSeconds(quarter)
-                .flatMap(second -> IntStream.range(second * TICKS_PER_SECOND, (second + 1) * TICKS_PER_SECOND))
-                .filter(tick -> Double.isFinite(lowWatts[tick]));
+        return requestedSeconds(quarter).flatMap(PoolStatement::ticks).filter(tick -> Double.isFinite(lowWatts[tick]));
     }
 
     private IntStream requestedSeconds(int quarter) {
         return seconds(quarter).filter(t -> soldWatts[t] > 0);
+    }
+
+    private static IntStream ticks(int second) {
+        return IntStream.range(second * TICKS_PER_SECOND, (second + 1) * TICKS_PER_SECOND);
     }
 
     private static IntStream seconds(int quarter) {
