@@ -11,11 +11,21 @@
 **The paused shard.** It was replaced as its setpoints ended, though slow units deliver for seconds more: 7.3% on a slow fleet. A shard's run-down now includes what lingers of each tier's load
 (`Planner.lingeringWatts`), which leaves 1.7% at most in 80 runs. [P2c](P2c-load-that-lingers.md) has its return. Test: `norWhileItsSlowUnitsComeToRest`.
 
-**Still open.** When 60% of the units get their commands 1.2 s late, which is at the end of the fence window, 4 of 8 seeds overshoot by 3 to 6%. Units whose commands come so late are put on probation, so their load is moved to the others.
-That counts on the very commands that may miss the window. Test: `evenAtTheWorstPhase`, expected to fail.
+**Late commands.** When 60% of the units got their commands 1.2 to 1.6 s late, power overshot by up to 9%. There were three causes.
 
-**Tried for that.** With no such probation, four seeds had no overshoot at 1.2 s, but it grew from 1.0 to 3.5% at 1.35 s, and from 1.3 to 13.8% at 1.6 s. Waiting out the whole window for every unit with late reports made it 10%.
-Neither was kept. Other delays show it too: 5.8% at 2.5 s, and 4.8% at 1.3 s on the way down alone. Not tried: leaving such units their load, and giving them no more.
+| cause | fix |
+| --- | --- |
+| Load was taken off late units and given to others, as if those commands would come in the usual time. Commands that were taken for lost landed. | `StandingOrders` counts on the most that a unit's orders may bring ([P4b](P4b-units-that-follow-again.md)). That never takes load off units on probation: it ran away when it did, to 23% past zero. |
+| A deaf unit was told to keep its load until its hold's end, and a late arrival lengthened that. It was also asked blind for power that others were on their way to give. | Its hold is sized for the latest arrival, and only silent units are asked blind. |
+| The fence window widened, and narrowed again as soon as the late units were only probed. That voided the commands which took their load off, and power strayed by up to 16% in a wind-down. | It narrows only after 6 s without need. |
+
+With delays of 1.2, 1.35, 1.6 and 2.5 s, and of 1.3 s on the way down alone, the worst of 60 runs is now 2%. Tests: `evenAtTheWorstPhase`, `norWhenTheyAreLaterThanTheFenceWindow`, `CommandDelaysTest`.
+
+**Still open.** When every unit's commands are 2 s late for 10 s, power falls to nearly nothing until the window has widened, and can overshoot on its way back: in 5 of 12 runs, by up to 10% (before: 9 of 12, 14%).
+Each unit is steered as a prompt one until a command of its own has been timed. On the real fleet, with 60% of the units 1.3 s late, the worst of 12 runs is 3.0% (before: 13% in 16). Test: `norWhenEveryUnitsAre`, expected to fail.
+
+**Tried, and not kept.** With no probation for late units, 1.6 s gave 13.8%. Waiting out the whole window for every unit with late reports gave 10%.
+Leaving such units their load gave 3.3% with every unit late, but 6.7% with 60% of them 1.35 s late, and cost up to five points more.
 
 **Cost.** A maker's trip is outside the corridor for 3.7 s, where it was under 1.9 s, and repeated trips for 3.1 s, where they were under 2.3 s. A target that is due just as its coordinator is lost waits for up to the whole
 window of 1.5 s, where it was under 0.45 s. With shards it waits 1.1 s, where it was under 0.7 s.

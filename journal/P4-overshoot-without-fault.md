@@ -11,5 +11,12 @@
 **Still open.** The jump. Of 40 sharp runs of 1,000 real units, 3 overshoot by over 3%, where 6 did, and the worst by 18%. The error is as large at the deadline as before it, so staying further short misses the target instead:
 22% cost 1.4 points and still left 8%. Only meters that are read sooner, or a better model of each unit, can mend that. Sleepers that wake together still overshoot by up to 3.2%, on the way to their first target.
 
+**Traced further.** In pools of 120 real units, one sharp run in five overshoots by over 3%, and the worst of 96 by 50% of a small target, which is 9% of what was sold. Most are jumps toward zero.
+Rationed units keep their load, so homes are driven through zero against them. Those rest before they reverse, or ring, for times that nothing has yet shown, and power is late or swings back.
+Near zero no aim avoids that: after a jump from -457 to 13 kW, anything outside 0 to 14 kW counts, and the forecast was 20 kW off.
+
+**Tried for that.** Steering toward zero by 5 or 10% of what late meters have lately had on its way, after falls too, fading over 2.5 or 4 s. At best 6 of 64 runs overshot where 14 did, but the worst was 59% where it was 42%,
+pools of 400 units were no better, and it cost up to 1.4 points. It was not kept. Not tried: stopping rationed units first in a fall.
+
 **Cost.** A cut target is delivered 1.5% short of the award, and by more for some seconds after a reversal of the real fleet. One that is less than a band beyond the award may so be missed; it is told, as before.
 On those 40 runs delivery went from 94.9 to 95.0%, and with sleepers it stayed at 74%.

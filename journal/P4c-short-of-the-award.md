@@ -10,4 +10,14 @@
 
 **Tried.** Fading over 1 s gave no more in those shards, and passed the award by 0.8%.
 
+Less clearance does not mend it either, and gives up the limit. In 32 runs of 120 real units, half of them in three shards:
+
+| share of the late meters' move | mean of the award | worst run | furthest past the award |
+| --- | --- | --- | --- |
+| 10%, as kept | 93.4% | 87.7% | 1.0% |
+| 5% | 94.5% | 89.1% | 1.9% |
+| none | 95.7% | 89.9% | 3.4% |
+
+So about half of the gap is the homes' own slowness and the forecast's error, and no aim keeps such a pool between 97 and 100% of its award.
+
 **Still open.** Such a pool can stay 10% short for those seconds, which is outside its band (`andAllButABandOfIt`, expected to fail).

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
-import tidewell.testkit.ExpectedToFail;
 
 /** A revision's allocated power, with what is held, is what units were told, within the band. */
 class AllocatedPowerTest {
@@ -25,7 +24,6 @@ class AllocatedPowerTest {
     private final Map<Key, Integer> inForceMillis = new HashMap<>();
 
     @Test
-    @ExpectedToFail("P1b")
     void anAllocationCountsLateCommandsThatLand() {
         for (int seed : new int[] {8, 2}) {
             String keys = "seed: " + seed

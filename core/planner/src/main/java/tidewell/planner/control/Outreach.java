@@ -6,8 +6,8 @@ import tidewell.planner.estimate.UnitLink;
 
 /**
  * Commands for units that are out of reach, some of which may hear all the same. Each is told to do what it is presumed
- * to do anyway, so that it no longer matters whether it hears. Only when the rest of the pool is not enough are they
- * asked for more, since there is then nothing to lose.
+ * to do anyway, so that it no longer matters whether it hears. Only when the rest of the pool is not enough are silent ones
+ * asked for more, since there is then nothing to lose. A deaf one shows when it hears again, and is loaded then.
  */
 final class Outreach {
     private static final double PROBE_SECONDS = 1;
@@ -43,7 +43,7 @@ final class Outreach {
             boolean inBudget = UnitLink.spareCommands(unit.link.paidUntilSeconds(), survey.nowSeconds()) >= 2;
             if (survey.absentees.mayHear(unit.slot) && inBudget && !unit.isRetired()) {
                 presumption.of(unit, survey.nowSeconds());
-                if (asking && presumption.heldWatts() == 0) {
+                if (asking && presumption.heldWatts() == 0 && !survey.absentees.isAnswering(unit.slot)) {
                     askBlind(
                             unit,
                             sign * shares[survey.table.lagClass(unit.slot)] * unit.usableWatts(sign),

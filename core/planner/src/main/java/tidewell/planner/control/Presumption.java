@@ -26,7 +26,9 @@ final class Presumption {
             schedule.clear();
         }
         unit.limit(trajectory);
-        arrivesSeconds = nowSeconds + CommitTime.USUAL_SECONDS + unit.link.latencySeconds();
+        // A hold runs from its arrival, so one that reached a deaf unit late would outlast what is presumed.
+        double waySeconds = unit.link.isDeaf() ? unit.link.slowestSeconds() : unit.link.latencySeconds();
+        arrivesSeconds = nowSeconds + CommitTime.USUAL_SECONDS + waySeconds;
         heldWatts = schedule.wattsAt(nowSeconds + Survey.TAKES_EFFECT_SECONDS);
         wattsOnArrival = schedule.wattsAt(arrivesSeconds);
         ordered = unit.commands.newestWatts(arrivesSeconds) == wattsOnArrival

@@ -117,6 +117,7 @@ final class RowWriter {
         UnitLink link = unit.link;
         int flags = (link.isDeaf() ? UnitTable.DEAF : 0)
                 | (link.isClosed() ? UnitTable.CLOSED : 0)
+                | (unit.hasFallenShort() ? UnitTable.FELL_SHORT : 0)
                 | (unit.isDoubted() ? UnitTable.DOUBTED : 0)
                 | (unit.isWorthTrying(link.reportSeconds()) ? UnitTable.UNTRIED : 0);
         int held = unit.commands.lastAppliedBefore(

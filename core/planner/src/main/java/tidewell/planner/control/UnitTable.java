@@ -79,8 +79,10 @@ public final class UnitTable {
     /** It is idle, and a small load would show whether its like sleep. */
     static final int UNTRIED = 8;
 
-    private static final int LAG_SHIFT = 4;
-    private static final int TAU_SHIFT = 7;
+    static final int FELL_SHORT = 16;
+
+    private static final int LAG_SHIFT = 5;
+    private static final int TAU_SHIFT = 8;
 
     /** Until this time the row tells where power is going. After it, the survey goes back to the unit. */
     static final int ENOUGH_UNTIL = 0;

@@ -47,26 +47,14 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
         int struck;
         int seen;
 
-        /** What the units that are yet to be seen would lose. */
-        double atStakeWatts;
-
-        /** What struck units have surely lost, beyond the part that their meters have shown. */
-        double unshownWatts;
-
         void add(Sample other) {
             struck += other.struck;
             seen += other.seen;
-            atStakeWatts += other.atStakeWatts;
-            unshownWatts += other.unshownWatts;
         }
 
         /** Less a deviation, so that a few units' own troubles count for little. */
         double share() {
             return seen == 0 ? 0 : (struck - Math.sqrt(struck * (1 - struck / (seen + 1.0)))) / seen;
-        }
-
-        double unseenWatts() {
-            return share() * atStakeWatts + unshownWatts;
         }
 
         /** By Chernoff's bound. */
@@ -94,12 +82,12 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
     }
 
     /**
-     * Returns what the units that have yet to show a loss have most likely lost. Those of a maker that was struck whole
-     * get a ceiling instead, since they must not be called on as substitutes either.
+     * Gives a ceiling to the units of each maker that was struck whole, so that their orders are withdrawn and none is
+     * called on as a substitute. Of any other loss it is not known whose orders to withdraw, until each unit shows it.
      *
      * @param capped is told the slot of each such unit
      */
-    double judge(List<TrackedUnit> all, int makers, double nowSeconds, IntConsumer capped) {
+    void judge(List<TrackedUnit> all, int makers, double nowSeconds, IntConsumer capped) {
         var samples = new Sample[makers];
         Arrays.setAll(samples, _ -> new Sample());
         for (TrackedUnit unit : all) {
@@ -109,20 +97,12 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
         }
         var whole = new Sample();
         Arrays.stream(samples).forEach(whole::add);
-        var rest = new Sample();
         var struckWhole = new BitSet();
-        double watts = 0;
         for (int maker = 0; maker < makers; maker++) {
             Sample sample = samples[maker];
             boolean standsOut = sample.standsOutFrom(whole);
             boolean alone = sample.struck >= MANY_UNITS && whole.seen - sample.seen < MANY_UNITS;
-            if (!stated && sample.share() > WHOLE_SHARE && (standsOut || alone)) {
-                struckWhole.set(maker);
-            } else if (standsOut) {
-                watts += sample.unseenWatts();
-            } else {
-                rest.add(sample);
-            }
+            struckWhole.set(maker, sample.share() > WHOLE_SHARE && (standsOut || alone));
         }
         for (int slot = 0; slot < all.size() && !struckWhole.isEmpty(); slot++) {
             TrackedUnit unit = all.get(slot);
@@ -131,29 +111,22 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
                 capped.accept(slot);
             }
         }
-        return sign * (watts + rest.unseenWatts());
     }
 
     private void add(TrackedUnit unit, Sample sample, double nowSeconds) {
         double atStakeWatts = Math.max(0, sign * unit.watts() - unit.keptWatts(sign, keptShare));
         boolean struck = unit.lostSeconds() >= onsetSeconds - UnitLink.REPORT_PERIOD_SECONDS / 2;
-        double before = stated ? (unit.link.reportSeconds() < onsetSeconds ? 1 : 0) : shareBefore(unit);
         // A follower that skims is told at once of a unit that fails, and only seconds later of one that does not.
         boolean skimmed = unit.canBePrompt() && !unit.isPrompt();
         double askedWatts = sign * unit.commands.newestWatts(nowSeconds);
         boolean wouldBeTold = skimmed && TOLD_BELOW_SHARE * askedWatts > unit.keptWatts(sign, keptShare);
-        boolean spared = (before == 0 || wouldBeTold) && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
+        boolean spared = (shareBefore(unit) == 0 || wouldBeTold) && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
         // A unit that is steered the other way cannot show that it was spared, and leaving it out would leave the
         // struck.
-        boolean turned = !stated && Math.min(askedWatts, sign * unit.watts()) < -TELLING_SHARE * unit.nameplateWatts;
-        if ((stated || unit.canBePrompt()) && (struck || spared || turned)) {
+        boolean turned = Math.min(askedWatts, sign * unit.watts()) < -TELLING_SHARE * unit.nameplateWatts;
+        if (unit.canBePrompt() && (struck || spared || turned)) {
             sample.seen++;
             sample.struck += struck ? 1 : 0;
-        } else if (struck) {
-            sample.unshownWatts += before > 0 ? atStakeWatts : 0;
-        } else {
-            // A mean that is mostly from before would hardly have shown a loss.
-            sample.atStakeWatts += Math.min(1, 2 * before) * atStakeWatts;
         }
     }
 

@@ -256,6 +256,46 @@ public final class SentCommands {
         return endSeconds;
     }
 
+    /**
+     * Writes the furthest setpoint from zero that may be in force at each time. A command that can still be applied
+     * counts, even if it is taken for lost, and ends the one before it only as late as it may come.
+     *
+     * @param renewedAfterSeconds a last hold that ends after this is taken to be renewed for ever
+     */
+    public void writeFurthest(Schedule schedule, UnitLink link, double renewedAfterSeconds) {
+        schedule.clear();
+        double atSeconds = Double.NEGATIVE_INFINITY;
+        while (atSeconds < Double.POSITIVE_INFINITY) {
+            double watts = 0;
+            double nextSeconds = Double.POSITIVE_INFINITY;
+            double replacedSeconds = Double.POSITIVE_INFINITY;
+            for (int i = count - 1; i >= 0; i--) {
+                if (i < confirmed || mayStillApply(i, link)) {
+                    double startSeconds = get(i, START);
+                    double fromSeconds = i < confirmed ? startSeconds : Math.max(startSeconds, link.reportSeconds());
+                    double lateSeconds =
+                            i < confirmed ? startSeconds : Math.max(fromSeconds, get(i, SENT) + link.slowestSeconds());
+                    double endSeconds = get(i, END) + lateSeconds - startSeconds;
+                    boolean renewed = replacedSeconds == Double.POSITIVE_INFINITY && endSeconds > renewedAfterSeconds;
+                    double untilSeconds = renewed ? replacedSeconds : Math.min(endSeconds, replacedSeconds);
+                    if (atSeconds < fromSeconds) {
+                        nextSeconds = Math.min(nextSeconds, fromSeconds);
+                    } else if (atSeconds < untilSeconds) {
+                        nextSeconds = Math.min(nextSeconds, untilSeconds);
+                        watts = Math.abs(get(i, WATTS)) > Math.abs(watts) ? get(i, WATTS) : watts;
+                    }
+                    replacedSeconds = Math.min(replacedSeconds, lateSeconds);
+                }
+            }
+            schedule.step(atSeconds, watts);
+            atSeconds = nextSeconds;
+        }
+    }
+
+    private boolean mayStillApply(int order, UnitLink link) {
+        return get(order, TOO_SOON) == 0 && link.reportSeconds() <= get(order, SENT) + link.voidSeconds();
+    }
+
     private boolean isAppliedBefore(int order, double seconds) {
         return order < confirmed || (isExpected(order) && get(order, START) < seconds);
     }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notices that many units have lost power at one moment, from the first reports that show it. The {@link Incident} then
- * tells what the others have lost.
+ * tells which makers to give up.
  */
 public final class SuddenLoss {
     private static final double BIN_SECONDS = 0.025;
@@ -30,7 +30,6 @@ public final class SuddenLoss {
     private final double[] lostWatts = new double[BINS];
     private long newestBin = Long.MIN_VALUE / 2;
     private double judgedSeconds = Double.NEGATIVE_INFINITY;
-    private double unseenWatts;
     private @Nullable Incident incident;
 
     /** A unit has reported, with or without a loss. */
@@ -56,16 +55,12 @@ public final class SuddenLoss {
         }
     }
 
-    /** What the units that have yet to show a loss have most likely lost. */
-    public double unseenWatts() {
-        return unseenWatts;
-    }
-
-    /** Brings that up to date, and tells the slot of each unit that gets a ceiling by it. */
+    /** Tells the slot of each unit that gets a ceiling by the newest loss. One that reports state needs none. */
     public void judge(List<TrackedUnit> units, int makers, double nowSeconds, IntConsumer capped) {
         judgedSeconds = nowSeconds;
-        unseenWatts =
-                incident == null || incident.isOver(nowSeconds) ? 0 : incident.judge(units, makers, nowSeconds, capped);
+        if (incident != null && !incident.stated() && !incident.isOver(nowSeconds)) {
+            incident.judge(units, makers, nowSeconds, capped);
+        }
     }
 
     /** A replica that makes no plans must judge by the clock, since ceilings are presumed soon after a loss or never. */

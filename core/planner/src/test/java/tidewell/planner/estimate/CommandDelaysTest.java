@@ -30,6 +30,21 @@ class CommandDelaysTest {
     }
 
     @Test
+    void aLullInLateCommandsDoesNotNarrowIt() {
+        commands(10, 0);
+        delays.sent(3_000, 10);
+
+        commands(0, 0.1);
+        delays.sent(3_000, 15.5);
+        commands(0, 0.1);
+        assertThat(delays.wantedFenceMillis()).isEqualTo(3_000);
+
+        delays.sent(3_000, 16.5);
+        commands(0, 0.1);
+        assertThat(delays.wantedFenceMillis()).isZero();
+    }
+
+    @Test
     void theWindowStaysBelowTheDeadline() {
         delays.settings(Pools.defaults("p", 1).toBuilder().setDeadlineMs(2_400).build());
         commands(10, 0);

@@ -1,7 +1,6 @@
 package tidewell.planner.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -24,32 +23,24 @@ class SuddenLossTest {
 
     @ParameterizedTest
     @ValueSource(ints = {4_000, -4_000})
-    void theFirstReportsOfALossTellOfTheRest(int unitWatts) {
+    void theFirstReportsOfALossAtRandomCapNoOtherUnit(int unitWatts) {
         reportUntil(LOSS_SECONDS + 0.15, unitWatts, unit -> unit % 5 == 0, _ -> false);
 
-        double unreportedWatts = 0.7 * UNITS / 5 * unitWatts;
-        assertThat(suddenLoss.unseenWatts() / unreportedWatts).isBetween(0.9, 1.0);
-    }
-
-    @Test
-    void nothingIsLeftToGuessOnceAllHaveReported() {
-        reportUntil(LOSS_SECONDS + 0.5, 4_000, unit -> unit % 5 == 0, _ -> false);
-
-        assertThat(suddenLoss.unseenWatts()).isCloseTo(0, within(4_000.0));
+        assertThat(capped).isEmpty();
     }
 
     @Test
     void oneUnitsTroubleSaysNothingOfTheOthers() {
         reportUntil(LOSS_SECONDS + 0.15, 4_000, unit -> unit == 700, _ -> false);
 
-        assertThat(suddenLoss.unseenWatts()).isZero();
+        assertThat(capped).isEmpty();
     }
 
     @Test
-    void promptMetersTellWhatLateOnesHaveYetToShow() {
+    void lateMetersMustShowALossAtRandomThemselves() {
         reportUntil(LOSS_SECONDS + 0.5, 4_000, unit -> unit % 5 == 0, unit -> unit % 7 > 0);
 
-        assertThat(suddenLoss.unseenWatts() / (6.0 / 7 * UNITS / 5 * 4_000)).isBetween(0.9, 1.0);
+        assertThat(units).allMatch(unit -> (unit.usableWatts(1) == 0) == (unit.slot % 35 == 0));
         assertThat(capped).isEmpty();
     }
 
@@ -59,7 +50,6 @@ class SuddenLossTest {
 
         assertThat(units).allMatch(unit -> (unit.usableWatts(1) == 0) == (unit.slot % MAKERS == 1));
         assertThat(capped).isNotEmpty().allMatch(slot -> slot % MAKERS == 1);
-        assertThat(suddenLoss.unseenWatts()).isZero();
     }
 
     /** A reversal makes every maker's sample look like this, and the pool would be left with no unit to call on. */
@@ -68,7 +58,6 @@ class SuddenLossTest {
         reportUntil(LOSS_SECONDS + 0.5, 4_000, _ -> true, unit -> unit % 7 > 0);
 
         assertThat(capped).isEmpty();
-        assertThat(suddenLoss.unseenWatts() / (6.0 / 7 * UNITS * 4_000)).isBetween(0.9, 1.0);
     }
 
     /** The limits that units report never change, so only their meters can show the loss. */

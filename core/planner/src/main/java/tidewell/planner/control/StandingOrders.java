@@ -1,0 +1,75 @@
+package tidewell.planner.control;
+
+import java.util.Arrays;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.Trajectory;
+
+/**
+ * The power beyond the forecast that orders which still stand may bring. A unit that has fallen short may have followed
+ * again since its last reading, and a command that is taken for lost may land. Such power is given to others only as
+ * those orders are withdrawn.
+ */
+final class StandingOrders {
+
+    private final Forecast followed = new Forecast();
+    private final Forecast believed = new Forecast();
+    private final Trajectory trajectory = new Trajectory();
+    private double nowSeconds;
+
+    void clear(double nowSeconds) {
+        this.nowSeconds = nowSeconds;
+        followed.clear(nowSeconds);
+        believed.clear(nowSeconds);
+    }
+
+    /** The next revision takes back what it is asked beyond its usable power, and renews the rest. */
+    void addSteered(TrackedUnit unit) {
+        double leavesSeconds = nowSeconds + CommitTime.USUAL_SECONDS;
+        double arrivesSeconds = leavesSeconds + unit.link.latencySeconds();
+        unit.commands.write(trajectory.schedule, Double.POSITIVE_INFINITY, arrivesSeconds);
+        takeBack(unit, arrivesSeconds);
+        addBelieved(unit);
+        unit.commands.writeFurthest(trajectory.schedule, unit.link, arrivesSeconds);
+        takeBack(unit, leavesSeconds + unit.link.slowestSeconds());
+        addFollowed(unit);
+    }
+
+    void addDeaf(TrackedUnit unit) {
+        unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
+        addBelieved(unit);
+        unit.commands.writeFurthest(trajectory.schedule, unit.link, Double.POSITIVE_INFINITY);
+        addFollowed(unit);
+    }
+
+    private void takeBack(TrackedUnit unit, double atSeconds) {
+        double gain = unit.response.gain();
+        trajectory.schedule.step(
+                atSeconds,
+                Math.clamp(trajectory.schedule.lastWatts(), -unit.usableWatts(-1) / gain, unit.usableWatts(1) / gain));
+    }
+
+    private void addBelieved(TrackedUnit unit) {
+        unit.limit(trajectory);
+        believed.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+    }
+
+    private void addFollowed(TrackedUnit unit) {
+        if (unit.hasFallenShort()) {
+            unit.limitToNameplate(trajectory);
+            // A mean tells of the middle of its span.
+            double readSeconds = unit.delivery.seconds() - unit.meterSpanSeconds() / 2;
+            followed.add(unit.response, trajectory, unit.delivery.watts(), readSeconds);
+        } else {
+            unit.limit(trajectory);
+            followed.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+        }
+    }
+
+    /** At each step of the forecast. */
+    double[] watts() {
+        double[] watts = followed.watts();
+        double[] believedWatts = believed.watts();
+        Arrays.setAll(watts, step -> watts[step] - believedWatts[step]);
+        return watts;
+    }
+}
