@@ -7,3 +7,5 @@
 **Fix.** Shares that cancel each other among the shards in touch count as misplaced.
 
 **Test.** `StrayPowerTest.aShardThatComesBackDuringTheRampKeepsNoLoad`.
+
+**Cost.** None was seen. With two of five shards paused for 3 s just after a jump, six ideal runs missed 16 targets with it and without, and six real ones 24 and 23.

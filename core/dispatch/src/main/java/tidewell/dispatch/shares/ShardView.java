@@ -46,6 +46,7 @@ final class ShardView {
     private static final long NEVER = -PeerClock.UNBOUNDED_MILLIS;
 
     final int number;
+    private final long listedMillis;
 
     /** The sum of each of its revisions 0, by epoch. */
     private final NavigableMap<Long, Long> starts = new TreeMap<>();
@@ -70,6 +71,7 @@ final class ShardView {
 
     ShardView(int number, long nowMillis) {
         this.number = number;
+        listedMillis = nowMillis;
         grantedMillis = nowMillis;
     }
 
@@ -135,8 +137,12 @@ final class ShardView {
     private double follow(double weight, long watts, long gapMillis) {
         if (gapMillis > ShardTable.LONGEST_GRANT_MILLIS) {
             if (number == Shards.NONE && summedMillis == NEVER) {
-                // It had the whole load until its first heir took over.
-                return watts;
+                // It had the whole load until its first heir took over. A successor first hears it later in that ramp.
+                long sinceMillis = heardMillis - listedMillis;
+                double shifted = sinceMillis > ShardTable.SHORTEST_GRANT_MILLIS
+                        ? (double) sinceMillis / Shards.SHIFTING_MILLIS
+                        : 0;
+                return watts * Math.max(keptPart, 1 - shifted);
             }
             // Only a shard that was heard before has been away. The pool's own log is heard just when it is needed.
             return summedMillis == NEVER || number == Shards.NONE ? watts * keptPart : 0;
