@@ -234,16 +234,10 @@ class Calm(NamedTuple):
     end: float
 
 
-class Placement(NamedTuple):
-    """The nodes that were listed with a replica of a pool."""
-    pool: str
-    nodes: list[int]
-    listed: float
-
-
 class Removal(NamedTuple):
+    """The node was still a member at `after`."""
     node: int
-    asked: float
+    after: float
 
 
 class Report(NamedTuple):
@@ -399,7 +393,6 @@ class History:
     awards: list[Award] = field(default_factory=list)
     absences: list[Absence] = field(default_factory=list)
     calms: list[Calm] = field(default_factory=list)
-    placements: list[Placement] = field(default_factory=list)
     removals: list[Removal] = field(default_factory=list)
     reports: list[Report] = field(default_factory=list)
     minutes: list[Minute] = field(default_factory=list)

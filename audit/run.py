@@ -16,7 +16,7 @@ from .client.operators import Operators
 from .client.records import Records
 from .client.statements import Statements
 from .client.web import Directory, Web, await_true, identity
-from .history import History, Keep, Placement, Pool, now
+from .history import History, Keep, Pool, now
 from .launcher import Launcher
 from .threads import spawn, together
 
@@ -172,10 +172,7 @@ class Run:
 
     def _follow_nodes(self, over: threading.Event) -> None:
         while not over.wait(1):
-            if self.nodes.refresh():
-                self.history.placements += [
-                    Placement(pool, [node for node, held in self.nodes.pools.items() if pool in held], now())
-                    for pool in self.fleet.pools]
+            self.nodes.refresh()
             self.operators.listen_to_new_nodes()
 
     def _keep_copying(self, over: threading.Event) -> None:

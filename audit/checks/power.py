@@ -99,17 +99,9 @@ def lapses_are_told(history: History) -> Cases:
                 yield in_time, (pool, start, end, told[:1], own_stall(history, start, start + DEADLINE_S))
 
 
-def _may_replicate(history: History, pool: str, node: int, start: float, end: float) -> bool:
-    """Unless every listing lacks it, from the last before this time to the first after."""
-    listings = [each for each in history.placements if each.pool == pool]
-    first, last = (bisect_left(listings, at, key=lambda each: each.listed) for at in (start, end))
-    return not listings or any(node in each.nodes for each in listings[max(0, first - 1):last + 1])
-
-
-def _heard_throughout(history: History, pool: str, start: float, end: float) -> bool:
-    """Some one replica's stream had its heartbeats all this time, so the operator raised no alarm of its own."""
-    near = (each for each in history.silences
-            if each.end > start and each.start < end and _may_replicate(history, pool, each.node, start, end))
+def _heard_throughout(history: History, start: float, end: float) -> bool:
+    """Some one node's stream had its heartbeats all this time, so the operator raised no alarm of its own."""
+    near = (each for each in history.silences if each.end > start and each.start < end)
     beats = grouped(near, lambda each: each.node)
     return any(each[0].start <= start and each[-1].end >= end and all(one.end - one.start < 2 for one in each)
                and all(later.start - earlier.end < 0.1 for earlier, later in pairwise(each)) for each in beats.values())
@@ -124,11 +116,11 @@ def lapses_are_told_again(history: History) -> Cases:
             told = [each for each in warnings if each.pool == pool and start < each.received < end]
             for earlier, later in pairwise([start, *(each.received for each in told), end]):
                 if start > upgraded and (later - earlier <= DEADLINE_S
-                                         or _heard_throughout(history, pool, later - DEADLINE_S, later)):
+                                         or _heard_throughout(history, later - DEADLINE_S, later)):
                     yield later - earlier <= DEADLINE_S, (last, "no warning from", earlier, "to", later,
                                                           faults(history, earlier, later),
                                                           own_stall(history, earlier, later))
-            if start > upgraded and end - start > ALARM_S and _heard_throughout(history, pool, start, start + ALARM_S):
+            if start > upgraded and end - start > ALARM_S and _heard_throughout(history, start, start + ALARM_S):
                 yield (any(not each.awaiting_meters and each.received <= start + ALARM_S for each in told),
                        (last, "no alarm from", start, told[:3]))
 

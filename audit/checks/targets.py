@@ -163,7 +163,7 @@ def lone_setpoints_are_confirmed(history: History) -> Cases:
     valid = [each for each in history.setpoints if each.valid]
     for earlier, each, later in zip(valid, valid[1:], valid[2:]):
         near = near_faults(history, each.sent)
-        removed = any(removal.node == each.node and removal.asked < each.sent for removal in history.removals)
+        removed = any(removal.node == each.node and removal.after < each.sent for removal in history.removals)
         if not near and not removed and min(each.sent - earlier.sent, later.sent - each.sent) > RIVALRY_S:
             yield each.kw in confirmed, (each, "after", earlier, own_stall(history, earlier.sent, later.sent))
 

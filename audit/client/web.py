@@ -121,7 +121,6 @@ class Directory:
         self.http = dict(enumerate(addresses))
         self.mqtt: list[str] = []
         self.known: dict[int, Node] = {}
-        self.pools: dict[int, list[str]] = {}
 
     def any(self) -> str:
         return random.choice(list(self.http.values()))
@@ -132,7 +131,6 @@ class Directory:
             nodes = [node for node in reply.json()["nodes"] if node["state"] != "removed"]
             self.http = {node["id"]: f"{node['host']}:{node['http_port']}" for node in nodes}
             self.mqtt = [f"{node['host']}:{node['mqtt_port']}" for node in nodes]
-            self.pools = {node["id"]: node["pools"] for node in nodes}
             for node, mqtt in zip(nodes, self.mqtt):
                 self.known.setdefault(node["id"], Node(node["id"], mqtt, now()))
         return reply.status == 200

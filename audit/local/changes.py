@@ -93,7 +93,7 @@ def _hold_records(run: Run, unit: Unit, change: Callable[[Run, Unit], None], aft
 
     time.sleep(after_s)
     await_true(lambda: unit.in_force, PATIENCE_S)
-    unit.may_change_slot = True
+    unit.may_change_slot = change is not _change_maker
     asked = now()
     run.fleet.gateway(unit).withhold(unit, True)
     time.sleep(UNHEARD_S)
@@ -105,6 +105,7 @@ def _hold_records(run: Run, unit: Unit, change: Callable[[Run, Unit], None], aft
     back = now()
     what = f"after {change.__name__} of {unit.name} ({unit.link})"
     run.history.probe("kept-over", f"{what}, it is commanded again", True, await_true(commanded_again, PATIENCE_S))
+    unit.may_change_slot = False
     run.history.absences.append(Absence(unit.name, asked, now()))
     stored = {(*address(row), row.delivered_w, row.in_force_ms) for row in run.records.rows(unit.pool, unit.name)}
     if held:

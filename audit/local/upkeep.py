@@ -20,6 +20,12 @@ def change_membership(cluster: Cluster, run: Run, seed: int, duration_s: float) 
     def drained() -> bool:
         return not any(node["pools"] for node in nodes.listing("nodes") if node["id"] == leaver)
 
+    def left() -> bool:
+        asked, listed = now(), nodes.refresh()
+        if listed and leaver in nodes.http:
+            member_at.append(asked)
+        return listed and leaver not in nodes.http and cluster.spare in nodes.http
+
     nodes, chance = run.nodes, random.Random(f"membership {seed}")
     time.sleep(duration_s * chance.uniform(0.1, 0.2))
     say(f"adding node {cluster.spare}")
@@ -32,10 +38,11 @@ def change_membership(cluster: Cluster, run: Run, seed: int, duration_s: float) 
     run.history.probe("membership", f"node {leaver} is drained", True,
                       await_true(drained, duration_s * 0.7 + PATIENCE_S))
     say(f"removing node {leaver}")
-    run.history.removals.append(Removal(leaver, now()))
+    member_at = [now()]
     nodes.post(f"/v1/nodes/{leaver}/remove")
-    run.history.probe("membership", f"node {leaver} leaves and node {cluster.spare} stays", True, await_true(
-        lambda: nodes.refresh() and leaver not in nodes.http and cluster.spare in nodes.http, PATIENCE_S))
+    run.history.probe("membership", f"node {leaver} leaves and node {cluster.spare} stays", True,
+                      await_true(left, PATIENCE_S))
+    run.history.removals.append(Removal(leaver, member_at[-1]))
 
 
 def split_pools(run: Run, shards: int) -> None:
