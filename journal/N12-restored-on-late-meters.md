@@ -26,3 +26,6 @@ still got 20 to 32 marked notices a minute at 2 s, and up to 7 at 2.5 s. So a ne
 
 An exact meter repeats one value until a record bears it out, and a steady unit closes a record only when its hold is renewed. So a standing target on such meters got marked notices under a deadline of 4.5 s.
 Once a closed record has borne a value out, the open one now goes on doing so (`ShortestDeadlineTest.norDoesAnyThatCanBeSet`). An agent of 0.4.0 has no open record, and still needs 4.5 s.
+
+**Still open.** At 3 s, one sound pool of 100 units in 40 gets a marked notice every minute or two. One unit has a quarter of its power, and that meter's noise takes a third of the band.
+Loading that unit last changed nothing. `MarkedNoticeTest.soTheyDoBesideAVeryLargeUnit` is expected to fail.

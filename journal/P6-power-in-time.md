@@ -6,7 +6,7 @@ After work it offered up to 2.2 times the truth with a rest of 2 s, and 1.6 time
 **Cause.** `Census` trusted the best guess at each unit, which at first is quick and never sleeps. It left out the command gap, and counted units that plans leave out for their long rest.
 
 **Fix.** A unit counts as slower than its best guess by 1.3 deviations of what is still unknown of it. That covers the slowest home system from the first second. It counts as nothing if it must wait long, or has been idle
-while its kind has not shown that it starts from idle. `Readying` tries such units with small loads if they have over 15% of the power, so a sound pool that is asked for zero is covered after about 90 s.
+while its kind has not shown that it starts from idle. `Readying` tries such units with small loads if they have over 15% of the power, so a sound pool that is asked for zero is covered within about 90 s.
 "Safe to sell" again counts 97% of what a unit reaches by the deadline.
 
 **Tried.** Counting starts as the proof does needs 35 of them for each kind, which small loads never gave. Trying every idle unit woke the real fleet's sleepers for no gain, and brought 164 marked notices in 400 s at a target of zero.

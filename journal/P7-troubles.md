@@ -11,4 +11,4 @@ A unit that has never moved teaches nothing under a small load, and is listed on
 
 **Test.** `TroublesAreTrueTest`, 2 of 2 failed.
 
-**Limit.** A unit that is never given a load shows nothing, and is not listed. Sleepers are listed until the first of their kind has been seen to wake.
+[P7c](P7c-listed-on-one-reading.md) and [P7d](P7d-never-listed.md) have what was left.

@@ -8,9 +8,12 @@
 
 **Tried.** Also asking that a unit which never stirred should have settled left 15, but listed only 9 of the 28 real units that had been found never to follow.
 
-**Test.** `TroublesAreTrueTest.aUnitThatIsSlowerThanWasThoughtIsNotListed`.
+**Second fix.** That left 22 listed at some time on those seeds, in 110 s. Most slept when first asked, and got no load again. Behind a late meter a unit at zero is now listed only by an [exam](P7d-never-listed.md), and one under way only if it fails twice.
+With a prompt meter, a pause that none of its kind has ended yet, or a minimum that it may have, is no evidence. None of the 4,000 is listed at any time.
 
-**Still open.** 24 are listed at some time, and 6 at the end. Most slept when they were first asked, and get no load again while the pool has power to spare. That needs a retest that does not wait for a need.
-`norIsOneThatWasAskedInVainBeforeItWoke` is expected to fail.
+**Tests.** `TroublesAreTrueTest`.
 
-**Cost.** Up to 3 in 43 units that have stopped following are listed later.
+**Still open.** With prompt meters and a minimum of 900 W, up to 10 of 200 sound units are listed, where 14 were. Their kind's minimum is learned wrongly from single readings, and passing through it looks like a failure under way.
+Ruling out failures at a goal under any possible minimum removed only those of the first minute. `norAPromptOneWithAHighMinimum` is expected to fail.
+
+**Cost.** A unit with a late meter that fails from the start is listed after minutes, where about half were within one.

@@ -4,7 +4,14 @@
 
 **Cause.** A unit with no load shows nothing. One whose like sleep or rest must fail twice, 40 s apart, and is not asked again while the pool has power to spare.
 
-**Tried and undone.** Ruling a stall out if the inverter's baseline was already on the side that was asked listed 140. But it also listed sound units that were slow to start, one of them in `TroublesAreTrueTest`.
-Asking as well that the unit had had the time to settle left 125.
+**Fix.** A unit that the pool's work has not shown to follow gets a load for the purpose, which is left on until it has moved or no stall can explain its standing still (`Exam`, `Examining`).
+In three pools of 500, all 74 that ignored commands were listed within 8 minutes, and no sound one.
 
-**Still open.** It needs a retest that does not wait for a need, as [P7c](P7c-listed-on-one-reading.md) does. `TroublesAreTrueTest.soIsEveryOneOfARealFleet` is expected to fail.
+**Test.** `TroublesAreTrueTest.soIsEveryOneOfARealFleetInTheEnd`.
+
+**Tried and undone.** Ruling a stall out by the baseline alone listed sound units that were slow to start. Trusting a kind's learned minimum, to make the loads smaller, listed sound units that were weak or had a higher one.
+
+**Still open.** It takes minutes, so `soIsEveryOneOfARealFleet`, which allows 115 s, is expected to fail. An unloaded unit shows nothing, and any load may fail to come, so the band limits how many can be asked at once.
+A band under 6.6 kW has no room for the load that can fail an idle unit.
+
+**Cost.** Up to a quarter of the band is on units that may not deliver it. A unit that would have slept is woken once an hour.

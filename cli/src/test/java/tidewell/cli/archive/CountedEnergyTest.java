@@ -121,14 +121,17 @@ class CountedEnergyTest {
     void anOwnerOfOneUnitOnRealHardwareWithItsLastFall(@TempDir Path folder) throws IOException {
         for (String keys :
                 List.of("columns: {sim_meter_ms: 5000, sim_meter_lag_ms: 3000}", ALL_LATE, LINKS_DOWN_HALF_THE_TIME)) {
-            archive = Files.createTempDirectory(folder, "run");
-            expectEachPaid(expectPaid("hardware: real, " + keys, pool -> pool));
+            for (int seed = 2; seed <= 5; seed++) {
+                archive = Files.createTempDirectory(folder, "run");
+                expectEachPaid(expectPaid("hardware: real, seed: " + seed + ", " + keys, pool -> pool));
+            }
         }
     }
 
     private List<Unit> expectPaid(String keys, UnaryOperator<VirtualPool> conditions) throws IOException {
         String duration = keys.contains("duration_s") ? "" : "duration_s: 300, ";
-        Scenario scenario = Recipe.parse("{pools: 1, units: 120, seed: 2, shape: sharp, " + duration + keys + "}")
+        String seed = keys.contains("seed:") ? "" : "seed: 2, ";
+        Scenario scenario = Recipe.parse("{pools: 1, units: 120, shape: sharp, " + seed + duration + keys + "}")
                 .generate();
         VirtualPool pool =
                 conditions.apply(new VirtualPool(scenario, scenario.pools().getFirst(), archive));

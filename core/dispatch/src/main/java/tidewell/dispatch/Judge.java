@@ -27,6 +27,7 @@ final class Judge {
     private final LapseWatch lapses;
     private final Tardiness tardiness = new Tardiness();
     private long tickedMillis;
+    private long wokeMillis = Long.MIN_VALUE;
     /** When this replica last started, stood still, was cut off or was behind, or its shards did not know all units. */
     private long breakMillis;
 
@@ -60,6 +61,10 @@ final class Judge {
      * @param current false while the newest target in this replica's log is not the one in force
      */
     void tick(long nowMillis, long plannedMillis, Role place, boolean current) {
+        if (nowMillis - tickedMillis >= STANDSTILL_MILLIS) {
+            wokeMillis = nowMillis;
+            notices.astray(true);
+        }
         if (place == Role.CUT_OFF || !current || nowMillis - tickedMillis >= STANDSTILL_MILLIS) {
             breakMillis = nowMillis;
         }
@@ -88,7 +93,11 @@ final class Judge {
     void heard(Summary summary, long nowMillis) {
         Verdicts verdicts = summary.getVerdicts();
         if (summary.hasVerdicts()) {
-            lapses.coordinated(verdicts, nowMillis);
+            lapses.coordinated(verdicts.getAtRest(), nowMillis);
+            // What waited while this replica stood still may be older than an alarm that it has yet to read.
+            boolean old = nowMillis - tickedMillis >= STANDSTILL_MILLIS
+                    || nowMillis < wokeMillis + LapseWatch.CATCHING_UP_MILLIS;
+            notices.astray(verdicts.getAstray() || old);
         }
         watch.heard(verdicts);
         if (verdicts.hasInsideAgeMs()) {

@@ -2,6 +2,7 @@ package tidewell.planner;
 
 import java.nio.FloatBuffer;
 import java.util.Arrays;
+import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
 
 /**
@@ -18,7 +19,7 @@ public final class Proof {
     public static final double SURE_DEVIATIONS = 3.5;
 
     /** A tick mixes readings from this long before and after it, and a data sheet's lag may be off by as much. */
-    private static final int BLUR_MILLIS = 500;
+    static final int BLUR_MILLIS = 500;
 
     private static final int READING_MILLIS = 500;
     private static final int[] TICKS_AVERAGED = {1, 4, 8};
@@ -220,14 +221,14 @@ public final class Proof {
         return new Extremes(highWatts, lowWatts);
     }
 
-    /** How far the counted power stayed from this, within a span. It is 0 if it got there or is not known. */
-    long countedGapWatts(double watts, long fromMillis, long toMillis) {
+    /** How far the counted power stayed from this, within a span. It is empty if that is not known. */
+    OptionalDouble countedGapWatts(double watts, long fromMillis, long toMillis) {
         int first = Math.clamp(Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS), 0, ticks());
         int end = Math.clamp(Math.floorDiv(toMillis - startMillis, TICK_MILLIS) + 1, first, ticks());
         var counted = Arrays.stream(countedWatts, first, end).summaryStatistics();
         return first == end || !Double.isFinite(counted.getSum())
-                ? 0
-                : Math.round(watts - Math.max(counted.getMin(), Math.min(watts, counted.getMax())));
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(watts - Math.max(counted.getMin(), Math.min(watts, counted.getMax())));
     }
 
     private static double mean(double[] values, long start, int ticks) {

@@ -6,10 +6,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
+import tidewell.testkit.ExpectedToFail;
 
 /** When a standing target gets a notice that only awaits meters, which is no alarm. */
 class MarkedNoticeTest {
     private static Hearing standing(String keys, int deadlineMillis) {
+        return standing(keys, deadlineMillis, 150_000);
+    }
+
+    private static Hearing standing(String keys, int deadlineMillis, int keptMillis) {
         PoolCase many = Hearing.withTargets(Hearing.pool("units: 100, duration_s: 100, " + keys), _ -> 0.6);
         var one = new PoolCase(
                 many.seed(),
@@ -24,7 +29,7 @@ class MarkedNoticeTest {
                 one,
                 one.settings().toBuilder()
                         .setDeadlineMs(deadlineMillis)
-                        .setKeepTargetMs(150_000)
+                        .setKeepTargetMs(keptMillis)
                         .build(),
                 Planner::create);
     }
@@ -34,6 +39,16 @@ class MarkedNoticeTest {
     void promptMetersProveItWithinTheShortestDeadlineThatCanBeSet(int seed) {
         Hearing run = standing("drops_per_h: 0, seed: " + seed, 3_000);
         run.trial.runPastTheLastTarget(90_000);
+
+        assertThat(run.told).filteredOn(told -> told.atMillis() > 30_000).noneMatch(Hearing.Told::isWarning);
+    }
+
+    /** One unit has a quarter of this pool's power, and the noise of its meter takes a third of the band. */
+    @Test
+    @ExpectedToFail("N12")
+    void soTheyDoBesideAVeryLargeUnit() {
+        Hearing run = standing("drops_per_h: 0, seed: 2", 3_000, 350_000);
+        run.trial.runPastTheLastTarget(290_000);
 
         assertThat(run.told).filteredOn(told -> told.atMillis() > 30_000).noneMatch(Hearing.Told::isWarning);
     }

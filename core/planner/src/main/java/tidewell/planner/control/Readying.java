@@ -16,13 +16,17 @@ final class Readying {
     /** Cover can do without this share of the power, which spares its units a trial. */
     private static final double BEARABLE_UNTRIED_SHARE = 0.15;
 
-    /** A pool at rest has no load to take off when sleepers wake, so those on their way may have only this much. */
+    /** A pool at rest has no load to take off when sleepers wake. So those on their way have only the target, and this much. */
     private static final double PENDING_BANDS_AT_REST = 0.25;
+
+    private static final double WORK_TRIES_SECONDS = 60;
 
     private final UnitTable table;
     private final Leeway leeway;
     private final int sign;
     private final double mostTryingWatts;
+    private final boolean atRest;
+    private double netWatts;
     private double lackingWatts;
     private double budgetWatts;
     private double unforeseenWatts;
@@ -31,13 +35,16 @@ final class Readying {
         table = survey.table;
         leeway = new Leeway(table);
         sign = target.watts >= 0 ? 1 : -1;
+        atRest = target.watts == 0;
+        netWatts = survey.allocatedWatts();
         lackingWatts = Math.max(READY_SHARE_OF_SOLD * soldWatts, READY_SHARE_OF_TARGET * Math.abs(target.watts))
                 - survey.readySoonWatts(sign);
-        mostTryingWatts = survey.untriedShare() > BEARABLE_UNTRIED_SHARE ? target.bandWatts / 2 : 0;
-        budgetWatts = READYING_BANDS * target.bandWatts;
-        if (Math.abs(target.watts) <= target.bandWatts) {
-            budgetWatts = Math.min(budgetWatts, PENDING_BANDS_AT_REST * target.bandWatts - survey.pendingWatts());
-        }
+        // Work that begins before any unit is known to have been idle for long tries the units itself.
+        boolean worthIt = atRest || survey.nowSeconds() > WORK_TRIES_SECONDS;
+        mostTryingWatts = worthIt && survey.untriedShare() > BEARABLE_UNTRIED_SHARE ? target.bandWatts / 2 : 0;
+        double roomWatts =
+                Math.max(0, Math.abs(target.watts) - target.bandWatts) + PENDING_BANDS_AT_REST * target.bandWatts;
+        budgetWatts = Math.min(READYING_BANDS * target.bandWatts, roomWatts - survey.pendingWatts());
         unforeseenWatts = survey.unforeseenWatts();
     }
 
@@ -53,6 +60,7 @@ final class Readying {
             if (leeway.isWaiting(slot)
                     && !tier.is(row, Tier.LOCKED)
                     && setpointWatts != 0
+                    && !table.is(slot, UnitTable.EXAMINED)
                     && table.unit(slot).wakesUnforeseen()) {
                 int side = setpointWatts > 0 ? 1 : -1;
                 boolean turns = side * unforeseenWatts > 2 * Math.abs(setpointWatts);
@@ -61,6 +69,17 @@ final class Readying {
                     draft.change(row, watts);
                     unforeseenWatts += watts - setpointWatts;
                 }
+            }
+        }
+    }
+
+    /** At rest a trial is left on until its unit has started, and no other load goes to one that may be asleep. */
+    void keepTrials(Tier tier) {
+        for (int row = 0; atRest && mostTryingWatts > 0 && row < tier.count; row++) {
+            int slot = tier.slots[row];
+            if (table.is(slot, UnitTable.UNTRIED)
+                    && Math.abs(table.value(slot, UnitTable.SETPOINT_WATTS)) < 1.5 * Math.abs(tryingWatts(slot))) {
+                tier.fix(row);
             }
         }
     }
@@ -77,7 +96,11 @@ final class Readying {
                     && !tier.is(row, Tier.LOCKED)
                     && table.value(slot, UnitTable.SETPOINT_WATTS) == 0
                     && 2 * Math.abs(watts) < leeway.usableWatts(slot, sign)) {
-                movedWatts += draft.change(row, watts);
+                // At rest, trials make up for each other.
+                boolean turns = atRest && !readies && netWatts > 0 && 2 * watts < leeway.usableWatts(slot, -1);
+                double shiftWatts = draft.change(row, turns ? -watts : watts);
+                netWatts += shiftWatts;
+                movedWatts += atRest && !readies ? 0 : shiftWatts;
                 lackingWatts -= readies ? leeway.usableWatts(slot, sign) : 0;
                 budgetWatts -= Math.abs(watts);
             }
@@ -90,9 +113,12 @@ final class Readying {
         if (!table.is(slot, UnitTable.UNTRIED)) {
             return 0;
         }
-        double watts = Math.max(
-                Math.abs(leeway.readyingWatts(slot, sign)),
-                TRYING_SHARE * table.value(slot, UnitTable.NAMEPLATE_WATTS));
+        double leastWatts = TRYING_SHARE * table.value(slot, UnitTable.NAMEPLATE_WATTS);
+        double prudentWatts = Math.max(Math.abs(leeway.readyingWatts(slot, sign)), leastWatts);
+        // A small pool's band has no room for a load that is above any likely minimum.
+        double watts = prudentWatts < mostTryingWatts || table.value(slot, UnitTable.MIN_WATTS) > 0
+                ? prudentWatts
+                : leastWatts;
         return watts < mostTryingWatts ? sign * watts : 0;
     }
 }

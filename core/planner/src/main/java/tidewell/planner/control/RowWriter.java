@@ -43,7 +43,7 @@ final class RowWriter {
         boolean enough = writePath(unit, reported, nowSeconds) && !Forecast.isSwinging(unit, trajectory);
         writeHardware(unit, nowSeconds);
         writeAbilities(unit);
-        writeLink(unit);
+        writeLink(unit, schedule.lastWatts());
         double lapsesSeconds = schedule.lastWatts() == 0 ? Double.POSITIVE_INFINITY : endSeconds - wayThereSeconds;
         table.putSeconds(unit.slot, UnitTable.ENOUGH_UNTIL, enough ? lapsesSeconds : Double.NEGATIVE_INFINITY);
         table.putSeconds(unit.slot, UnitTable.RENEW_BY, renewBySeconds(unit, schedule.lastWatts(), endSeconds));
@@ -113,13 +113,14 @@ final class RowWriter {
         return Math.min(Math.min(usableWatts, largestWatts), joules * (1 / AMPLE_SECONDS));
     }
 
-    private void writeLink(TrackedUnit unit) {
+    private void writeLink(TrackedUnit unit, double setpointWatts) {
         UnitLink link = unit.link;
         int flags = (link.isDeaf() ? UnitTable.DEAF : 0)
                 | (link.isClosed() ? UnitTable.CLOSED : 0)
                 | (unit.hasFallenShort() ? UnitTable.FELL_SHORT : 0)
                 | (unit.isDoubted() ? UnitTable.DOUBTED : 0)
-                | (unit.isWorthTrying(link.reportSeconds()) ? UnitTable.UNTRIED : 0);
+                | (unit.isWorthTrying(link.reportSeconds()) ? UnitTable.UNTRIED : 0)
+                | examFlag(unit, setpointWatts);
         int held = unit.commands.lastAppliedBefore(
                 link.cutSeconds(Silences.beganAloneSeconds(link.heardSeconds(), link.periodSeconds())));
         table.putTraits(unit.slot, flags, Tier.classOf(unit), unit.response.tauClass());
@@ -133,6 +134,16 @@ final class RowWriter {
         table.putSeconds(unit.slot, UnitTable.TRUSTED_FROM, link.trustedFromSeconds());
     }
 
+    private static int examFlag(TrackedUnit unit, double setpointWatts) {
+        double examWatts = unit.examWatts();
+        if (examWatts == 0) {
+            return 0;
+        }
+        return unit.isExaminedBy(setpointWatts)
+                ? UnitTable.EXAMINED
+                : Math.abs(setpointWatts) < Math.abs(examWatts) ? UnitTable.UNEXAMINED : 0;
+    }
+
     private double renewBySeconds(TrackedUnit unit, double setpointWatts, double holdEndSeconds) {
         if (setpointWatts == 0) {
             return unit.isActive()
@@ -143,7 +154,7 @@ final class RowWriter {
         double excessWatts = Math.abs(setpointWatts) * unit.response.gain() - usableWatts;
         double bearableShare =
                 unit.commands.gapSeconds() > Holds.ROUND_SECONDS ? Tuning.RATIONED_EXCESS_SHARE : OVERCOMMITTED;
-        return excessWatts > bearableShare * unit.nameplateWatts
+        return excessWatts > bearableShare * unit.nameplateWatts && !table.is(unit.slot, UnitTable.EXAMINED)
                 ? Double.NEGATIVE_INFINITY
                 : Holds.renewBySeconds(unit.link, holdEndSeconds);
     }

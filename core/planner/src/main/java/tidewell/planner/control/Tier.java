@@ -175,6 +175,11 @@ final class Tier {
         return (flags[row] & flag) != 0;
     }
 
+    /** No more of this revision's moves go to the unit. */
+    void fix(int row) {
+        flags[row] = (byte) (flags[row] & ~MAY_MOVE);
+    }
+
     Side side(int sign) {
         return sign > 0 ? up : down;
     }

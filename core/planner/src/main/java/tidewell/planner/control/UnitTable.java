@@ -81,8 +81,14 @@ public final class UnitTable {
 
     static final int FELL_SHORT = 16;
 
-    private static final int LAG_SHIFT = 5;
-    private static final int TAU_SHIFT = 8;
+    /** It needs a load that shows whether it follows at all. */
+    static final int UNEXAMINED = 32;
+
+    /** It has that load, which is left as it is. */
+    static final int EXAMINED = 64;
+
+    private static final int LAG_SHIFT = 7;
+    private static final int TAU_SHIFT = 10;
 
     /** Until this time the row tells where power is going. After it, the survey goes back to the unit. */
     static final int ENOUGH_UNTIL = 0;

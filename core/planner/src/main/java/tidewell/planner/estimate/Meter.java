@@ -40,6 +40,7 @@ public final class Meter {
     private double plainSinceSeconds = Double.POSITIVE_INFINITY;
     private boolean beyondAnyStall;
     private boolean failedUnderWay;
+    private boolean failedAgain;
     private int wildInARow;
     private double wrongUntilSeconds = Double.NEGATIVE_INFINITY;
     private float upCeilingWatts = NO_CEILING;
@@ -134,6 +135,7 @@ public final class Meter {
      */
     void failedPlainly(boolean atZero, double atSeconds) {
         plainSinceSeconds = Math.min(plainSinceSeconds, atSeconds);
+        failedAgain |= failedUnderWay && !atZero && atSeconds > plainSinceSeconds + FIRST_RETEST_SECONDS;
         failedUnderWay |= !atZero;
         beyondAnyStall |= !atZero || atSeconds > plainSinceSeconds + Stalls.LONGEST_PAUSE_SECONDS;
     }
@@ -147,7 +149,7 @@ public final class Meter {
 
     private void clear() {
         plainSinceSeconds = Double.POSITIVE_INFINITY;
-        beyondAnyStall = failedUnderWay = false;
+        beyondAnyStall = failedUnderWay = failedAgain = false;
     }
 
     void fellShort(int sign, int watts, double atSeconds) {
@@ -186,6 +188,11 @@ public final class Meter {
 
     public boolean hasCeiling() {
         return upCeilingWatts < NO_CEILING || downCeilingWatts < NO_CEILING;
+    }
+
+    /** It has fallen short of a retest too, so the first time was no slow start. */
+    boolean hasFailedAgainUnderWay() {
+        return failedAgain;
     }
 
     boolean isFailing(boolean mayStall) {

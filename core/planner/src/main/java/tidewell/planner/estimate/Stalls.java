@@ -19,6 +19,9 @@ final class Stalls {
     /** An inverter may fall asleep after so long under so little power. */
     private static final double SLEEP_SECONDS = 60;
 
+    /** Another idle unit is tried this long before what the last has shown runs out. */
+    private static final double RETRY_AHEAD_SECONDS = 8;
+
     static final double IDLE_WATTS = 20;
 
     /** A meter shows a start about this much after it. */
@@ -54,6 +57,7 @@ final class Stalls {
 
     private int side;
     private boolean hasMoved;
+    private boolean neverSteered;
 
     /** The same by the meter, and when it last showed that. */
     private int readSide;
@@ -123,6 +127,11 @@ final class Stalls {
         this.originSeconds = originSeconds;
         this.fromSeconds = fromSeconds;
         overSeconds = Double.POSITIVE_INFINITY;
+    }
+
+    /** It had applied no command when it was first heard, so no work of the pool's can have kept it awake. */
+    void neverSteered() {
+        neverSteered = true;
     }
 
     /** The unit is believed to have had this total power. */
@@ -309,8 +318,12 @@ final class Stalls {
         double pausedWatts = response.follow(trajectory);
         double nearWatts = 3 * response.noiseWatts() + Math.abs(pausedWatts + baselineWatts) / 4;
         if (side * (watts - pausedWatts) > nearWatts && side * (watts + baselineWatts) > 1.5 * nearWatts) {
-            if (pause == Pause.WAKING && originSeconds > SLEEP_SECONDS && pausedSeconds < LATEST_START_SECONDS) {
-                kind.startedFromIdle();
+            if (pause == Pause.WAKING && pausedSeconds < LATEST_START_SECONDS) {
+                if (originSeconds > SLEEP_SECONDS) {
+                    kind.startedFromIdle();
+                } else if (neverSteered) {
+                    kind.wasAwake(onScheduleSeconds);
+                }
             }
             length().isBelow(pausedSeconds > LONGEST_PAUSE_SECONDS ? 0 : pausedSeconds);
             takeValues();
@@ -344,8 +357,23 @@ final class Stalls {
         return (minWatts > 0 || restSeconds > 0 || wakeSeconds > 0) && !isUnanswered();
     }
 
+    /** It may be in a pause of a sort that none of its kind has yet been seen to end. */
+    boolean mayBePaused() {
+        return isOpen() && length().most() == Double.POSITIVE_INFINITY;
+    }
+
+    /** Whether it may be off at this total power, for all that it and its kind have shown. */
+    boolean mayBeUnderMinimum(double totalWatts) {
+        return Math.abs(totalWatts) < Math.min(minimum.most(), MOST_MIN_WATTS);
+    }
+
     double minWatts() {
         return minWatts;
+    }
+
+    /** Its minimum is unlikely to be above this. Its kind's bound can rest on one odd reading. */
+    double likelyMostMinWatts() {
+        return Math.clamp(minimum.most(), LIKELY_MIN_WATTS, MOST_MIN_WATTS);
     }
 
     double restSeconds() {
@@ -360,12 +388,17 @@ final class Stalls {
 
     /** It has been idle, and its like have shown neither that they sleep nor that they do not. */
     boolean maySleepUnseen(double atSeconds) {
+        return isUntried(atSeconds) && !kind.isAwake(atSeconds);
+    }
+
+    private boolean isUntried(double atSeconds) {
         return wakeSeconds == 0 && isAsleep(atSeconds) && !kind.startsFromIdle();
     }
 
-    /** A planner that is younger than a sleep does not know for how long the unit has been idle. */
+    /** A planner that is younger than a sleep does not know for how long a unit has been idle, if it was at work before. */
     boolean isWorthTrying(double atSeconds) {
-        return atSeconds > SLEEP_SECONDS && maySleepUnseen(atSeconds);
+        return (atSeconds > SLEEP_SECONDS || (neverSteered && !kind.isAwake(atSeconds + RETRY_AHEAD_SECONDS)))
+                && isUntried(atSeconds);
     }
 
     /** It is waking, and none of its kind has yet shown how long that takes. */
