@@ -143,11 +143,13 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L11: Each new leader of the catalog began the three minutes anew](L11-dead-clock.md)
 - [L12: A cut-off node listed old pools, and a new pool got 404](L12-current-listings.md)
 - [L13: A majority on sound disks had no coordinator](L13-majority-without-a-coordinator.md)
-- [L13b: The rebuild merged two histories of the catalog](L13b-two-histories.md)
+- [L13b: Two histories of the catalog were merged](L13b-two-histories.md)
 - [L13c: The rebuild never began if the node that knew more started late](L13c-rebuild-never-began.md)
+- [L13d: A former member's log broke the rebuilt catalog](L13d-former-members-log.md)
 - [L14: A returning node behind a slow link got the same data again and again](L14-narrow-link.md)
 - [L15: A start that hung](L15-start-that-hung.md)
 - [L16: Bytes of a failed sync were believed by the next process](L16-failed-sync.md)
+- [L17: Targets were refused for up to a minute after several nodes restarted](L17-refusals-after-restarts.md)
 
 ### Notices and verdicts
 
@@ -160,13 +162,17 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N3c: An old `met` ended the warning of a replica that was behind](N3c-old-met.md)
 - [N3d: An old target's verdict put off the warning of a lapse](N3d-old-verdict-hid-a-lapse.md)
 - [N3e: A restarted coordinator said `restored` far off the target](N3e-target-that-seemed-young.md)
+- [N3f: With no replica running, the other nodes streamed only heartbeats](N3f-no-replica-and-only-heartbeats.md)
+- [N3g: `met` for power that came after the deadline](N3g-met-after-the-deadline.md)
 - [N4: A schedule that ran alone was not watched](N4-schedule-alone.md)
 - [N5: A split took a standing target to zero](N5-split-under-a-target.md)
 - [N6: Raising `keep_target_ms` brought a target back](N6-run-out.md)
 - [N6b: A target that ran out with no revision could come back](N6b-run-out-unlogged.md)
 - [N7: A coarse meter that froze gave false `met` and silent misses](N7-frozen-coarse-meter.md)
+- [N7b: A frozen reading could bear itself out](N7b-borne-out-by-itself.md)
 - [N8: `met` was said on a prediction](N8-predicted-met.md)
 - [N9: Meters that began to read 5% low gave a lasting false `met`](N9-meters-read-low.md)
+- [N9b: Low meters still give a false `met` while units are on the move (open)](N9b-low-meters-on-moving-units.md)
 - [N10 to N12: What the replicas made of the planner's word](N10-roles.md)
 - [N10: The planner said `short` without proof](N10-short-by-bounds.md)
 - [N10b: False `short` from units that no shard counted](N10b-short-with-shards.md)
@@ -176,16 +182,20 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N10f: `short` for a target that was reached once limits rose](N10f-limits-that-rise.md)
 - [N10g: Two false `short`s of what the pool itself gives up](N10g-short-of-what-is-given-up.md)
 - [N10h: Reached targets were `short` by a proof that covered none of their time](N10h-short-from-no-bounds.md)
+- [N10i: `short` for a target that was reached as it fell due](N10i-reached-as-it-fell-due.md)
 - [N11: A notice gave as little as 1% of the lack](N11-size-of-a-notice.md)
 - [N11b: Notices that gave a fraction of the lack](N11b-sizes-that-understate.md)
 - [N12: `restored` comes late, or never, on late meters](N12-restored-on-late-meters.md)
 - [N12b: A pool whose units had all tripped only awaited meters](N12b-marked-in-a-blackout.md)
 - [N12c: `restored` came seconds into a new fault](N12c-restored-into-a-fault.md)
+- [N12d: A follower that woke said `restored` in a new fault](N12d-restored-on-waking.md)
 - [N13: `accepted` came before a shard had stored its setpoints](N13-accepted-waits.md)
 - [N13b: A planned handover answered `unknown` at once](N13b-unknown-at-a-handover.md)
 - [N14: "Was sent before" was false, and not in the record](N14-reminders.md)
 - [N14b: The record showed marked notices as alarms](N14b-marked-in-the-record.md)
+- [N14c: A marked notice got no last word during an upgrade](N14c-no-last-word-in-an-upgrade.md)
 - [N15: Notices that were owed waited for a new target](N15-owed-notices.md)
+- [N15b: A replica that was moved away took its last warnings with it](N15b-warnings-of-a-dropped-replica.md)
 - [N16: One unit with a wrong epoch made every target `unconfirmed`](N16-false-epoch.md)
 - [N17: After a restore the planner confused neighbouring revisions](N17-stamps.md)
 - [N18: A standing target grew a full record](N18-full-record.md)
@@ -198,21 +208,26 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 ### Power
 
 - [P1: The substitute wave overshot by a quarter (partly open)](P1-substitute-wave.md)
-- [P1b: An allocation is not what units were told (open)](P1b-allocated-and-told.md)
+- [P1b: An allocation was not what units were told](P1b-allocated-and-told.md)
 - [P2: Shards delivered the same power twice](P2-same-power-twice.md)
 - [P2b: Shards kept shares that cancelled each other](P2b-shares-that-cancel.md)
 - [P2c: Load was handed over while slow units still carried it](P2c-load-that-lingers.md)
-- [P2d: A log went on delivering load that had gone to another (partly open)](P2d-a-share-that-has-moved.md)
+- [P2d: A log went on delivering load that had gone to another](P2d-a-share-that-has-moved.md)
+- [P2e: A split stopped its parent's opposed loads all at once (partly open as P2)](P2e-the-last-units-of-a-parent.md)
+- [P2f: A shard's revision did not add up within its pool's band](P2f-a-share-beyond-the-target.md)
+- [P2g: A successor gave a split's parent its load back](P2g-a-successor-in-a-split.md)
 - [P3: Power strayed as a pool wound down (partly open)](P3-stray-power.md)
 - [P3b: A drill exported its record while the pool still wound down](P3b-export-before-rest.md)
-- [P3c: Power strays after a schedule has ended (open)](P3c-end-of-a-schedule.md)
+- [P3c: Power strayed after a schedule had ended](P3c-end-of-a-schedule.md)
+- [P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)](P3d-holds-that-end-unevenly.md)
 - [P4: Overshoot with no fault, and beyond the award (partly open)](P4-overshoot-without-fault.md)
-- [P4b: Units that follow again come on top of their substitutes (open)](P4b-units-that-follow-again.md)
+- [P4b: Units that follow again came on top of their substitutes](P4b-units-that-follow-again.md)
 - [P4c: A pool stayed well short of its award after a reversal (partly open)](P4c-short-of-the-award.md)
 - [P5: A meter's lag of over 10 s was accepted and cut](P5-very-late-meters.md)
 - [P6: `covered` and the power in time offered power that was not there](P6-power-in-time.md)
 - [P6b: Trial loads made a pool of sleepers stray at a target of zero](P6b-sleepers-strayed-at-zero.md)
-- [P6c: A sound, idle pool is `uncovered` until it has had targets (open)](P6c-idle-pool-uncovered.md)
+- [P6c: A sound, idle pool is `uncovered` until it has had targets](P6c-idle-pool-uncovered.md)
+- [P6d: Sleepers overshot a small target as they woke](P6d-sleepers-overshot-a-small-target.md)
 - [P7: The list of troubles named sound units, and missed broken ones](P7-troubles.md)
 - [P7b: A sound unit was listed on its way to a higher setpoint](P7b-listed-on-its-way.md)
 - [P7c: Sound units were still listed as not following](P7c-listed-on-one-reading.md)
@@ -225,6 +240,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 
 - [M1: A checkpoint lowered what is paid](M1-one-stream.md)
 - [M1b: With all commands late, the fix of M1 paid less than before](M1b-all-commands-late.md)
+- [M1d: A lost record was taken off for too long while all commands were late](M1d-a-lost-record-among-late-commands.md)
 - [M2: Energy was paid that no meter showed](M2-no-invented-energy.md)
 - [M2b: A watt-hour beyond the ratings was paid for each record and each fall](M2b-a-digit-for-each-record.md)
 - [M3: Records that got their receipt vanished if the unit had a new slot](M3-former-slot.md)
@@ -235,21 +251,27 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M6: Giving one unit another maker cut off its old maker's other units](M6-change-of-maker.md)
 - [M6b: A former maker's records were not stored after a split, a restore or a new slot](M6b-former-maker-after-a-split.md)
 - [M6c: A maker that got a unit back lost the records of its earlier time](M6c-given-back.md)
+- [M6d: A maker that had a unit twice could still lose the records of its first time](M6d-given-back-across-logs.md)
 - [M7: A record had no time, a gap no meter, and a trip lost the open record](M7-counters.md)
-- [M7b: The stated time in band is off the truth (open)](M7b-time-in-band.md)
+- [M7b: The stated time in band is off the truth (partly fixed)](M7b-time-in-band.md)
+- [M7c: A trip lost what the unit had counted, and the pool had not stored](M7c-notes.md)
 - [M8: Under a schedule, owners' energy was far from the pool's](M8-owners-under-a-schedule.md)
 - [M9: Under a schedule, missing records were paid as delivery](M9-missing-records.md)
 - [M10: Later settings rewrote earlier quarters](M10-settings-of-their-time.md)
-- [M10b: A target was requested for longer than it was kept](M10b-run-out-with-no-revision.md)
+- [M10b: A target was requested for longer than it was kept, or for less](M10b-run-out-with-no-revision.md)
 - [M11: Paid availability was lost, misplaced or too high](M11-availability.md)
 - [M12: Owners' delivered energy was called what is paid](M12-dividing-the-pay.md)
 - [M13: The statement threw after the clocks stepped back under a schedule](M13-clock-step.md)
+- [M13b: An outage dropped out of the stated schedule](M13b-schedule-in-an-outage.md)
+- [M14: A forwarded target was recorded as due too early](M14-due-too-early.md)
 
 ### Backup, restore and queries
 
 - [R1: `backup` ruined a good backup under retention](R1-retention.md)
 - [R2: A restore lost awards, schedules, moved units and retirements](R2-whole-fleet.md)
 - [R3: After a restore, a pool that was split gave too few rows](R3-split-restore.md)
+- [R3b: After a restore, units that owed a record to a shard that had been split were never paid again](R3b-spent-shard-after-a-restore.md)
+- [R3c: A cloud whose Hello was partly shed after a restore stayed unheard](R3c-hello-shed-after-a-restore.md)
 - [R4: `backup` overwrote the fleet with an empty table](R4-empty-table.md)
 - [R4b: What 0.4.0's `backup` added to a listed folder was not restored](R4b-earlier-release-on-a-listed-folder.md)
 - [R5: `restore` undid the fleet of an idle cluster](R5-idle-cluster.md)
@@ -257,15 +279,19 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R6b: A shard that was restored alone stopped its pool's backups](R6b-shard-restored-alone.md)
 - [R6c: Restoring one log changed the tokens in the record of the others](R6c-tokens-after-a-leap.md)
 - [R6d: A backup without the catalog forgot a move that the folder had](R6d-backup-without-the-catalog.md)
+- [R6e: A restore made a move again that had arrived](R6e-move-made-twice.md)
 - [R7: Tables of awards and trades were misread](R7-misread-schedules.md)
 - [R7b: Some ranges of times were still read as offsets](R7b-ranges-with-seconds.md)
+- [R7c: `08:00-0900` was still read as an offset](R7c-range-in-two-notations.md)
 - [R8: `verify` passed altered and incomplete folders](R8-verify.md)
 - [R9: Answers of 200 lacked notices and availability](R9-notices-by-period.md)
 - [R10: Raising `retention_days` left every node unready](R10-retention-raised.md)
 - [R11: Commands hung on a silent node](R11-silent-node.md)
+- [R11b: `backup` waited for a paused node again for each pool](R11b-silent-for-each-pool.md)
 - [R12: A deadline that 0.3.0 allowed could not be restored](R12-old-deadline.md)
 - [R13: An older backup, restored after two restores, left the pool dead](R13-leap.md)
 - [R14: Planned owners, a pool named `lock`, and revocations](R14-small-faults.md)
+- [R14b: Two more names of pools got in the way](R14b-names-of-pools.md)
 
 ### Sites
 
@@ -275,19 +301,23 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S4: A setpoint outlived a dead `tidewell sunspec`, or ended early](S4-revert-timer.md)
 - [S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery](S5-house-and-sun.md)
 - [S5b: A hybrid inverter in the sun moved its battery the wrong way](S5b-setpoint-and-sun.md)
+- [S5c: After a cloud a hybrid's battery left its setpoint for minutes, and its records hid that](S5c-clouds.md)
 - [S6: An orderly stop of `tidewell sunspec` lost the open record](S6-orderly-stop.md)
 - [S7: A counter that reset killed the example agent, and one that stuck paid nothing](S7-faulty-counter.md)
 - [S7b: A counter that was behind the power readings was counted twice](S7b-late-counter.md)
+- [S7c: A coarse or late counter moved energy between the directions (partly fixed)](S7c-coarse-counter.md)
 
 ### Interfaces
 
 - [I1: An older IEC 104 setpoint replaced a newer one](I1-setpoint-order.md)
 - [I1b: Setpoints were refused with no fault](I1b-setpoints-refused-with-no-fault.md)
+- [I1c: Through a station of 0.4.0 an older setpoint replaced a newer (partly open)](I1c-order-through-an-old-station.md)
 - [I2: A held target came back](I2-hold-revived.md)
 - [I2b: A slow master's setpoint was not held](I2b-hold-for-a-slow-master.md)
 - [I3: A master heard of a miss after 4.3 to 4.7 s](I3-late-points.md)
 - [I4: Reads within the limits ended a node with OutOfMemoryError](I4-readers-memory.md)
 - [I4b: Other requests within the limits ended a node](I4b-more-ways-to-fill-the-heap.md)
+- [I4c: An orderly stop logged a failure of the IEC 104 station](I4c-error-at-a-stop.md)
 - [I5: A confirmed setpoint was not followed, and a refused one took effect](I5-true-confirmations.md)
 - [I5b: A setpoint in force could be refused during an upgrade](I5b-retry-across-releases.md)
 - [I6: With `hold`, a master that only read fought an HTTP operator](I6-hold-only-setpoints.md)
@@ -309,5 +339,5 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X3: `ReleasedDataTest` failed once on the digest of `notices.csv`](X3-new-notice-in-old-data.md)
 - [X4: What the audit could not see](X4-blind-spots.md)
 - [X5: Statements of the docs that the code or the figures contradicted](X5-docs-against-code.md)
-- [X6: Breaches that were seen on real processes, and not traced (open)](X6-seen-and-not-traced.md)
+- [X6: Breaches that fault runs showed before any test did (traced)](X6-seen-and-not-traced.md)
 - [X7: A drill counted late records as lost (fixed)](X7-late-records-counted-as-lost.md)
