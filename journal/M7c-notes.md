@@ -20,7 +20,7 @@ where it also shows that the one before ran out. `OpenRecords` stays for agents 
 Seed 8308 again, with notes in the audit's units: all 32,234 applied commands have their delivery, and the four directions are +0.7, 0, -0.5 and -0.4% off, which is 34 Wh at most. Timing is real, so the faults differed.
 In virtual time, over four seeds on ideal and real hardware, four trips of a third cost 0.05 to 0.44%, and three while all commands are late 0 to 0.29%.
 
-**Cost.** About three synced writes a second while a unit works, where there was one for each command: about 16 MB a day, before the flash rounds each up. A command can wait for one such write.
+**Cost.** About three synced writes a second while a unit works, where there was one for each command: about 16 MB a day, and 1.1 GB in blocks of 4 KiB. See [M7d](M7d-slow-flash.md).
 
 **What no system can know.**
 - *The time after the last write.* A power cut gives no warning. More notes shorten it, and none end it. If all units trip within a run of one minute, that is up to 1.2%. An inverter's lifetime counter does not help: delivery is power less a baseline,

@@ -30,6 +30,7 @@ LEAST_PERIOD_MS, MAX_PERIOD_MS = 500, 10_000
 HELLO_PERIOD_S, TICK_S, LOST_AFTER_S, BROKER_HELLO_PERIOD_S = 1.0, 0.02, 5.0, 60.0
 RETRY_SAVE_MS, LINGER_S, COUNT_PERIOD_MS, NOTE_AFTER_MS, FALL_MS = 500, 3.0, 250, 400, 10_000
 MAX_HOLD_MS, MAX_RECORDS_PER_REPORT, MAX_RECORDS_KEPT = 10_000, 64, 65_536
+NOTE_WAIT_S = 0.02
 
 
 def clock_ms() -> int:
@@ -210,6 +211,7 @@ class Journal:
         self.path, self.pool, self.token, self.entries, self.sound = path, pool, 0, 0, False
         self.records: dict[tuple[int, int], pb.DeliveryRecord] = {}
         self.noted: pb.DeliveryRecord | None = None  # what was counted since the last record
+        self.noting: threading.Thread | None = None
         stored = path.read_bytes() if path.exists() else b""
         if stored.startswith(b"SQLite"):
             self.read_version_1()
@@ -294,8 +296,16 @@ class Journal:
         self.append(record)
 
     def note(self, so_far: pb.DeliveryRecord) -> None:
+        """A hold may end at any time, so this waits for slow flash only a moment. One write is under way at most."""
         self.noted = so_far
-        self.append(so_far)
+        if not (self.noting and self.noting.is_alive()) and self.sound:
+            self.noting = threading.Thread(target=self.extend, args=(self.entry(so_far),), daemon=True)
+            self.noting.start()
+            self.noting.join(NOTE_WAIT_S)
+
+    def await_note(self) -> None:
+        if self.noting:
+            self.noting.join()
 
     def take_up(self) -> pb.Counters:
         """After a reboot: closes the record that was open, or gives the fall that followed the last."""
@@ -309,17 +319,24 @@ class Journal:
             del self.records[stamp]
 
     def append(self, record: pb.DeliveryRecord) -> None:
-        """After a failure the journal is not sound until it has been written anew."""
-        extend = self.sound and self.entries < 2 * len(self.records) + self.SPARE_ENTRIES
-        self.sound = False
-        with going_on("write the journal"):
-            if extend:
-                self.write(self.path, "ab", self.entry(record))
-                self.entries, self.sound = self.entries + 1, True
-            else:
+        self.await_note()
+        if self.sound and self.entries < 2 * len(self.records) + self.SPARE_ENTRIES:
+            self.extend(self.entry(record))
+        else:
+            self.sound = False
+            with going_on("write the journal"):
                 self.rewrite()
 
+    def extend(self, entry: bytes) -> None:
+        """After a failure the journal is not sound until it has been written anew."""
+        with going_on("write the journal"):
+            self.write(self.path, "ab", entry)
+            self.entries += 1
+            return
+        self.sound = False
+
     def rewrite(self) -> None:
+        self.await_note()
         entries = [self.entry(record) for record in (pb.DeliveryRecord(), *self.records.values(), self.noted) if record]
         draft = self.path.with_name(self.path.name + ".new")
         self.write(draft, "wb", f"tidewell example journal 4 {self.pool}\n".encode() + b"".join(entries))
@@ -452,7 +469,7 @@ class Agent:
         now_ms = clock_ms()
         self.expire(now_ms)
         self.count(now_ms)
-        self.note(now_ms, 1)  # a reboot hands in the note, so that must have all that the pool may have heard
+        self.note(now_ms, 1)  # a reboot hands in the note, so that should have all that the pool may have heard
         report = pb.Report(
             slot=slot, boot_id=self.boot_id, clock_ms=now_ms, epoch=self.applied[0], revision=self.applied[1],
             applied_age_ms=min(now_ms - self.applied_ms, 2**31 - 1) if self.applied[0] else 0,

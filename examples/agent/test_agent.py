@@ -5,6 +5,7 @@ import math
 import os
 import shutil
 import tempfile
+import threading
 import unittest
 from collections.abc import Callable
 from pathlib import Path
@@ -58,6 +59,10 @@ class Bench(agent.Battery):
 
 
 class AgentTest(unittest.TestCase):
+    def setUp(self) -> None:
+        """No write takes any virtual time."""
+        self.enterContext(mock.patch.object(agent, "NOTE_WAIT_S", None))
+
     def path(self) -> Path:
         return Path(self.enterContext(tempfile.TemporaryDirectory()), "journal")
 
@@ -134,6 +139,21 @@ class AgentTest(unittest.TestCase):
         self.assertEqual([record.counters for record in agent.Journal(owed.path).records.values()], [
             pb.Counters(start_clock_ms=1, up_j=3_000, cut_short=True), pb.Counters(start_clock_ms=1_501, up_j=2_000),
             pb.Counters(start_clock_ms=4_001, fall_up_j=300, cut_short=True)])
+
+    def test_a_note_that_hangs_delays_no_report_and_no_end_of_a_hold(self) -> None:
+        bench, path, released, waits = Bench(), self.path(), threading.Event(), []
+        with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms):
+            unit = agent.Agent(bench, path, pool="north")
+            unit.handle(1, (1, 0), pb.Command(boot_id=unit.boot_id, apply_by_ms=2, setpoint_w=2_000, hold_ms=3_000))
+            with mock.patch.object(agent, "NOTE_WAIT_S", 0), \
+                    mock.patch.object(bench, "steer", lambda _: released.set()), \
+                    mock.patch.object(os, "fdatasync", lambda _: waits.append(released.wait(10))):
+                for _ in range(6):
+                    bench.now_ms += 500
+                    unit.report(0)
+                unit.journal.save_token(2)
+        self.assertEqual(set(waits), {True})
+        self.assertEqual([record.in_force_ms for record in agent.Journal(path).records.values()], [3_000])
 
     def released(self) -> Path:
         return Path(shutil.copy(Path(__file__).with_name("samples") / "0.4.0.journal", self.path()))

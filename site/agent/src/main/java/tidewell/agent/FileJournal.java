@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -24,10 +26,12 @@ import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;
 
 /**
- * A journal in one file, kind to flash: a record, a note or a new token is one small append and one sync, and a receipt is no
+ * A journal in one file: a record, a note or a new token is one small append and one sync, and a receipt is no
  * write at all. Every entry repeats the token and the last receipt. The file is replaced only when it is mostly stale.
  * Its first line names its pool, except in version 1. {@link PoolJournals} keeps one for each pool. The first record
  * with counters has the file written anew as version 3, whose entries have room for them.
+ *
+ * <p>Notes come at any time in a hold, so a thread of their own writes them. Only one write is ever under way.
  */
 public final class FileJournal implements Journal {
     /** Nine hours of commands at the highest rate allowed, in a file of at most 8 MB. */
@@ -41,6 +45,7 @@ public final class FileJournal implements Journal {
     private static final int BRIDGED = 4;
     private static final int CUT_SHORT = 8;
     private static final int NOTE = 16;
+    private static final int NOTE_WAIT_MILLIS = 20;
     private static final DeliveryRecord NO_RECORD = DeliveryRecord.getDefaultInstance();
 
     private final Path file;
@@ -52,6 +57,8 @@ public final class FileJournal implements Journal {
     private String pool = "";
     /** The file is of version 3. */
     private boolean counted;
+    /** The last note's write. Until that is done, {@link #entries} is its thread's. */
+    private CompletableFuture<Void> noting = CompletableFuture.allOf();
 
     private FileJournal(Path file, int capacity) {
         this.file = file.toAbsolutePath();
@@ -89,7 +96,7 @@ public final class FileJournal implements Journal {
 
     @Override
     public void saveToken(long token) {
-        write(token, NO_RECORD, false);
+        write(token, NO_RECORD);
         memory.saveToken(token);
     }
 
@@ -100,14 +107,22 @@ public final class FileJournal implements Journal {
 
     @Override
     public void append(DeliveryRecord record) {
-        write(token(), record, false);
+        write(token(), record);
         memory.append(record);
     }
 
+    /** Waits for slow flash only a moment, and writes nothing while the note before is still on its way. */
     @Override
     public void note(DeliveryRecord soFar) {
-        write(token(), soFar, true);
         memory.note(soFar);
+        if (noting.isDone()) {
+            convertFor(soFar);
+            ByteBuffer entry = entry(token(), soFar, true);
+            noting = CompletableFuture.runAsync(() -> extend(entry), Thread::startVirtualThread);
+            noting.copy()
+                    .completeOnTimeout(null, NOTE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
     }
 
     @Override
@@ -181,22 +196,51 @@ public final class FileJournal implements Journal {
         }
     }
 
-    /** Writes at the end of the last whole entry, and so over one that was torn. */
-    private void write(long token, DeliveryRecord record, boolean isNote) {
-        try {
-            if (record.hasCounters() && !counted) {
-                rewrite(pool, true);
-            } else if (entries - memory.records().size() > capacity) {
-                compact();
-            }
-            try (var channel = FileChannel.open(file, WRITE)) {
-                channel.position(header(pool, counted).length + (long) entries * entryBytes(counted));
-                writeDurably(channel, put(ByteBuffer.allocate(entryBytes(counted)), token, record, isNote, counted));
-            }
-            entries++;
-        } catch (IOException problem) {
-            throw new UncheckedIOException("cannot write the journal " + file, problem);
+    private void write(long token, DeliveryRecord record) {
+        awaitNote();
+        convertFor(record);
+        if (entries - memory.records().size() > capacity) {
+            rewriteUnchecked(counted);
         }
+        extend(entry(token, record, false));
+    }
+
+    /** One that failed is written over. */
+    private void awaitNote() {
+        noting.handle((_, _) -> true).join();
+    }
+
+    private void convertFor(DeliveryRecord record) {
+        if (record.hasCounters() && !counted) {
+            rewriteUnchecked(true);
+        }
+    }
+
+    private void rewriteUnchecked(boolean withCounters) {
+        try {
+            rewrite(pool, withCounters);
+        } catch (IOException problem) {
+            throw cannotWrite(problem);
+        }
+    }
+
+    private ByteBuffer entry(long token, DeliveryRecord record, boolean isNote) {
+        return put(ByteBuffer.allocate(entryBytes(counted)), token, record, isNote, counted);
+    }
+
+    /** Writes at the end of the last whole entry, and so over one that was torn. */
+    private void extend(ByteBuffer entry) {
+        try (var channel = FileChannel.open(file, WRITE)) {
+            channel.position(header(pool, counted).length + (long) entries * entryBytes(counted));
+            writeDurably(channel, entry);
+        } catch (IOException problem) {
+            throw cannotWrite(problem);
+        }
+        entries++;
+    }
+
+    private UncheckedIOException cannotWrite(IOException problem) {
+        return new UncheckedIOException("cannot write the journal " + file, problem);
     }
 
     private static int entryBytes(boolean withCounters) {
@@ -213,6 +257,7 @@ public final class FileJournal implements Journal {
     }
 
     private void rewrite(String ofPool, boolean withCounters) throws IOException {
+        awaitNote();
         byte[] header = header(ofPool, withCounters);
         int kept = memory.records().size() + (memory.noted().isPresent() ? 2 : 1);
         ByteBuffer bytes = ByteBuffer.allocate(header.length + kept * entryBytes(withCounters))

@@ -19,8 +19,8 @@ public interface Journal {
 
     /**
      * Saves what has been counted since the last record, which is with no stamp if that is only a fall. The next note or
-     * record replaces it. It comes about twice a second while the unit works. A journal that keeps none leaves a reboot
-     * to lose whatever the pool had not heard.
+     * record replaces it. It comes about twice a second while the unit works, and must not wait for slow flash,
+     * since the hold may end meanwhile. A journal that keeps none leaves a reboot to lose whatever the pool had not heard.
      */
     default void note(DeliveryRecord soFar) {}
 

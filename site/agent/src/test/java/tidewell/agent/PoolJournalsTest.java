@@ -55,7 +55,9 @@ class PoolJournalsTest {
     @Test
     void aRecordThatWasOpenAtTheMoveIsOwed() throws IOException {
         open("north");
-        open("south").current().note(DeliveryRecord.newBuilder().setEpoch(1).build());
+        FileJournal south = open("south").current();
+        south.note(DeliveryRecord.newBuilder().setEpoch(1).build());
+        south.saveToken(1);
 
         assertThat(open("north").owed()).extracting(FileJournal::pool).containsExactly("south");
     }
