@@ -18,7 +18,7 @@ import tidewell.protocol.unit.Report;
  * leader loses none.
  *
  * <p>A stored record is final, and so is the fate of all before it. So one stands in only where the unit's list shows
- * that it has no closed one.
+ * that it has no closed one, or has one from a note that is older.
  */
 final class OpenRecords {
     /** By then a boot that lives has closed the record itself, so the other's report was no straggler. */
@@ -78,23 +78,35 @@ final class OpenRecords {
         if (lost == null) {
             return report;
         }
-        lost.removeIf(each -> isAccountedFor(stampOf(each.record()), report));
+        lost.removeIf(each -> isAccountedFor(each.record(), report));
         if (lost.isEmpty()) {
             lostBySlot.remove(slot);
             return report;
         }
         var records = new ArrayList<>(report.getRecordsList());
-        lost.stream()
-                .filter(each -> isShownLost(each, report, heardMillis))
-                .forEach(each -> records.add(each.record()));
+        for (Lost each : lost) {
+            if (records.removeIf(record -> isOlderNote(record, each.record()))
+                    || isShownLost(each, report, heardMillis)) {
+                records.add(each.record());
+            }
+        }
         records.sort(Comparator.comparingLong(OpenRecords::stampOf));
         return report.toBuilder().clearRecords().addAllRecords(records).build();
     }
 
-    private boolean isAccountedFor(long stamp, Report report) {
+    private boolean isAccountedFor(DeliveryRecord heard, Report report) {
+        long stamp = stampOf(heard);
         return past.has(report.getSlot(), stamp)
                 || stamp == stampOf(report.getOpenRecord())
-                || report.getRecordsList().stream().anyMatch(record -> stampOf(record) == stamp);
+                || report.getRecordsList().stream()
+                        .anyMatch(record -> stampOf(record) == stamp && !isOlderNote(record, heard));
+    }
+
+    /** A unit whose flash is slow or failing reports more than it can note. */
+    private static boolean isOlderNote(DeliveryRecord record, DeliveryRecord heard) {
+        return stampOf(record) == stampOf(heard)
+                && record.getCounters().getCutShort()
+                && record.getInForceMs() < heard.getInForceMs();
     }
 
     private static boolean isShownLost(Lost lost, Report report, long heardMillis) {

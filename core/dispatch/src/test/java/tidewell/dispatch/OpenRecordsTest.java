@@ -90,6 +90,22 @@ class OpenRecordsTest {
                 .containsExactly(record(4, 100), record(5, 2_000));
     }
 
+    /** The unit's flash was slow or failed, so its last note is older than its last report. */
+    @Test
+    void itTakesThePlaceOfAnOlderNoteUntilItIsStored() {
+        for (int repeat = 0; repeat < 2; repeat++) {
+            assertThat(hear(report(2, record(4, 100), cutShort(5, 400)), 5_000))
+                    .containsExactly(record(4, 100), cutShort(5, 900));
+        }
+        storedThrough = Stamp.of(5, 2);
+        assertThat(hear(report(2), LATER)).isEmpty();
+    }
+
+    @Test
+    void aNewerNoteStands() {
+        assertThat(hear(report(2, cutShort(5, 1_400)), LATER)).containsExactly(cutShort(5, 1_400));
+    }
+
     @Test
     void aStragglerFromAnEarlierBootEndsNothing() {
         assertThat(hear(report(9), 600)).isEmpty();
