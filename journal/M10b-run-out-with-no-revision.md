@@ -4,7 +4,7 @@
 
 **Cause.** `Requests` learnt of new settings only from a revision, and a target whose age is lost gets none. A change of settings had no time.
 
-**Fix.** The catalog notes when `keep_target_ms` changed, in the settings themselves, so every later segment has it. A change moves the end of a request that had not ended by then.
+**Fix.** The catalog notes when `keep_target_ms` changed, in the settings themselves, so every later segment has it. A change moves the end of a request that had not ended by then ([M10c](M10c-keep-and-wrong-clocks.md)).
 `operator_silent` still ends one too, for changes that a node of 0.4.0 took.
 
 **Tests.** `SettingsOfTheirTimeTest.aTargetThatIsNotFollowed*`, and `ScheduleDeskTest.theLatestChangesOfTheKeepHaveTheirTimes`.

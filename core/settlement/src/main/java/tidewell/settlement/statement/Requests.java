@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import tidewell.protocol.Award;
 import tidewell.protocol.log.Allocation;
@@ -65,25 +63,33 @@ final class Requests {
 
     /** After all revisions. A target that cannot be followed gets none, but later settings say when its keep changed. */
     void followKeepChanges(List<PoolSettings> settings) {
-        var keepMillisFrom = new TreeMap<Long, Integer>();
-        Stream.concat(settingsSeen.stream(), settings.stream())
+        List<KeepChange> changes = settings.stream()
                 .flatMap(each -> each.getKeepChangesList().stream())
-                .forEach(change -> keepMillisFrom.put(change.getFromUs(), change.getKeepTargetMs()));
+                .distinct()
+                .toList();
         for (Latest latest : byEpoch.values()) {
-            latest.standingSinceMicros().ifPresent(dueMicros -> follow(keepMillisFrom, latest.request(), dueMicros));
+            latest.standingSinceMicros().ifPresent(dueMicros -> follow(changes, latest, dueMicros));
         }
     }
 
-    private void follow(NavigableMap<Long, Integer> keepMillisFrom, int place, long dueMicros) {
+    /**
+     * Any node dates a change, by a clock that may be wrong. So the log's order says which changes count: those between
+     * the target's last revision and the next request.
+     */
+    private void follow(List<KeepChange> allChanges, Latest latest, long dueMicros) {
+        int place = latest.request();
         Request request = all.get(place);
+        boolean isLast = place + 1 == all.size();
+        long nextMicros = isLast ? Long.MAX_VALUE : all.get(place + 1).fromMicros();
         List<KeepChange> known = request.settings().getKeepChangesList();
-        long nextMicros = place + 1 < all.size() ? all.get(place + 1).fromMicros() : Long.MAX_VALUE;
+        List<KeepChange> changes =
+                isLast ? allChanges : all.get(place + 1).settings().getKeepChangesList();
+        int firstNew = known.isEmpty() ? 0 : changes.indexOf(known.getLast()) + 1;
         long toMicros = request.toMicros();
-        for (var change : keepMillisFrom
-                .tailMap(known.isEmpty() ? 0 : known.getLast().getFromUs(), false)
-                .entrySet()) {
-            if (change.getKey() < toMicros && nextMicros >= request.toMicros()) {
-                toMicros = Math.min(nextMicros, Math.max(change.getKey(), dueMicros + change.getValue() * 1_000L));
+        for (KeepChange change : changes.subList(firstNew, changes.size())) {
+            long atMicros = Math.max(change.getFromUs(), latest.proposedMicros());
+            if (atMicros < toMicros && nextMicros >= request.toMicros()) {
+                toMicros = Math.min(nextMicros, Math.max(atMicros, dueMicros + change.getKeepTargetMs() * 1_000L));
             }
         }
         all.set(place, request.endingAt(Math.max(request.fromMicros(), toMicros)));
