@@ -43,8 +43,11 @@ abstract class BackupFixture {
     @BeforeEach
     void start() throws IOException {
         cluster = new TestCluster(folder, nodes().length, null);
+        beforeStart();
         cluster.start(nodes());
     }
+
+    void beforeStart() {}
 
     int[] nodes() {
         return new int[] {0};
@@ -57,6 +60,10 @@ abstract class BackupFixture {
 
     Path backup() {
         return folder.resolve("backup");
+    }
+
+    BackupOnDisk disk() {
+        return new BackupOnDisk(backup());
     }
 
     static String units(String pool, int from, int to) {
@@ -79,7 +86,11 @@ abstract class BackupFixture {
     }
 
     SavedFleet fleet() throws IOException {
-        try (var client = new NodeClient(cluster.address(0), null);
+        return fleet(0);
+    }
+
+    SavedFleet fleet(int node) throws IOException {
+        try (var client = new NodeClient(cluster.address(node), null);
                 InputStream in = client.open("/v1/fleet")) {
             return SavedFleet.parseFrom(in);
         }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +53,7 @@ class KilledBackupTest extends BackupFixture {
     private static final int QUERIES_AT_ONCE = 16;
     private static final List<String> POOLS = List.of("p0", "p1");
     private static final Instant FIRST_DAY = Instant.parse("2027-03-01T10:00:00Z");
+    private static final Duration TARGET_KEPT = Duration.ofSeconds(10);
     private static final String PAST_RETENTION = "past retention";
 
     private final Map<String, LiveUnits> units = new TreeMap<>();
@@ -76,6 +79,12 @@ class KilledBackupTest extends BackupFixture {
         return new int[] {0, 1, 2};
     }
 
+    /** So that the clocks only go forward, whatever the date. */
+    @Override
+    void beforeStart() {
+        cluster.setClocks(FIRST_DAY.minus(1, ChronoUnit.HOURS));
+    }
+
     @AfterEach
     void switchOff() throws InterruptedException {
         for (LiveUnits pool : units.values()) {
@@ -87,7 +96,7 @@ class KilledBackupTest extends BackupFixture {
     void eachRestoreGivesWhatItsBackupSaw() throws Exception {
         List<Integer> ports = Arrays.stream(nodes()).mapToObj(cluster::mqttPort).toList();
         POOLS.forEach(pool -> units.put(pool, new LiveUnits(pool, ports)));
-        cluster.setClocks(FIRST_DAY);
+        awaitCatalog();
         apply("pools", "pool,sold_kw,shards\np0,100,1\np1,100,2\n");
         Stream.of("p0", "p0", "p1", "p1").forEach(this::enrol);
         for (int round = 0; round < ROUNDS; round++) {
@@ -127,10 +136,6 @@ class KilledBackupTest extends BackupFixture {
                 : new Original(views.onceSettled(), views.listings(calm), answers(disk().heads(POOLS)));
     }
 
-    private BackupOnDisk disk() {
-        return new BackupOnDisk(backup());
-    }
-
     private void passDays() throws Exception {
         for (int left = random.nextInt(1, 3); left > 0; left--) {
             beginADay();
@@ -162,7 +167,9 @@ class KilledBackupTest extends BackupFixture {
         days.add(FIRST_DAY.plus(2L * days.size(), ChronoUnit.DAYS));
         cluster.setClocks(days.getLast());
         long micros = days.getLast().toEpochMilli() * 1_000;
-        Eventually.holds("the nodes agree on the day", () -> Math.abs(fleet().getSavedUs() - micros) < 600e6);
+        for (int node : nodes()) {
+            Eventually.holds("the node has the day", () -> Math.abs(fleet(node).getSavedUs() - micros) < 600e6);
+        }
     }
 
     private void addQuestions(String pool, long epoch) {
@@ -182,8 +189,28 @@ class KilledBackupTest extends BackupFixture {
         for (String pool : POOLS) {
             epochs.put(pool, target(pool));
         }
-        Eventually.holds("units deliver", () -> units.values().stream().allMatch(LiveUnits::anyDelivers));
+        for (String pool : POOLS) {
+            awaitDelivery(pool);
+        }
         return epochs;
+    }
+
+    /** On a busy machine a target can run out before its units are heard. */
+    private void awaitDelivery(String pool) throws Exception {
+        var sentNanos = new AtomicLong(System.nanoTime());
+        Eventually.holds("units of " + pool + " deliver", () -> {
+            if (System.nanoTime() - sentNanos.get() > TARGET_KEPT.toNanos()) {
+                target(pool);
+                sentNanos.set(System.nanoTime());
+            }
+            return unitsOf(pool).anyDelivers();
+        });
+    }
+
+    /** A command waits for it for 15 s only. */
+    private void awaitCatalog() throws Exception {
+        Eventually.holds(
+                "the catalog answers", () -> cluster.get(0, "/v1/fleet").statusCode() == 200);
     }
 
     private String enrol(String pool) {
@@ -234,6 +261,7 @@ class KilledBackupTest extends BackupFixture {
         cluster.stop(nodes());
         setRetention(retentionDays);
         cluster.start(nodes());
+        awaitCatalog();
         long beforeMicros = days.getLast().minus(retentionDays, ChronoUnit.DAYS).toEpochMilli() * 1_000;
         for (int node : nodes()) {
             for (SegmentFolder log : SegmentFolder.allIn(archive(node))) {
@@ -267,6 +295,7 @@ class KilledBackupTest extends BackupFixture {
         units.values().forEach(LiveUnits::fallSilent);
         setRetention(0);
         loseEverything();
+        awaitCatalog();
         var held = new TreeMap<String, Map<String, List<DeliveryRecord>>>();
         units.forEach((pool, live) -> held.put(pool, live.records(_ -> true)));
         units.values().stream().filter(_ -> random.nextBoolean()).forEach(LiveUnits::work);
@@ -294,9 +323,9 @@ class KilledBackupTest extends BackupFixture {
     /** Each is then in the record once, if the backup has its unit. */
     private void handIn(Map<String, Map<String, List<DeliveryRecord>>> held, int firstDay) throws Exception {
         dispatch();
-        drain();
+        Map<String, Set<String>> drained = drain();
         for (String pool : POOLS) {
-            Set<String> known = namesIn(pool);
+            Set<String> known = Objects.requireNonNull(drained.get(pool));
             var stored = new ArrayList<String>();
             for (Instant day : days.subList(firstDay, days.size())) {
                 stored.addAll(recordsIn(ask(pool + "/settlement.csv" + on(day))));
@@ -328,14 +357,18 @@ class KilledBackupTest extends BackupFixture {
                 .toList();
     }
 
-    private void drain() throws Exception {
+    /** Returns the units that each pool then had. One that is on a move may arrive at any time. */
+    private Map<String, Set<String>> drain() throws Exception {
         units.values().forEach(LiveUnits::stop);
+        var drained = new TreeMap<String, Set<String>>();
         for (String pool : POOLS) {
             Set<String> known = namesIn(pool);
             Eventually.holds(
                     "all records are stored",
                     () -> unitsOf(pool).records(known::contains).isEmpty());
+            drained.put(pool, known);
         }
+        return drained;
     }
 
     private Set<String> namesIn(String pool) throws Exception {

@@ -47,6 +47,7 @@ final class Desk implements Logs, AutoCloseable {
     private final HttpClient client = NodeClient.httpClient(null);
     private final WebServer server;
     volatile boolean catalogIsUp = true;
+    volatile Runnable beforeAnswer = () -> {};
 
     /** Added to each unit's row. */
     volatile UnknownFieldSet onlyInCatalog = UnknownFieldSet.getDefaultInstance();
@@ -75,6 +76,7 @@ final class Desk implements Logs, AutoCloseable {
 
     @Override
     public Optional<PoolLedger> here(String log) {
+        beforeAnswer.run();
         return groups.stream().filter(group -> group.log.equals(log)).findAny().map(group -> group.ledger(2));
     }
 

@@ -6,14 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.input.FolderLock;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Enrolment;
@@ -25,6 +32,7 @@ import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.web.Json;
 
 /** A backup that was restorable stays so, and {@code verify} passes only what is whole. */
 class WholeBackupTest {
@@ -227,6 +235,60 @@ class WholeBackupTest {
         segments.write(stray.number(), SegmentFile.stub(Link.parse(stray.text().replace("rows ", "rows 1"))));
         expect(0, desk.run("backup", backup), "pool p01");
         expect(0, verify(), pool.expected().size() + " rows");
+    }
+
+    /** A kill is a copy of the folder, made while the command waits for an answer. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void noMixOfRetentionAndKillsCostsARowThatWasSaved(long seed) throws IOException {
+        var random = new Random(seed);
+        for (int round = 0; round < 6; round++) {
+            Map<Long, ByteString> saved = listedSegments();
+            pool.enrol(random.nextInt(2));
+            pool.run(random.nextBoolean() ? 20 : 250);
+            Path running = backup;
+            Path killed = root.resolve("killed" + round);
+            var answersLeft = new AtomicInteger(random.nextInt(10));
+            desk.beforeAnswer = () -> {
+                if (answersLeft.getAndDecrement() == 0) {
+                    copy(running, killed);
+                }
+            };
+
+            expect(0, desk.run("backup", running), "pool p01");
+
+            backup = Files.exists(killed) ? killed : running;
+            expect(0, verify(), "ok pool p01");
+            assertThat(listedSegments()).containsAllEntriesOf(saved);
+        }
+        desk.beforeAnswer = () -> {};
+        expect(0, desk.run("backup", backup), "pool p01");
+        expect(0, verify(), "segments are stubs");
+        assertThat(new SegmentFolder(backup.resolve("p01")).highest())
+                .isEqualTo(replicas.view(2).head().number());
+    }
+
+    private Map<Long, ByteString> listedSegments() throws IOException {
+        var segments = new SegmentFolder(backup.resolve("p01"));
+        var files = new TreeMap<Long, ByteString>();
+        long listed = Json.MAPPER
+                .readTree(backup.resolve("_backup.json"))
+                .at("/pools/p01/logs/p01/segments")
+                .asLong();
+        for (long number = 1; number <= listed; number++) {
+            files.put(number, ByteString.copyFrom(Files.readAllBytes(segments.file(number))));
+        }
+        return files;
+    }
+
+    private static void copy(Path from, Path to) {
+        try (var paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
 
     private String rowsOfBackup() throws IOException {
