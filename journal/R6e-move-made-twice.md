@@ -5,7 +5,7 @@ The restore enrolled the unit again as it was when it left, even if it had since
 
 **Cause.** Of two slots with one name, that with the move could win.
 
-**Fix.** A move counts only if the pool that it leads to does not have the unit (`FleetRestorer.arrivals`).
+**Fix.** A move does not count if the pool that it leads to has the unit, [or any other](R6f-move-that-ended-elsewhere.md).
 
 **Test.** `SavedFleetTest.aMoveThatHasArrivedIsNotMadeAgain`.
 

@@ -27,9 +27,21 @@ import tidewell.protocol.saved.SavedPool;
  * its segments are back.
  */
 final class FleetRestorer {
-    private record Slot(String pool, int number, boolean serves) {}
+    /** Weakest first. While a unit is on a move no other slot has its name, so one that does was saved at another time. */
+    private enum Claim {
+        MOVING,
+        RETIRED,
+        SERVING;
 
-    private record Arrival(String pool, String unit) {}
+        static Claim of(UnitRow row) {
+            if (row.hasTransfer()) {
+                return MOVING;
+            }
+            return Draft.retired(row) ? RETIRED : SERVING;
+        }
+    }
+
+    private record Slot(String pool, int number, Claim claim) {}
 
     private final Draft draft;
     private final Tally tally;
@@ -54,6 +66,7 @@ final class FleetRestorer {
         var taken = new ArrayList<SavedPool>();
         for (SavedPool pool : fleet.getPoolsList()) {
             conflict(pool)
+                    .or(() -> otherSpelling(pool, taken))
                     .ifPresentOrElse(
                             conflict -> tally.outcome().putRefusedPools(name(pool), conflict), () -> taken.add(pool));
         }
@@ -102,6 +115,17 @@ final class FleetRestorer {
             return Optional.of("it has other units on this cluster than in the backup: restore into a new cluster");
         }
         return Optional.empty();
+    }
+
+    /** A folder keeps the pools that its cluster no longer has. */
+    private static Optional<String> otherSpelling(SavedPool saved, List<SavedPool> taken) {
+        return taken.stream()
+                .map(FleetRestorer::name)
+                .filter(name(saved)::equalsIgnoreCase)
+                .findAny()
+                .map(
+                        other -> "the backup also has a pool " + other
+                                + ", which differs from it only in letter case. To have this one instead, create it in a new cluster and restore there");
     }
 
     private static List<String> shape(PoolSettings settings) {
@@ -213,18 +237,14 @@ final class FleetRestorer {
      */
     private Map<String, Slot> holders(List<SavedPool> pools) {
         var holders = new HashMap<String, Slot>();
-        Set<Arrival> arrivals = arrivals(pools);
         for (SavedPool pool : pools) {
             for (int number = 0; number < pool.getSlotsCount(); number++) {
                 UnitRow row = Codec.decode(UnitRow.parser(), pool.getSlots(number));
-                boolean hasArrived = row.hasTransfer()
-                        && arrivals.contains(new Arrival(
-                                row.getTransfer().getPool(), row.getUnit().getName()));
-                if (!row.getSuperseded() && !hasArrived) {
+                if (!row.getSuperseded()) {
                     holders.merge(
                             row.getUnit().getName(),
-                            new Slot(name(pool), number, row.hasTransfer() || !Draft.retired(row)),
-                            (first, later) -> first.serves() && !later.serves() ? first : later);
+                            new Slot(name(pool), number, Claim.of(row)),
+                            (first, later) -> first.claim().compareTo(later.claim()) > 0 ? first : later);
                 }
             }
         }
@@ -234,21 +254,6 @@ final class FleetRestorer {
                 .filter(row -> !row.getSuperseded())
                 .forEach(row -> holders.remove(row.getUnit().getName()));
         return holders;
-    }
-
-    /** Where the units that are on a move stand already. The slot that they left was saved earlier. */
-    private static Set<Arrival> arrivals(List<SavedPool> pools) {
-        Set<String> moving = pools.stream()
-                .flatMap(FleetRestorer::rows)
-                .filter(UnitRow::hasTransfer)
-                .map(row -> row.getUnit().getName())
-                .collect(Collectors.toSet());
-        return pools.stream()
-                .flatMap(pool -> rows(pool)
-                        .filter(row -> !row.getSuperseded() && !row.hasTransfer())
-                        .map(row -> new Arrival(name(pool), row.getUnit().getName())))
-                .filter(arrival -> moving.contains(arrival.unit()))
-                .collect(Collectors.toSet());
     }
 
     /** Layouts count from a log's leap, and units keep the highest. So all of a pool's logs leap alike. */

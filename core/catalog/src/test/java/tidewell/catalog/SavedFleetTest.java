@@ -99,6 +99,44 @@ class SavedFleetTest {
                 .containsExactly(since);
     }
 
+    /** It was sent to a third pool after the move was saved. */
+    @ParameterizedTest
+    @CsvSource({"0, 1, RETIRED", "1, 0, ACTIVE"})
+    void aMoveThatEndedElsewhereIsNotMadeAgain(int from, int to, Unit.Standing since) throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        var third = fleet.getPools(0).toBuilder().clearSlots().clearCommonAddress();
+        third.getSettingsBuilder().setName("p2");
+        var left = Codec.decode(UnitRow.parser(), fleet.getPools(from).getSlots(0)).toBuilder();
+        Unit unit = left.getUnit();
+        left.getUnitBuilder().setStanding(Unit.Standing.RETIRED);
+        left.getTransferBuilder().setPool("p2").setUnit(unit);
+        var arrived = UnitRow.newBuilder().setUnit(unit.toBuilder().setStanding(since));
+        fleet.getPoolsBuilder(from).setSlots(0, left.build().toByteString());
+        fleet.getPoolsBuilder(to).addSlots(arrived.build().toByteString());
+
+        restore(fleet.addPools(third).build());
+
+        assertThat(slots(SavedFleet.newBuilder()
+                        .addPools(save(() -> {}).getPools(to))
+                        .build()))
+                .filteredOn(slot -> slot.getUnit().getName().equals(unit.getName()) && !slot.getSuperseded())
+                .extracting(slot -> slot.getUnit().getStanding())
+                .containsExactly(since);
+    }
+
+    /** A folder keeps a pool that the cluster no longer has. */
+    @Test
+    void twoSpellingsInOneBackupStopNoOtherPool() throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        fleet.getPoolsBuilder(0).clearSlots().getSettingsBuilder().setName("P2");
+        fleet.getPoolsBuilder(1).clearSlots().getSettingsBuilder().setName("p2");
+
+        Outcome outcome = cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
+
+        assertThat(outcome.getRefusedPoolsMap()).containsOnlyKeys("p2");
+        cluster.await(() -> cluster.directory().poolRow("P2").isPresent(), 60_000);
+    }
+
     @Test
     void aPoolWhoseNameIsTakenInAnotherSpellingStopsNoOther() throws InterruptedException {
         var fleet = save(() -> {}).toBuilder();
