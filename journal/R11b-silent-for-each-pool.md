@@ -6,6 +6,6 @@
 
 **Fix.** Once the node that was named has missed its checks, the command's later requests fail at once (`NodeClient.givingUpOnce`). So they do if it has answered before, and now takes neither a connection nor a check in time. The second check comes sooner, and ends at 17.5 s.
 
-**Test.** `NodeClientTest.aCommandThatGoesOnAsksASilentNodeNoMore`.
+**Test.** `NodeClientTest.aCommandThatGoesOnAsksASilentNodeNoMore`, and `itDoesSoWithTlsToo`.
 
 **Cost.** A node that comes back during that command is not asked again.

@@ -11,6 +11,6 @@ A receipt covers all earlier records, so the unit's later ones waited too, until
 
 Letting it store records without a revision was weighed. Those of lost commands would then lie in no period.
 
-**Test.** `RecordsOfAFormerMakerTest.theyReachAShardThatWasSplitBeforeARestore`.
+**Test.** `RecordsOfAFormerMakerTest.theyReachAShardThatWasSplitBeforeARestore`, and the two after it.
 
-**Cost.** A few rows of 0 kW for each such shard in `revisions.csv`. `ShardNews` has a new field, which 0.4.0 ignores.
+**Cost.** A record that reaches such a shard while the pool rests stays with its unit until the next target. A few rows of 0 kW for each such shard in `revisions.csv`. `ShardNews` has a new field, which 0.4.0 ignores.

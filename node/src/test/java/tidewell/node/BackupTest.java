@@ -107,6 +107,48 @@ class BackupTest extends BackupFixture {
         assertThat(listings()).isEqualTo(before);
     }
 
+    /** The manual's way out when only a pool's log knows of a change. */
+    @Test
+    void aCatalogThatLostChangesIsMendedByABackupAndARestore() throws Exception {
+        succeed(new BackupCommand(), backup());
+        Path catalog = NodeConfig.read(cluster.config(0)).data().resolve("catalog");
+        cluster.stop(0);
+        copy(catalog, folder.resolve("old"));
+        cluster.start(0);
+        apply("units", UNITS + units("a", 6, 7));
+        apply("units", "unit,standing\na-1,retired\n");
+        Eventually.holds(
+                "the log has both", () -> read("/v1/pools/a/roster.csv").contains("retired"));
+        target("a");
+        List<String> before = listings();
+        cluster.stop(0);
+        Folders.delete(catalog);
+        copy(folder.resolve("old"), catalog);
+        cluster.start(0);
+        Eventually.holds(
+                "it is noticed", () -> cluster.get(0, "/v1/fleet").body().contains("the catalog has lost"));
+
+        assertThat(fail(new BackupCommand(), backup()))
+                .contains("own roster is saved")
+                .doesNotContain("FAILED pool");
+        succeed(new VerifyCommand(), backup());
+        loseEverything();
+        succeed(new RestoreCommand(), backup());
+
+        assertThat(listings()).isEqualTo(before);
+        apply("units", UNITS + units("a", 7, 8));
+        target("a");
+        succeed(new BackupCommand(), backup());
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (var paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
+    }
+
     @Test
     void aPoolThatIsLostSaysSoAndIsRestoredBesideTheOthers() throws Exception {
         succeed(new BackupCommand(), backup());

@@ -4,22 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.input.InputException;
+import tidewell.web.identity.Authority;
+import tidewell.web.identity.Credentials;
+import tidewell.web.identity.Identity;
 import tools.jackson.databind.JsonNode;
 
 /** Every request ends, and names the true cause. */
@@ -61,6 +70,49 @@ class NodeClientTest {
             assertThatThrownBy(() -> client.open("/second"))
                     .as("the port would now refuse it")
                     .hasMessageContaining("fell silent");
+        }
+    }
+
+    /** A paused node's kernel takes the connection, and the handshake then gets no answer. */
+    @Test
+    void itDoesSoWithTlsToo(@TempDir Path folder) throws IOException {
+        var credentials =
+                Credentials.load(Authority.create(folder.resolve("pki")).issue(Identity.node(0), List.of("127.0.0.1")));
+        var node = credentials
+                .sslContext()
+                .getServerSocketFactory()
+                .createServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        try (var client =
+                new NodeClient(URI.create("https://127.0.0.1:" + node.getLocalPort()), credentials).givingUpOnce()) {
+            try (node) {
+                answerOnce(node, client);
+
+                assertThatThrownBy(() -> client.open("/second")).hasMessageContaining("fell silent");
+            }
+
+            assertThatThrownBy(() -> client.open("/third"))
+                    .as("the port would now refuse it")
+                    .hasMessageContaining("fell silent");
+        }
+    }
+
+    /** A process's first handshakes can take longer than a client waits. */
+    private static void answerOnce(ServerSocket node, NodeClient client) {
+        boolean answered = false;
+        while (!answered) {
+            var answer = CompletableFuture.supplyAsync(
+                    () -> client.get("/first", Integer.class), Thread::startVirtualThread);
+            try (Socket link = node.accept()) {
+                new BufferedReader(new InputStreamReader(link.getInputStream(), UTF_8))
+                        .lines()
+                        .takeWhile(line -> !line.isEmpty())
+                        .forEach(_ -> {});
+                link.getOutputStream()
+                        .write("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 1\r\n\r\n1".getBytes(UTF_8));
+            } catch (IOException | UncheckedIOException _) {
+                // The client has given up, or has closed first.
+            }
+            answered = answer.handle((_, failure) -> failure == null).join();
         }
     }
 

@@ -152,6 +152,52 @@ class RecordsOfAFormerMakerTest {
                 .containsExactly(inPool(1), inPool(2), new Stored(0, 0, ofShard), new Stored(owner(), 0, later));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyReachEachOfSeveralShardsThatWereSplitBeforeOrAfterARestore(boolean lastSplitAfter) {
+        split();
+        long ofFirst = target();
+        split();
+        int second = owner();
+        long ofSecond = target();
+        acme.held.addAll(List.of(ofFirst, ofSecond));
+        if (lastSplitAfter) {
+            restore();
+            epoch = leap;
+            split();
+        } else {
+            split();
+            restore();
+        }
+        target();
+
+        acme.handIn();
+
+        assertThat(stored)
+                .containsExactly(inPool(1), inPool(2), new Stored(0, 0, ofFirst), new Stored(second, 0, ofSecond));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatComesWhileThePoolRestsIsStoredAfterTheNextTarget(boolean hadATarget) {
+        split();
+        long ofShard = target();
+        acme.held.add(ofShard);
+        split();
+        restore();
+        if (hadATarget) {
+            target();
+        }
+        time.pass(600_000);
+        acme.report();
+        time.pass(600_000);
+        target();
+
+        acme.handIn();
+
+        assertThat(stored).containsExactly(inPool(1), inPool(2), new Stored(0, 0, ofShard));
+    }
+
     @Test
     void aMakerThatGetsTheUnitBackHandsThemInToo() {
         giveTo("volta");
