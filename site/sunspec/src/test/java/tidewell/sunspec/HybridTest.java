@@ -50,6 +50,19 @@ class HybridTest {
         assertThat(bench.recordedJoules()).as("but for 2 s of 1.5 kW").isCloseTo(device.trueJoules, within(3_000.0));
     }
 
+    /** The change is too small for a new baseline, and large beside the setpoint. */
+    @ParameterizedTest
+    @CsvSource({"714, 1720, 200", "802, 2280, -400", "714, 2280, -200", "802, 1720, 400"})
+    void aThinCloudIsRecordedToo(int model, int sunWatts, int watts) {
+        Bench bench = inTheSun(model, true);
+        bench.keep(watts, 10_000);
+        device.sunWatts = sunWatts;
+        bench.keep(watts, 50_000);
+        bench.pass(12_000);
+
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(3));
+    }
+
     @Test
     void whatTheSunTakesOfTheInverterIsNotOffered() {
         Bench bench = inTheSun(714, true);
