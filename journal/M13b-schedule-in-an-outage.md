@@ -7,6 +7,8 @@
 **Fix.** Where no revision reaches, the schedule is the traded one in the pool's settings, up to the record's newest revision. What it lacks there is a curve of its own, and counts as off the schedule.
 The two runs, stated again, have 0.553 and 0.588 kWh off the schedule for a true 0.555 and 0.590, and their scheduled energy within 0.7%.
 
+Wrong clocks are in [M13c](M13c-outage-by-a-wrong-clock.md).
+
 **Test.** `ScheduleThroughAnOutageTest`.
 
 **Cost.** A statement reads the settings of two more segments. A day that ends in an outage gets a correction once the record goes on.

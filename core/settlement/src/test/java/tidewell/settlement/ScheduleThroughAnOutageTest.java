@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.within;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 
@@ -62,6 +64,24 @@ class ScheduleThroughAnOutageTest {
         carryOn(books, 1, -10 * HOUR_MILLIS, 0);
         carryOn(books, 2, 20 * HOUR_MILLIS, 0);
         expectMissed(books, 36);
+    }
+
+    /** One revision is dated by a clock that is wrong. The pool runs on, or is down for the last 100 s of its schedule. */
+    @ParameterizedTest
+    @CsvSource({"3600, 200", "3600, 100", "-3600, 200", "-3600, 100"})
+    void aClockThatWasWrongMakesNoOutageAndHidesNone(int aheadSeconds, int runsUntilSecond) {
+        Books books = bought(0, 200_000);
+        int epoch = 1;
+        for (int second = 0; second < runsUntilSecond; second += 5) {
+            books.revise(Books.epoch(epoch++, second * 1_000L).setScheduledW(-36_000));
+            if (second == 50) {
+                books.revise(Books.epoch(epoch++, (second + aheadSeconds) * 1_000L));
+            }
+        }
+        carryOn(books, epoch++, 200_000, 0);
+        carryOn(books, epoch, 2 * HOUR_MILLIS, 0);
+
+        assertThat(books.sum(Document.STATEMENT, "scheduled_down_kwh")).isCloseTo(2, within(1e-4));
     }
 
     @Test

@@ -2,6 +2,10 @@ package tidewell.settlement.statement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.log.Allocation;
@@ -18,13 +22,13 @@ final class ScheduledPower {
     /** @param runningOut it follows the last revision before a stop, so its setpoints may have ended at any time */
     record Stretch(long fromMicros, long toMicros, long watts, boolean runningOut) {}
 
-    /** No setpoint of any revision lasted into this time. */
-    private record Outage(long fromMicros, long toMicros) {}
+    private record Span(long fromMicros, long toMicros) {}
 
     private final List<Stretch> stretches = new ArrayList<>();
-    private final List<Outage> outages = new ArrayList<>();
-    /** Until when the revisions so far account for the schedule, even if the clock has gone back since. */
-    private long coveredMicros;
+    /** The time after each stop. A clock that was wrong may leave that to later revisions. */
+    private final List<Stretch> afterStops = new ArrayList<>();
+    /** The end of each time that is accounted for, by its start. None overlap. */
+    private final NavigableMap<Long, Long> covered = new TreeMap<>();
 
     private Allocation last = Allocation.getDefaultInstance();
     private long fromMicros;
@@ -35,10 +39,10 @@ final class ScheduledPower {
         boolean newEpoch = revision.getEpoch() > last.getEpoch();
         long beginsMicros = newEpoch && revision.getRevision() == 0 ? revision.getDueUs() : revision.getProposedUs();
         if (sinceLastMicros < -Revisions.CLOCK_STEP_MICROS || sinceLastMicros > LONGEST_HOLD_MICROS) {
-            stop(sinceLastMicros < 0 ? Math.max(fromMicros, last.getProposedUs()) + LONGEST_HOLD_MICROS : beginsMicros);
+            stop(sinceLastMicros < 0 ? Long.MAX_VALUE : beginsMicros);
             fromMicros = beginsMicros;
         } else if (newEpoch) {
-            keep(fromMicros, beginsMicros, false);
+            keepUntil(beginsMicros);
             fromMicros = Math.max(fromMicros, beginsMicros);
         }
         last = revision;
@@ -51,18 +55,18 @@ final class ScheduledPower {
      */
     List<Stretch> finish(List<PoolSettings> settings, long firstMicros, long lastMicros) {
         stop(Long.MAX_VALUE);
+        for (Stretch after : afterStops) {
+            cover(after.fromMicros(), after.toMicros())
+                    .forEach(span -> keep(span.fromMicros(), span.toMicros(), after.watts(), true));
+        }
         List<PoolSettings> newestFirst = settings.reversed().stream()
                 .filter(EnergySchedule::exists)
                 .distinct()
                 .toList();
-        for (Outage outage : newestFirst.isEmpty() ? List.<Outage>of() : outages) {
-            long endMicros = Math.min(outage.toMicros(), lastMicros);
-            for (long micros = Math.max(outage.fromMicros(), firstMicros); micros < endMicros; micros += STEP_MICROS) {
-                long toMicros = Math.min(micros + STEP_MICROS, endMicros);
-                long watts = tradedWatts(newestFirst, (micros + toMicros) / 2 / 1_000);
-                if (watts != 0) {
-                    stretches.add(new Stretch(micros, toMicros, watts, true));
-                }
+        for (Span outage : newestFirst.isEmpty() ? List.<Span>of() : cover(firstMicros, lastMicros)) {
+            for (long micros = outage.fromMicros(); micros < outage.toMicros(); micros += STEP_MICROS) {
+                long toMicros = Math.min(micros + STEP_MICROS, outage.toMicros());
+                keep(micros, toMicros, tradedWatts(newestFirst, (micros + toMicros) / 2 / 1_000), true);
             }
         }
         return stretches;
@@ -81,17 +85,36 @@ final class ScheduledPower {
 
     private void stop(long resumedMicros) {
         long lastMicros = Math.max(fromMicros, last.getProposedUs());
-        keep(fromMicros, Math.min(lastMicros, resumedMicros), false);
-        keep(lastMicros, Math.min(lastMicros + LONGEST_HOLD_MICROS, resumedMicros), true);
-        coveredMicros = Math.max(coveredMicros, lastMicros + LONGEST_HOLD_MICROS);
-        if (resumedMicros > coveredMicros) {
-            outages.add(new Outage(coveredMicros, resumedMicros));
+        keepUntil(Math.min(lastMicros, resumedMicros));
+        afterStops.add(new Stretch(lastMicros, lastMicros + LONGEST_HOLD_MICROS, last.getScheduledW(), true));
+    }
+
+    private void keepUntil(long endsMicros) {
+        cover(fromMicros, endsMicros);
+        keep(fromMicros, endsMicros, last.getScheduledW(), false);
+    }
+
+    private void keep(long beginsMicros, long endsMicros, long watts, boolean runningOut) {
+        if (watts != 0 && endsMicros > beginsMicros) {
+            stretches.add(new Stretch(beginsMicros, endsMicros, watts, runningOut));
         }
     }
 
-    private void keep(long beginsMicros, long endsMicros, boolean runningOut) {
-        if (last.getScheduledW() != 0 && endsMicros > beginsMicros) {
-            stretches.add(new Stretch(beginsMicros, endsMicros, last.getScheduledW(), runningOut));
+    /** Accounts for this time, and gives the parts of it that were not yet. */
+    private List<Span> cover(long beginsMicros, long endsMicros) {
+        var open = new ArrayList<Span>();
+        long micros = beginsMicros;
+        while (micros < endsMicros) {
+            Map.Entry<Long, Long> before = covered.floorEntry(micros);
+            if (before != null && before.getValue() > micros) {
+                micros = before.getValue();
+            } else {
+                long toMicros = Math.min(endsMicros, Objects.requireNonNullElse(covered.higherKey(micros), endsMicros));
+                open.add(new Span(micros, toMicros));
+                covered.put(before != null && before.getValue() == micros ? before.getKey() : micros, toMicros);
+                micros = toMicros;
+            }
         }
+        return open;
     }
 }
