@@ -5,7 +5,7 @@
 **Cause.** After a jump quick units cancel slow ones. All had the same holds, so the quick ones stopped seconds before the power that they cancelled was gone. Which units had been renewed last added to that.
 
 **Fix.** While loads are opposed, each revision works out where power would go if it were the last (`RunOut`). It lengthens holds, unit by unit, until that lies between the target and zero.
-Those units are renewed as often as before. What a shard says of its run-down keeps to the same span.
+Those units are renewed as often as before, and a hold with its fence window stays within 10 s. What a shard says of its run-down keeps to the same span.
 
 **Test.** `StrayPowerTest.opposedLoadsRunOutInStepWhenTheMajorityIsLost`. A jump from 90% to 3%, with the majority lost 0.3 to 4.5 s later, on twelve seeds, strayed by this much of what was sold:
 
@@ -21,5 +21,14 @@ Those units are renewed as often as before. What a shard says of its run-down ke
 
 **Still open** (`andThenStrayByUnderOnePercent`, expected to fail). Holds alone cannot reach 1%. None lasts over 8.5 s, when a slow unit can still give a tenth of its load, and in a small pool one unit can carry over 1%.
 Only units that a revision commands get a new hold. In the worst run four large units carried 42% and had no budget left, so they stopped before the load that was set against them.
+
+The same shows where only a part of a pool is left to its holds. `CloudOutageOvershootTest` has an expected failure for each case. Their target is 2% of what was sold, so overshoot is a share of a tenth of it.
+
+| case | before the fix | now |
+| --- | --- | --- |
+| Two of five shards are paused 2 s after a jump from 80%, twelve runs (`norDoShardsThatArePausedJustAfterOne`) | 8 to 32% | 4 to 22% |
+| A split's last units are released within 2 s of a jump from 90%, four runs (`aParentThatIsReleasedAtAJumpDoesNotOvershoot`) | 123 to 200%, as they were drained | 7 to 24% |
+
+A paused shard's run-down is kept between zero and its load, so the others do not cancel what strays. Letting them try gave 4 to 19%, and five of the twelve runs were worse.
 
 **Cost.** With no fault, none was seen. A unit that falls silent while it cancels others can stay in doubt for 8.5 s, and not 3.75 s. Fewer of its renewals are keep-alives.

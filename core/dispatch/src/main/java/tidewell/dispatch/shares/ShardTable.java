@@ -11,6 +11,7 @@ import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Proof;
+import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
@@ -106,6 +107,10 @@ public final class ShardTable {
 
     long termOf(int shard) {
         return Optional.ofNullable(views.get(shard)).map(ShardView::term).orElse(0L);
+    }
+
+    double leastBandWatts() {
+        return Pools.bandWatts(settings, 0);
     }
 
     /** The window that the slowest shard's links need. */

@@ -163,6 +163,26 @@ final class ShardView {
         keptPart = part;
     }
 
+    /** Takes its ramp forward to where it has this much weight for each of the others'. */
+    void weighsAtMost(double ratio, List<ShardView> others) {
+        double mostUp =
+                ratio * others.stream().mapToDouble(view -> view.upWeight).sum();
+        double mostDown =
+                ratio * others.stream().mapToDouble(view -> view.downWeight).sum();
+        upWeight = Math.min(upWeight, Math.max(mostUp, keptPart * side(1).getLastingW()));
+        downWeight = Math.min(downWeight, Math.max(mostDown, keptPart * side(-1).getLastingW()));
+    }
+
+    /** What its units deliver then, by its forecast. */
+    long deliveredWatts(long atMillis) {
+        List<Long> forecast = aggregate(atMillis).forecastWatts();
+        return forecast.isEmpty() ? 0 : forecast.getFirst();
+    }
+
+    boolean hasHadAShare() {
+        return !newest.getSteering().equals(Steering.getDefaultInstance());
+    }
+
     boolean isGivingUp() {
         return keptPart < 1;
     }
@@ -269,12 +289,17 @@ final class ShardView {
     }
 
     /**
-     * How much more than this it will deliver at a time to come, both in the direction of the sign. Its forecast may be
-     * older than that share, so only the part of the excess that slow units carry is counted.
+     * How much more than this it will deliver at a time to come, both in the direction of the sign. A shard's forecast may
+     * be older than that share, so only the part of the excess that slow units carry is counted.
      */
     long wattsBeyond(long shareWatts, int sign, long atMillis) {
-        List<Long> forecast = aggregate(atMillis).forecastWatts();
-        long watts = forecast.isEmpty() ? 0 : sign * forecast.getFirst();
+        if (number == Shards.NONE) {
+            // This forecast is fresh. Units that were released follow no share, and may still be on their way up.
+            return aggregate(atMillis).forecastWatts().stream()
+                    .mapToLong(watts -> sign * watts - shareWatts)
+                    .reduce(0, Math::max);
+        }
+        long watts = sign * deliveredWatts(atMillis);
         double slowShare = Math.clamp((double) (sign * sums.getLingeringW()) / (double) Math.max(1, watts), 0, 1);
         return Math.round(slowShare * (double) Math.max(0, watts - shareWatts));
     }

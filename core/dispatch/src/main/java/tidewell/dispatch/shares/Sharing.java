@@ -32,6 +32,7 @@ final class Sharing {
 
     private final ShardTable table;
     private long drawnMillis;
+    private boolean shiftFound;
     private Map<Integer, Long> wattsByShard = Map.of();
     private Map<Integer, Long> grantedByShard = Map.of();
 
@@ -52,6 +53,9 @@ final class Sharing {
     }
 
     void drawUp(long epoch, long targetWatts, long nowMillis) {
+        if (!shiftFound) {
+            table.ownLog().ifPresent(own -> findShift(own, epoch, nowMillis));
+        }
         var shares = new HashMap<>(runningDown(nowMillis));
         long restWatts = targetWatts - sum(shares);
         int sign = Long.signum(restWatts);
@@ -60,6 +64,23 @@ final class Sharing {
                 inTouch(epoch, nowMillis).stream().map(view -> view.offer(sign)).toList()));
         wattsByShard = shares;
         drawnMillis = nowMillis;
+    }
+
+    /** A replica that started during a split cannot know how long load has been shifting, so it goes by who carries it. */
+    private void findShift(ShardView own, long epoch, long nowMillis) {
+        List<ShardView> heirs = inTouch(epoch, nowMillis).stream()
+                .filter(view -> view.number != Shards.NONE)
+                .toList();
+        if (own.isGivingUp() && heirs.stream().anyMatch(ShardView::hasHadAShare)) {
+            double heirsWatts = heirs.stream()
+                    .mapToDouble(view -> view.deliveredWatts(nowMillis))
+                    .sum();
+            double ownWatts = Math.abs((double) own.deliveredWatts(nowMillis));
+            // With no load to shift, the ramp may as well be over.
+            own.weighsAtMost(
+                    ownWatts < table.leastBandWatts() ? 0 : ownWatts / Math.max(1, Math.abs(heirsWatts)), heirs);
+        }
+        shiftFound = !heirs.isEmpty();
     }
 
     /** Says whether the shares have changed. */
