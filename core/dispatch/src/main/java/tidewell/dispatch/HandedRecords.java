@@ -13,8 +13,11 @@ import tidewell.protocol.unit.Report;
  * @param next the records after those, as far as they move the same mark. The rest wait for their receipt
  */
 record HandedRecords(long storedThrough, FormerRecords next) {
-    /** @param maker who had them, or {@link FormerMakers#BY_STAMP} */
-    static HandedRecords sort(Report report, String maker, PoolState state, long restoredEpoch) {
+    /**
+     * @param maker who had them, or {@link FormerMakers#BY_STAMP}
+     * @param hasLaterSlot that maker has the unit in a later slot, and so may bring any of its records
+     */
+    static HandedRecords sort(Report report, String maker, boolean hasLaterSlot, PoolState state, long restoredEpoch) {
         int slot = report.getSlot();
         String present = state.roster().unit(slot).getMaker();
         long storedThrough = Stamp.NONE;
@@ -27,9 +30,9 @@ record HandedRecords(long storedThrough, FormerRecords next) {
                     .map(FormerMaker::getMaker)
                     .orElse(present);
             // Only the log that sent a command knows whose it was, so the name goes with a record until there.
-            boolean ofThisLog = record.getEpoch() > Math.max(restoredEpoch, state.afterEpoch());
+            boolean mayBring = hasLaterSlot || maker.equals(makerThen) || maker.equals(present);
             String mark =
-                    ofThisLog && (maker.equals(makerThen) || maker.equals(present)) ? FormerMakers.BY_STAMP : maker;
+                    mayBring && !state.isBeforeOwnCommands(slot, stamp, restoredEpoch) ? FormerMakers.BY_STAMP : maker;
             if (unstored.getRecordsCount() == 0 && stamp <= state.storedThrough(slot, stamp, mark)) {
                 storedThrough = stamp;
             } else if (unstored.getRecordsCount() == 0 || mark.equals(next.getMaker())) {

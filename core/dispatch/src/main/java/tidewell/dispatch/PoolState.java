@@ -266,6 +266,16 @@ final class PoolState {
                 : formerMakers.storedThrough(new FormerMakers.Name(slot, maker));
     }
 
+    /** Whether the command with this stamp is from before a split, a restore or the slot, so that its maker is not known here. */
+    boolean isBeforeOwnCommands(int slot, long stamp, long restoredEpoch) {
+        return Stamp.epoch(stamp) <= Math.max(restoredEpoch, afterEpoch())
+                || reenrolments.isUncommanded(slot)
+                || reenrolments
+                        .of(slot)
+                        .filter(each -> stamp < each.getFirstStamp())
+                        .isPresent();
+    }
+
     boolean hasFormerMakers(int slot) {
         return roster.unit(slot).getFormerMakersCount() > 0
                 || !formerMakers.of(slot).isEmpty();

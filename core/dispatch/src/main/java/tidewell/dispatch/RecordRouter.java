@@ -32,7 +32,8 @@ final class RecordRouter {
     /** The unit in this slot has records of a former one, up to this stamp. */
     private record Debt(int slot, long throughStamp) {}
 
-    private record Route(int log, String maker) {}
+    /** See {@link HandedRecords#sort}. */
+    private record Route(int log, String maker, boolean hasLaterSlot) {}
 
     private final Parts parts;
     private final PoolState state;
@@ -50,12 +51,16 @@ final class RecordRouter {
 
     /** @param maker a former one, whose mark by name these records move, or {@link FormerMakers#BY_STAMP} */
     void take(Report report, String maker) {
+        take(report, maker, false);
+    }
+
+    private void take(Report report, String maker, boolean hasLaterSlot) {
         Shard own = Shards.slotsOf(state.settings());
         int poolSlot = Shards.poolSlot(own, report.getSlot());
         if (poolSlot >= own.getInheritedSlots() || !hasRecordsOfParent(report, maker)) {
-            takeHere(report, maker);
+            takeHere(report, maker, hasLaterSlot);
         } else if (own.getStage() == Shard.Stage.OWNING) {
-            passOn(new Route(own.getParent(), maker), poolSlot, report.getRecordsList());
+            passOn(new Route(own.getParent(), maker, hasLaterSlot), poolSlot, report.getRecordsList());
         }
     }
 
@@ -73,7 +78,7 @@ final class RecordRouter {
         return stampOf(record) > queue.mark(slot, stampOf(record), maker);
     }
 
-    private void takeHere(Report report, String maker) {
+    private void takeHere(Report report, String maker, boolean hasLaterSlot) {
         int slot = report.getSlot();
         long restoredEpoch = parts.ledger().epochBase();
         // The log knows which maker had each of its own commands, and it was not one that has to be named.
@@ -97,7 +102,11 @@ final class RecordRouter {
             if (former.isEmpty()) {
                 queue.take(report, lastEpoch, maker);
             } else {
-                passBack(slot, new FormerMakers.Name(reenrolment.getFormerPoolSlot(), maker), former);
+                passBack(
+                        slot,
+                        new FormerMakers.Name(reenrolment.getFormerPoolSlot(), maker),
+                        hasLaterSlot || maker.equals(state.roster().unit(slot).getMaker()),
+                        former);
             }
         });
     }
@@ -112,24 +121,26 @@ final class RecordRouter {
         return restored.isEmpty() ? restored : OptionalLong.of(Math.min(first, restored.getAsLong()));
     }
 
-    private void passBack(int slot, FormerMakers.Name former, List<DeliveryRecord> records) {
+    private void passBack(int slot, FormerMakers.Name former, boolean hasLaterSlot, List<DeliveryRecord> records) {
         debtByFormerSlot.put(former, new Debt(slot, stampOf(records.getLast())));
         Shard own = Shards.slotsOf(state.settings());
         if (Shards.owns(own, former.slot())) {
-            storedUnderFormerSlot(former, takeHanded(Shards.localSlot(own, former.slot()), records, former.maker()));
+            storedUnderFormerSlot(
+                    former, takeHanded(Shards.localSlot(own, former.slot()), records, former.maker(), hasLaterSlot));
         } else {
-            passOn(new Route(OWNER, former.maker()), former.slot(), records);
+            passOn(new Route(OWNER, former.maker(), hasLaterSlot), former.slot(), records);
         }
     }
 
     /** Returns the stamp of their receipt. */
-    private long takeHanded(int slot, List<DeliveryRecord> records, String maker) {
+    private long takeHanded(int slot, List<DeliveryRecord> records, String maker, boolean hasLaterSlot) {
         var handed = HandedRecords.sort(
                 Report.newBuilder().setSlot(slot).addAllRecords(records).build(),
                 maker,
+                hasLaterSlot,
                 state,
                 parts.ledger().epochBase());
-        take(handed.next().getReport(), handed.next().getMaker());
+        take(handed.next().getReport(), handed.next().getMaker(), hasLaterSlot);
         return handed.storedThrough();
     }
 
@@ -156,6 +167,7 @@ final class RecordRouter {
                             .setShard(parts.groups().shard())
                             .setParent(route.log())
                             .setFormerMaker(route.maker())
+                            .setHasLaterSlot(route.hasLaterSlot())
                             .setLeaderNode(parts.world().node())
                             .addAllReports(reports.values()));
             parts.groups().poolReplicas().forEach(replica -> parts.groups().send(replica.node(), Shards.NONE, message));
@@ -202,7 +214,8 @@ final class RecordRouter {
         for (Report report : records.getReportsList()) {
             int slot = Shards.localSlot(own, report.getSlot());
             if (state.roster().has(slot)) {
-                long stored = takeHanded(slot, report.getRecordsList(), records.getFormerMaker());
+                long stored =
+                        takeHanded(slot, report.getRecordsList(), records.getFormerMaker(), records.getHasLaterSlot());
                 receipts.addReceiptsBuilder()
                         .setSlot(report.getSlot())
                         .setEpoch(Stamp.epoch(stored))

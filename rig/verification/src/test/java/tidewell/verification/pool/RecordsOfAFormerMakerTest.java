@@ -262,11 +262,7 @@ class RecordsOfAFormerMakerTest {
 
     @Test
     void theyReachTheSlotThatTheUnitHadThen() {
-        Unit first = units.getFirst();
-        units.set(0, first.toBuilder().setStanding(Unit.Standing.RETIRED).build());
-        units.add(Makers.handOver(first, "volta").setSlot(1).setFormerSlot(0).build());
-        tree = new ShardTree(tree.pool().toBuilder().setSlots(2).build());
-        define();
+        giveNewSlot("volta");
 
         acme.handIn();
 
@@ -274,12 +270,41 @@ class RecordsOfAFormerMakerTest {
         assertThat(stored).containsExactly(inPool(1), inPool(2));
     }
 
+    @Test
+    void aMakerThatGetsTheUnitBackInANewSlotHandsThemIn() {
+        giveTo("volta");
+        volta.held.add(target());
+        giveNewSlot("volta");
+        giveTo("acme");
+
+        volta.handIn();
+        acme.handIn();
+
+        assertThat(stored).containsExactly(inPool(3), inPool(1), inPool(2));
+    }
+
+    /** The former slot's log knows nothing of that return, and may be another shard. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMakerThatGetsTheUnitBackInANewSlotMayBringTheRecordsOfTheOneBetween(boolean split) {
+        giveTo("volta");
+        acme.held.add(target());
+        if (split) {
+            split();
+        }
+        giveNewSlot("acme");
+
+        acme.handIn();
+
+        assertThat(stored).containsExactly(inPool(1), inPool(2), inPool(3));
+    }
+
     private static Stored inPool(long epoch) {
         return new Stored(Shards.NONE, 0, epoch);
     }
 
     private int owner() {
-        return tree.ownerOf(0).map(Shard::getNumber).orElse(Shards.NONE);
+        return tree.ownerOf(units.size() - 1).map(Shard::getNumber).orElse(Shards.NONE);
     }
 
     private long target() {
@@ -289,7 +314,15 @@ class RecordsOfAFormerMakerTest {
     }
 
     private void giveTo(String maker) {
-        units.set(0, Makers.handOver(units.getFirst(), maker).build());
+        units.set(units.size() - 1, Makers.handOver(units.getLast(), maker).build());
+        define();
+    }
+
+    private void giveNewSlot(String maker) {
+        Unit first = units.getFirst();
+        units.set(0, first.toBuilder().setStanding(Unit.Standing.RETIRED).build());
+        units.add(Makers.handOver(first, maker).setSlot(1).setFormerSlot(0).build());
+        tree = new ShardTree(tree.pool().toBuilder().setSlots(2).build());
         define();
     }
 
