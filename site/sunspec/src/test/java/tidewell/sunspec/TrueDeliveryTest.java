@@ -101,6 +101,23 @@ class TrueDeliveryTest {
         assertThat(device.releases).isBetween(1, 20);
     }
 
+    /** The pool lets it rest for 16 s, but its timer takes 10 of them. The house changes after those. */
+    @Test
+    void aRefusedReleaseDoesNotCostItItsNewBaseline() {
+        var bench = Bench.ready(device);
+        device.refusesRelease = true;
+        bench.command(20, 10_000);
+        bench.pass(100);
+        bench.command(0, 4_000);
+        bench.pass(11_000);
+        device.ownWatts = 1_800;
+        bench.pass(5_000);
+        bench.keep(1_000, 20_000);
+
+        assertThat(device.batteryWatts).isEqualTo(2_800);
+        assertRecordsAreTrue(bench);
+    }
+
     @Test
     void aSetpointThatIsStillFadingAtARestartIsNotTheBaseline() {
         device.lagMillis = 4_000;
