@@ -17,11 +17,12 @@ keep, waiting transfers included. It makes no new version, and waits until every
 | --- | --- |
 | Every node of a pool has restarted too. | Hosts keep their pages on disk (`PageFiles`). The pool's log would not do: it lacks the transfers that wait. |
 | Every member's disk is empty, and some were added after the founding, so nobody founds the group. | The first member does, once all nodes have said for 15 s that they have no log. |
-| Members on old disks make changes before they hear a node that knows more. | Both sides find out when they meet: [L13b](L13b-two-histories.md). |
+| Members on old disks make changes before they hear a node that knows more. | They wait for every node that they list: [L13e](L13e-changes-on-old-disks.md). If they go on all the same, both sides find out when they meet: [L13b](L13b-two-histories.md). |
 | No node's copy has the lost versions, but a pool's log has taken one. | The log keeps its definition's author, and takes none of another history. Changes are refused, and the pool is named. |
 
-**What cannot be had.** Members that all start on old disks, while the nodes that know more are silent, read and hear exactly what sound members do when those nodes are dead.
-The sound ones must take changes, or a dead node could never be replaced. So the first confirm changes too, and joining two confirmed histories takes a person: a restore.
+**Still open, and cannot be closed.** The nodes that know more are silent, and were all added after the old disks were copied. The members then read and hear exactly what those of the
+sound, smaller cluster did, which must take changes. Joining the two histories takes a restore. `StartOfAllTest.nothingIsConfirmedWhileOnly...` shows it.
+Disks from before the first change are the same case: the members found another cluster.
 If no disk holds a lost change, nothing shows that it was made. If a directory has it and no disk has its page, the refusal names the pool.
 
 **Cost.** A host writes each changed page of its pools to disk, in the background.

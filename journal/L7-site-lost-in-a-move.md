@@ -17,3 +17,5 @@ A pool that grows keeps its fourth replica a learner until the fifth is whole, a
 So the row now says when a newcomer waits, and one that 0.4.0 wrote means what it did there. A newcomer waits only if it and all of the catalog's members have been heard to run this release.
 Until then a move is as exposed to a lost site as in 0.4.0, which it is under a coordinator of that release whatever the catalog says.
 Tests: `EveryJobEndsTest.aMoveToANodeOfTheReleaseBeforeEnds`, `MixedReleasesTest`.
+
+**Still open** in that window: `DeathDuringAJobTest.aPoolOutlivesThatSiteWhile...` shows it. Holding moves back until the upgrade is over would leave a dead node unmended, and 0.4.0 starts its own.

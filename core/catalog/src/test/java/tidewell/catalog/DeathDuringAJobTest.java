@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.Move.Stage;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.testkit.ExpectedToFail;
 
 /** Nodes die for good at chosen moments. Every pool is a real log. */
 class DeathDuringAJobTest {
@@ -138,6 +139,23 @@ class DeathDuringAJobTest {
                         && row(cluster).getMove().getStage() == (relinking ? Stage.RELINKING : Stage.COPYING),
                 20_000);
         cluster.run(3_000);
+
+        cluster.kill(2);
+        cluster.kill(3);
+
+        assertThat(cluster.commits("p0", 10_000)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("L7")
+    void aPoolOutlivesThatSiteWhileTheReleaseBeforeRunsAMemberOfTheCatalog() {
+        var cluster = empty(3, "a", "b", "c", "c");
+        cluster.node(1).earlierRelease = true;
+        withPools(cluster, 1);
+        cluster.start(3);
+        cluster.node(3).whole = false;
+        cluster.insist(0, Edits.replace(2, 3));
+        cluster.run(10_000);
 
         cluster.kill(2);
         cluster.kill(3);

@@ -22,7 +22,10 @@ import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.protocol.log.Unit;
 
-/** Every member of the catalog's group loses its disk. Node 3 is no member, and holds a replica of every pool and shard. */
+/**
+ * Every member of the catalog's group loses its disk. Node 3 is no member, and holds a replica of every pool and shard.
+ * Two histories take a wrong word for the old disks.
+ */
 class RebuildTest {
     private static final List<Integer> MEMBERS = List.of(0, 1, 2);
 
@@ -125,6 +128,7 @@ class RebuildTest {
     @Test
     void aChangeThatWasConfirmedOnTheOldDisksIsNotOverwritten() {
         rollBackUnseen("lost1", "lost2", "lost3");
+        cluster.vouch(MEMBERS);
         cluster.insist(0, enrolment("since"));
 
         cluster.cutOff = Set.of();
@@ -141,6 +145,7 @@ class RebuildTest {
             cluster.insist(0, Edits.pools(8000, 7001));
             cluster.insist(0, Edits.pools(8000, 7002));
         });
+        cluster.vouch(MEMBERS);
         cluster.run(25_000);
 
         cluster.cutOff = Set.of();
@@ -152,6 +157,7 @@ class RebuildTest {
     @Test
     void aCatalogThatHasOvertakenItsLostVersionsUnseenFindsOut() {
         rollBackUnseen("lost");
+        cluster.vouch(MEMBERS);
         cluster.insist(0, enrolment("since1"));
         cluster.insist(0, enrolment("since2"));
 
@@ -164,6 +170,7 @@ class RebuildTest {
     @Test
     void theNodeThatKnowsMoreTakesNothingOfTheOtherHistory() {
         rollBackUnseen("lost");
+        cluster.vouch(MEMBERS);
         Delta directory = cluster.node(3).catalog.directory().since(0);
         List<Unit> units = cluster.node(3).units.get("p1");
         Stream.of("since1", "since2").forEach(name -> cluster.insist(0, enrolment(name)));
@@ -180,6 +187,7 @@ class RebuildTest {
     @Test
     void aPageOfTheOtherHistoryIsNotTakenForTheOneOfThatVersion() {
         rollBackUnseen("lost");
+        cluster.vouch(MEMBERS);
         cluster.insist(0, enrolment("since"));
         assertThat(cluster.directory().version())
                 .isEqualTo(cluster.node(3).catalog.directory().version());
@@ -201,6 +209,7 @@ class RebuildTest {
         for (int n = 0; n < 20; n++) {
             MEMBERS.forEach(cluster::kill);
             MEMBERS.forEach(cluster::start);
+            cluster.vouch(MEMBERS);
             cluster.insist(0, enrolment("since" + n));
         }
 
@@ -213,6 +222,7 @@ class RebuildTest {
     @Test
     void changesGoOnOnceTheNodeOfTheOtherHistoryIsEmptied() {
         rollBackUnseen("lost");
+        cluster.vouch(MEMBERS);
         Stream.of("since1", "since2").forEach(name -> cluster.insist(0, enrolment(name)));
         cluster.cutOff = Set.of();
         cluster.run(5_000);
@@ -241,6 +251,7 @@ class RebuildTest {
     void aVersionThatOnlyAPoolsLogRemembersIsMissed(int changesOfAnotherPool) {
         Runnable oldCopy = cluster.copyDisk(3);
         rollBackUnseen("lost");
+        cluster.vouch(MEMBERS);
         for (int change = 1; change <= changesOfAnotherPool; change++) {
             cluster.insist(0, Edits.pools(8000 + change));
         }

@@ -18,7 +18,7 @@ import tidewell.catalog.wire.UnitQuery;
 import tidewell.protocol.log.Unit;
 
 /**
- * The members go back to disks of any age, or to none, and may take changes before they hear node 3, which holds the pool too.
+ * The members go back to disks of any age, or to none, and are asked for changes before they hear node 3, which holds the pool too.
  * {@code -Drollback.seeds} runs more seeds.
  */
 class RollbackSeedsTest {
@@ -34,6 +34,16 @@ class RollbackSeedsTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("seeds")
     void everyConfirmedUnitIsListedUnlessTwoHistoriesAreReported(int seed, @TempDir Path root) {
+        play(seed, root, true);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("seeds")
+    void withoutAWrongWordForTheDisksEveryConfirmedUnitIsListed(int seed, @TempDir Path root) {
+        assertThat(play(seed, root, false).getStatus()).isEqualTo(Outcome.Status.DONE);
+    }
+
+    private Outcome play(int seed, Path root, boolean vouched) {
         var random = new SplittableRandom(seed);
         var cluster = new Cluster(root, 4, seed);
         cluster.insist(0, Edits.pools(8000));
@@ -61,6 +71,9 @@ class RollbackSeedsTest {
             }
             cluster.start(member);
         }
+        if (vouched) {
+            cluster.vouch(MEMBERS);
+        }
         IntStream.range(0, random.nextInt(4)).forEach(_ -> work(cluster, random));
         cluster.run(random.nextInt(20_000));
         if (random.nextBoolean()) {
@@ -87,6 +100,7 @@ class RollbackSeedsTest {
                         || cluster.node(3).catalog.directory().contradicts(lost))
                 .isFalse();
         assertThat(heldByNode3(cluster).stream().limit(held.size()).toList()).isIn(held, List.of());
+        return listing;
     }
 
     private void work(Cluster cluster, SplittableRandom random) {

@@ -157,6 +157,7 @@ public final class SelfCheck {
     }
 
     private void checkHistories(List<Finding> found) {
+        subject.catalog().doubt().ifPresent(doubt -> found.add(Finding.warning(doubt.problem(), doubt.action())));
         for (int node : subject.catalog().parted()) {
             found.add(
                     Finding.critical(

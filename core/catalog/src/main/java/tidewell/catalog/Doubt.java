@@ -1,0 +1,20 @@
+package tidewell.catalog;
+
+import java.util.List;
+
+/**
+ * Why the catalog's leader makes no change yet: see {@link Certainty}.
+ *
+ * @param silent the nodes that may know of later changes
+ * @param restarted the members whose disks may be old
+ */
+public record Doubt(List<Integer> silent, List<Integer> restarted) {
+    public String problem() {
+        return "the catalog's members have restarted, and change nothing until they hear from nodes " + silent;
+    }
+
+    public String action() {
+        return "Start those, empty if need be. Or run `tidewell vouch` for each of nodes " + restarted
+                + " whose disk was neither replaced nor restored.";
+    }
+}

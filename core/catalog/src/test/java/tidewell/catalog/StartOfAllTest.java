@@ -1,0 +1,146 @@
+package tidewell.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.Outcome.Status;
+import tidewell.testkit.ExpectedToFail;
+
+/** The catalog's members restart while node 3, which is none, is silent. */
+class StartOfAllTest {
+    private static final List<Integer> MEMBERS = List.of(0, 1, 2);
+
+    private Cluster cluster;
+
+    @BeforeEach
+    void found(@TempDir Path root) {
+        cluster = new Cluster(root, 4, 1);
+        cluster.insist(0, Edits.pools(8000));
+        cluster.run(3_000);
+    }
+
+    @Test
+    void membersOnOldDisksChangeNothingUntilTheyHaveRegainedWhatASilentNodeKnows() {
+        List<Runnable> oldDisks = MEMBERS.stream().map(cluster::copyDisk).toList();
+        cluster.insist(0, Edits.pools(8001));
+        cluster.run(3_000);
+        cluster.cutOff = Set.of(3);
+        restart(MEMBERS, oldDisks);
+        cluster.run(2 * Census.DEAD_MILLIS);
+
+        assertThat(enrol().getProblem()).contains("hear from nodes [3]", "vouch");
+
+        cluster.cutOff = Set.of();
+        cluster.run(30_000);
+        assertThat(cluster.ask(0, Edits.pools(8001)).getCountsMap()).isEqualTo(Map.of("unchanged", 1));
+        assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
+    }
+
+    @Test
+    void aMemberThatRanOnButWasCutOffDoesNotSpeakForTwoOldDisks() {
+        List<Runnable> oldDisks = Stream.of(0, 1).map(cluster::copyDisk).toList();
+        cluster.cutOff = Set.of(2);
+        cluster.insist(0, Edits.pools(8001));
+        cluster.run(1_000);
+        cluster.cutOff = Set.of(3);
+        restart(List.of(0, 1), oldDisks);
+        cluster.run(30_000);
+
+        assertThat(enrol().getProblem()).contains("hear from nodes [3]");
+    }
+
+    @Test
+    void aChangeOfLeaderDoesNotEndTheWait() {
+        restartWithoutNode3();
+        cluster.cutOff = Set.of(cluster.leader());
+        cluster.run(10_000);
+        cluster.cutOff = Set.of();
+        cluster.run(10_000);
+
+        assertThat(enrol().getProblem()).contains("hear from nodes [3]");
+    }
+
+    @Test
+    void theLeaderSaysWhatItWaitsForAndStillLists() {
+        restartWithoutNode3();
+
+        assertThat(cluster.node(cluster.leader()).catalog.doubt()).contains(new Doubt(List.of(3), MEMBERS));
+        assertThat(cluster.ask(0, CatalogRequest.newBuilder().setSurvey(true)).getNodesList())
+                .hasSize(4);
+    }
+
+    @Test
+    void wordsForMostOfTheDisksEndTheWait() {
+        restartWithoutNode3();
+
+        var waited = cluster.node(0).catalog.vouch(List.of());
+        cluster.run(1_000);
+        assertThat(waited).isCompletedWithValue(true);
+        assertThat(enrol().getStatus()).isEqualTo(Status.UNAVAILABLE);
+        cluster.vouch(List.of(1));
+        assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
+        assertThat(cluster.nodes()).allMatch(node -> node.catalog.doubt().isEmpty());
+    }
+
+    @Test
+    void aNodeThatIsBeingRemovedIsNotWaitedFor() {
+        cluster.kill(3);
+        cluster.insist(0, Edits.state(3, NodeRow.State.LEAVING));
+        restartWithoutNode3();
+
+        assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
+    }
+
+    @Test
+    void membersThatRestartInTurnWaitForNobody() {
+        cluster.kill(3);
+        for (int member : List.of(0, 1, 2, 0, 1, 2)) {
+            restart(List.of(member), List.of());
+            cluster.run(5_000);
+        }
+
+        assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
+    }
+
+    /** The members read and hear just what those of a sound cluster of four do. */
+    @Test
+    @ExpectedToFail("L13")
+    void nothingIsConfirmedWhileOnlyANodeThatTheOldDisksDoNotListKnowsMore() {
+        List<Integer> listed = List.of(0, 1, 2, 3);
+        List<Runnable> oldDisks = listed.stream().map(cluster::copyDisk).toList();
+        cluster.start(4);
+        cluster.insist(0, Edits.add(4));
+        cluster.run(10_000);
+        cluster.cutOff = Set.of(4);
+        restart(listed, oldDisks);
+        cluster.run(30_000);
+
+        assertThat(enrol().getStatus()).isEqualTo(Status.UNAVAILABLE);
+    }
+
+    private void restartWithoutNode3() {
+        cluster.kill(3);
+        restart(MEMBERS, List.of());
+        cluster.run(10_000);
+    }
+
+    private void restart(List<Integer> nodes, List<Runnable> disks) {
+        nodes.forEach(cluster::kill);
+        disks.forEach(Runnable::run);
+        nodes.forEach(cluster::start);
+    }
+
+    private Outcome enrol() {
+        return cluster.ask(0, Edits.units(Stream.of(Edits.unit("u", "p0"))));
+    }
+}
