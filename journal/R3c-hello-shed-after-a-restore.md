@@ -11,4 +11,4 @@ Closing the link was weighed. The same part of the next Hello could be shed agai
 
 **Test.** `RestoredSlotsTest.aCloudThatGoesOnInOldSlotsIsToldThoseOfItsOwnUnitsAgain`.
 
-**Cost.** A cloud that ignores Welcomes gets one every 5 s. A unit that the backup lacks, and whose name was in the shed part, still waits for the cloud's next connection.
+**Cost.** A cloud that ignores Welcomes gets one every 5 s. For a unit that the backup lacks, see [R3d](R3d-unit-that-the-backup-lacks.md).

@@ -17,6 +17,14 @@ import tidewell.protocol.unit.Hello;
 final class SlotTrust {
     private static final long UNANSWERED = -1;
     private static final int NO_SLOT = -1;
+    private static final String SAY_HELLO =
+            "a slot is not enrolled in this pool, or is from before a restore: say Hello again";
+
+    /** No reminder names a unit that the backup lacks, so a cloud that they have not mended by then must ask itself. */
+    private static final long REMIND_FOR_MILLIS = 60_000;
+
+    /** Longer than any unit waits between reports. */
+    private static final long MENDED_AFTER_MILLIS = 30_000;
 
     private final UnitLink link;
     /** The layout in which its last Hello was answered from a complete roster. */
@@ -29,7 +37,8 @@ final class SlotTrust {
     /** For a cloud that has gone on in slots from before the restore, since the answer to its Hello. */
     private @Nullable Reminders reminders;
 
-    private long remindFromMillis;
+    private long firstOldMillis;
+    private long lastOldMillis;
 
     SlotTrust(UnitLink link) {
         this.link = link;
@@ -72,25 +81,28 @@ final class SlotTrust {
         boolean greetedElsewhere =
                 current && (roster.settings().hasShard() || roster.settings().getShardsCount() > 0);
         if (rosterComplete && answeredVersion < ledger.tokenBase() && !greetedElsewhere) {
-            link.reject("a slot is not enrolled in this pool, or is from before a restore: say Hello again");
+            link.reject(SAY_HELLO);
         } else if (!current
                 && !believed
                 && !batch.cloud().isEmpty()
                 && batch.slotsVersion().isEmpty()) {
             link.reject("this pool was restored, so a cloud must set slots_version in its Reports");
         } else if (!current && !batch.cloud().isEmpty() && batch.slotsVersion().isPresent()) {
-            remind(batch, roster, nowMillis);
+            remind(batch, roster, rosterComplete, nowMillis);
         }
         return Optional.of(batch.retain(isSure));
     }
 
     /** A busy node may have shed a part of its Hello. The cloud cannot know, since those units still have slots. */
-    private void remind(ScannedReports batch, Roster roster, long nowMillis) {
-        if (reminders == null) {
+    private void remind(ScannedReports batch, Roster roster, boolean rosterComplete, long nowMillis) {
+        if (reminders == null || nowMillis - lastOldMillis > MENDED_AFTER_MILLIS) {
             reminders = new Reminders();
-            remindFromMillis = nowMillis + Reminders.AGAIN_MILLIS;
+            firstOldMillis = nowMillis;
         }
-        if (nowMillis >= remindFromMillis) {
+        lastOldMillis = nowMillis;
+        if (rosterComplete && nowMillis >= firstOldMillis + REMIND_FOR_MILLIS) {
+            link.reject(SAY_HELLO);
+        } else if (nowMillis >= firstOldMillis + Reminders.AGAIN_MILLIS) {
             IntPredicate isOwn =
                     report -> roster.has(batch.slot(report)) && link.speaksFor(roster.unit(batch.slot(report)));
             reminders.send(link, batch, isOwn, roster, nowMillis);

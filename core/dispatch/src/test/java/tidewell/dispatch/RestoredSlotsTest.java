@@ -56,6 +56,21 @@ class RestoredSlotsTest {
         assertThat(link.rejections).isEmpty();
     }
 
+    /** The backup lacks the unit, so no Welcome names it, and its old version spoils each batch that it is in. */
+    @Test
+    void aCloudThatNoWelcomeCanMendMustSayHelloAgainAfterAMinute() {
+        hello("u0");
+        send(cloud().setSlotsVersion(OLD_VERSION), 9, 7);
+        bench.run(600_000);
+        for (int second = 0; second <= 60; second++) {
+            assertThat(link.rejections).isEmpty();
+            send(cloud().setSlotsVersion(OLD_VERSION), 9, 7);
+            bench.run(1_001);
+        }
+
+        assertThat(link.rejections).singleElement().asString().contains("say Hello again");
+    }
+
     @Test
     void aLinkThatWasLastAnsweredBeforeTheBaseRoseMustSayHelloAgain() {
         long version = hello("u0", "u1");
