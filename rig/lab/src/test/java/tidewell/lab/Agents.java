@@ -3,6 +3,7 @@ package tidewell.lab;
 import java.lang.reflect.Proxy;
 import java.util.function.DoubleUnaryOperator;
 import tidewell.planner.Planner;
+import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
 /** What the planner learns of the units' energy counters. */
@@ -11,7 +12,11 @@ enum Agents {
     /** As those of 0.4.0. */
     WITH_CLOSED_RECORDS,
     /** As those whose counter is no sooner than their meter. */
-    WITH_NOTHING_BUT_READINGS;
+    WITH_NOTHING_BUT_READINGS,
+    /** As those that pass a stuck counter on, and do not mark its records. */
+    WITH_STUCK_COUNTERS,
+    /** Their counters show 7% less than their meters. */
+    WITH_LOW_COUNTERS;
 
     /** As {@link Hearing#of(String, DoubleUnaryOperator)}. */
     Hearing of(String keys, DoubleUnaryOperator shareAt) {
@@ -36,6 +41,21 @@ enum Agents {
             case WITH_CLOSED_RECORDS -> report.toBuilder().clearOpenRecord().build();
             case WITH_NOTHING_BUT_READINGS ->
                 report.toBuilder().clearOpenRecord().clearRecords().build();
+            case WITH_STUCK_COUNTERS -> counting(0, report);
+            case WITH_LOW_COUNTERS -> counting(0.93, report);
         };
+    }
+
+    private static Report counting(double share, Report report) {
+        Report.Builder told = report.toBuilder();
+        told.getRecordsBuilderList().forEach(record -> scale(record, share));
+        if (told.hasOpenRecord()) {
+            scale(told.getOpenRecordBuilder(), share);
+        }
+        return told.build();
+    }
+
+    private static void scale(DeliveryRecord.Builder record, double share) {
+        record.setDeliveredW((int) (share * record.getDeliveredW()));
     }
 }

@@ -19,6 +19,20 @@ final class Counter {
     /** No record lasts longer than a hold, so more than this at once is a backlog. */
     private static final double LONGEST_SECONDS = 2 * SentCommands.LONGEST_HOLD_SECONDS;
 
+    /** No unit delivers more nameplates than this, even if its baseline is at the other limit. */
+    private static final double MOST_NAMEPLATES = 2.5;
+
+    /** A counter that has shown more is coarse or jumps, and is passed over for this long. */
+    private static final float PASSED_OVER_SECONDS = 120;
+
+    /** Less than this share of the nameplate says little of a counter's gain. */
+    private static final double TELLING_SHARE = 0.02;
+
+    private final CounterGain gain = new CounterGain();
+
+    /** How much longer it is passed over. */
+    private float passedOverSeconds;
+
     // Of the newest record, as it was last seen.
     private long stamp = Stamp.NONE;
     private float joules;
@@ -35,8 +49,13 @@ final class Counter {
         offWatts -= (float) Math.clamp(surpriseWatts, Math.min(0, offWatts), Math.max(0, offWatts));
     }
 
+    /** A sound meter has shown the unit's power up to a time. */
+    void meteredUntil(double untilSeconds, double nowSeconds, double nameplateWatts) {
+        gain.metered(untilSeconds, nowSeconds, TELLING_SHARE * nameplateWatts);
+    }
+
     /** Takes a report, and what the unit is believed to have delivered as it made the last one and this one. */
-    void read(Report report, double sinceSeconds, double fromWatts, double toWatts) {
+    void read(Report report, double sinceSeconds, double fromWatts, double toWatts, double nameplateWatts) {
         newJoules = newSeconds = 0;
         for (int i = 0; i < report.getRecordsCount(); i++) {
             add(report.getRecords(i));
@@ -46,13 +65,16 @@ final class Counter {
         }
         boolean current =
                 report.hasOpenRecord() || (report.getSetpointW() != 0 && report.getRecordsCount() < MOST_LISTED);
-        if (!current || Float.isNaN(newJoules) || newSeconds > LONGEST_SECONDS) {
+        boolean leapt = Math.abs(newJoules) > MOST_NAMEPLATES * nameplateWatts * Math.max(newSeconds, TELLING_SECONDS);
+        passedOverSeconds = leapt ? PASSED_OVER_SECONDS : Math.max(0, passedOverSeconds - Math.max(0, newSeconds));
+        if (!current || Float.isNaN(newJoules) || newSeconds > LONGEST_SECONDS || passedOverSeconds > 0) {
             offWatts = 0;
         } else if (newSeconds > 0) {
             double believedWatts =
                     toWatts + (fromWatts - toWatts) * newSeconds / Math.max(newSeconds, sinceSeconds) / 2;
             double share = Math.min(1, newSeconds / TELLING_SECONDS);
-            offWatts += (float) (share * (newJoules / newSeconds - believedWatts - offWatts));
+            gain.add(newJoules / newSeconds, believedWatts, newSeconds);
+            offWatts += (float) (share * (gain.unexplainedWatts(newJoules / newSeconds, believedWatts) - offWatts));
         }
     }
 
@@ -73,7 +95,7 @@ final class Counter {
         seconds = recordSeconds;
     }
 
-    /** How much more it has lately counted than is believed of the unit. */
+    /** How much more it has lately counted than is believed of the unit, apart from its own lasting error. */
     double offWatts() {
         return offWatts;
     }

@@ -1,0 +1,58 @@
+package tidewell.planner.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+/** A unit of 5 kW is believed to give 2 kW, and closes a record with each report. */
+class CounterTest {
+    private static final double METER_LAG_SECONDS = 4;
+
+    private final Counter counter = new Counter();
+    private int reports;
+
+    private double offAfter(double seconds, int countedWatts, boolean metered) {
+        for (int i = 0; i < 2 * seconds; i++) {
+            double nowSeconds = ++reports / 2.0;
+            if (metered) {
+                counter.meteredUntil(nowSeconds - METER_LAG_SECONDS, nowSeconds, 5_000);
+            }
+            var record = DeliveryRecord.newBuilder()
+                    .setEpoch(reports)
+                    .setInForceMs(500)
+                    .setDeliveredW(countedWatts);
+            counter.read(
+                    Report.newBuilder().setSetpointW(2_000).addRecords(record).build(), 0.5, 2_000, 2_000, 5_000);
+        }
+        return counter.offWatts();
+    }
+
+    @Test
+    void aLackStandsUntilTheMeterHasLongDeniedIt() {
+        offAfter(20, 2_000, true);
+
+        assertThat(offAfter(2 * METER_LAG_SECONDS, 0, true)).isCloseTo(-2_000, within(1.0));
+        assertThat(offAfter(15, 0, true)).isCloseTo(0, within(1.0));
+    }
+
+    @Test
+    void withNoSoundReadingItStands() {
+        assertThat(offAfter(60, 0, false)).isCloseTo(-2_000, within(1.0));
+    }
+
+    @Test
+    void aCounterThatReadsLowStillShowsAFault() {
+        assertThat(offAfter(30, 1_800, true)).isCloseTo(0, within(1.0));
+        assertThat(offAfter(1, 0, true)).isCloseTo(-1_800, within(1.0));
+    }
+
+    @Test
+    void oneThatLeapsIsPassedOverForAWhile() {
+        assertThat(offAfter(0.5, 72_000, false)).isZero();
+        assertThat(offAfter(60, 0, false)).isZero();
+        assertThat(offAfter(70, 0, false)).isCloseTo(-2_000, within(1.0));
+    }
+}
