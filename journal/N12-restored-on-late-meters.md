@@ -29,3 +29,5 @@ Once a closed record has borne a value out, the open one now goes on doing so (`
 
 **Still open.** At 3 s, one sound pool of 100 units in 40 gets a marked notice every minute or two. One unit has a quarter of its power, and that meter's noise takes a third of the band.
 Loading that unit last changed nothing. `MarkedNoticeTest.soTheyDoBesideAVeryLargeUnit` is expected to fail.
+[Test loads](P7f-test-loads-cost-notices.md) are not the cause, but can add to it: in 260 s that pool got 2 such notices without them, 2 with loads from 120 s, and 6 with loads from 60 s.
+Fifteen other pools got none in any of the three (`MarkedNoticeTest.soTheyDoWhileUnitsAreExamined` has three of them).

@@ -12,6 +12,6 @@ In three pools of 500, all 74 that ignored commands were listed within 8 minutes
 **Tried and undone.** Ruling a stall out by the baseline alone listed sound units that were slow to start. Trusting a kind's learned minimum, to make the loads smaller, listed sound units that were weak or had a higher one.
 
 **Still open.** It takes minutes, so `soIsEveryOneOfARealFleet`, which allows 115 s, is expected to fail. An unloaded unit shows nothing, and any load may fail to come, so the band limits how many can be asked at once.
-A band under 6.6 kW has no room for the load that can fail an idle unit.
+A band under 6.6 kW has no room for the load that can fail an idle unit, and a pool at rest [gives none](P7f-test-loads-cost-notices.md).
 
 **Cost.** Up to a quarter of the band is on units that may not deliver it. A unit that would have slept is woken once an hour.

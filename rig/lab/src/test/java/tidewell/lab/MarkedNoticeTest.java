@@ -43,6 +43,16 @@ class MarkedNoticeTest {
         assertThat(run.told).filteredOn(told -> told.atMillis() > 30_000).noneMatch(Hearing.Told::isWarning);
     }
 
+    /** Units that the target has left idle get their loads from 120 s on. Seed 2 is the next test's. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 4})
+    void soTheyDoWhileUnitsAreExamined(int seed) {
+        Hearing run = standing("drops_per_h: 0, seed: " + seed, 3_000, 350_000);
+        run.trial.runPastTheLastTarget(290_000);
+
+        assertThat(run.told).filteredOn(told -> told.atMillis() > 30_000).noneMatch(Hearing.Told::isWarning);
+    }
+
     /** One unit has a quarter of this pool's power, and the noise of its meter takes a third of the band. */
     @Test
     @ExpectedToFail("N12")

@@ -66,6 +66,31 @@ class StaysUsefulTest {
         }
     }
 
+    /** The shard's group loses its coordinator too, so for 15 s nobody vouches for all units. */
+    @Test
+    @ExpectedToFail("N10j")
+    void soIsOneOfShardsWhoseCoordinatorDiesWithTheDerate() {
+        assertThat(warningsAfterADerateWithAFailover())
+                .anyMatch(told -> told.is(Notice.Kind.SHORT) && told.atMillis() <= 30_000);
+    }
+
+    @Test
+    void untilThenItIsUnconfirmed() {
+        List<Hearing.Told> warnings = warningsAfterADerateWithAFailover();
+
+        assertThat(warnings).anyMatch(told -> told.atMillis() <= 25_300);
+        assertThat(warnings).anyMatch(told -> told.is(Notice.Kind.SHORT) && told.atMillis() <= 45_000);
+    }
+
+    private static List<Hearing.Told> warningsAfterADerateWithAFailover() {
+        return Hearing.of("""
+                seed: 101, units: 150, duration_s: 46, shards: 3,
+                events: [{at_s: 21.3, do: derate, to_pct: 15, units: {share: 1}},
+                {at_s: 21.3, do: kill, node: 0, for_s: 4}]""", _ -> 0.9).run().told.stream()
+                .filter(told -> told.isWarning() && !told.notice().getAwaitingMeters() && told.atMillis() > 21_300)
+                .toList();
+    }
+
     @Test
     void anIdealPoolThatRecoversIsRestoredInTwelveSeconds() {
         assertRestoredInTime("ideal");

@@ -3,6 +3,8 @@ package tidewell.planner.control;
 /**
  * Gives small loads to units that the pool's work has not shown to follow, and leaves them on until they have. All of it may
  * fail to come, or come at any moment, so it is kept to a part of the band. One serves one revision.
+ *
+ * <p>A pool at rest gives none. Its proof has no room for them, and other units would be paid to cancel them.
  */
 final class Examining {
     private static final double MOST_BANDS = 0.25;
@@ -12,18 +14,20 @@ final class Examining {
 
     private final UnitTable table;
     private final double bandWatts;
+    private final boolean atRest;
     private double loadWatts;
 
     Examining(Survey survey, Targets.Target target) {
         table = survey.table;
         bandWatts = target.bandWatts;
+        atRest = Math.abs(target.watts) <= bandWatts;
         loadWatts = survey.examWatts();
     }
 
     /** Returns how far that moves the tier's level. */
     double begin(Tier tier, Draft draft) {
         double movedWatts = 0;
-        for (int row = 0; row < tier.count; row++) {
+        for (int row = 0; !atRest && row < tier.count; row++) {
             int slot = tier.slots[row];
             if (table.is(slot, UnitTable.UNEXAMINED) && tier.is(row, Tier.IN_BUDGET) && !tier.is(row, Tier.LOCKED)) {
                 double watts = table.unit(slot).examWatts();

@@ -1,0 +1,52 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.planner.Planner;
+import tidewell.testkit.ExpectedToFail;
+
+/** Units that a pool's work has not tried get loads from about 120 s on. The operator should not notice. */
+class ExamLoadsTest {
+    private static long warnings(long fromMillis, long toMillis, Hearing run) {
+        return run.told.stream()
+                .filter(told -> told.isWarning() && told.atMillis() >= fromMillis && told.atMillis() < toMillis)
+                .count();
+    }
+
+    @Test
+    void aPoolAtRestStaysStillAndGetsNoWarning() {
+        Hearing run = Hearing.of("seed: 7, units: 200, duration_s: 200, drops_per_h: 0, hardware: real", _ -> 0)
+                .run();
+
+        assertThat(warnings(100_000, 200_000, run)).isZero();
+        assertThat(run.kw(100_000, 200_000)).allMatch(kw -> Math.abs(kw) < run.bandKw(0) / 10);
+    }
+
+    /** Behind late meters the loads take the room that the proof had. */
+    @Test
+    @ExpectedToFail("P7f")
+    void oneWithASmallTargetGetsNoMoreWarningsThanBefore() {
+        Hearing run = Hearing.of("seed: 10, units: 600, duration_s: 240, drops_per_h: 0, hardware: real", _ -> 0.05)
+                .run();
+
+        assertThat(warnings(180_000, 240_000, run)).isLessThan(warnings(55_000, 115_000, run) * 3 / 2);
+    }
+
+    /** The pool jumps at 140 and 150 s, and winds down with the loads on. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 130})
+    void theyCostNoTargetThroughJumpsAndASplit(int splitAtSeconds) {
+        PoolCase pool = Hearing.withTargets(
+                        Hearing.pool("seed: 3, units: 300, duration_s: 164, drops_per_h: 0"),
+                        seconds -> seconds < 140 ? 0.05 : seconds < 150 ? -0.5 : 0.05)
+                .with(Sharding.of(1, 3, splitAtSeconds));
+        Hearing run = new Hearing(pool, pool.settings(), Planner::create).run();
+
+        assertThat(run.score().verdicts()).allMatch(verdict -> verdict.reached() || !verdict.scored());
+        assertThat(run.score().lapses()).as("after the warm-up").noneMatch(lapse -> lapse.endMicros() > 10_000_000);
+        assertThat(run.score().strayShare()).isLessThan(0.01);
+    }
+}
