@@ -357,9 +357,16 @@ final class Stalls {
         return (minWatts > 0 || restSeconds > 0 || wakeSeconds > 0) && !isUnanswered();
     }
 
-    /** It may be in a pause of a sort that none of its kind has yet been seen to end. */
+    /** It may be in a pause of a sort that none of its kind has yet been seen to end, and has not outlasted any such. */
     boolean mayBePaused() {
-        return isOpen() && length().most() == Double.POSITIVE_INFINITY;
+        return isOpen()
+                && length().most() == Double.POSITIVE_INFINITY
+                && (hasKindStarted() || !hasOutlastedAnyPause(Double.POSITIVE_INFINITY));
+    }
+
+    /** Whether one of its kind has been seen to end a pause like its newest. */
+    boolean hasKindStarted() {
+        return length().hasAnyUnitBound();
     }
 
     /** Whether it may be off at this total power, for all that it and its kind have shown. */

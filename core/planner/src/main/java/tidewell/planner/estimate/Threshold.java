@@ -1,6 +1,7 @@
 package tidewell.planner.estimate;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 
@@ -89,6 +90,11 @@ final class Threshold {
         /** Whether a bound from below is beyond anything that this unit can be excused by, given the longest there is. */
         boolean exceeds(double bound, double longest) {
             return least > longest && bound > (bounded ? Math.min(value, longest) : 0);
+        }
+
+        /** Whether any unit of the kind has shown a bound from above. */
+        boolean hasAnyUnitBound() {
+            return Arrays.stream(below).anyMatch(votes -> votes > 0);
         }
 
         private boolean isBounded() {
