@@ -26,7 +26,20 @@ class SuddenLossTest {
     void theFirstReportsOfALossAtRandomCapNoOtherUnit(int unitWatts) {
         reportUntil(LOSS_SECONDS + 0.15, unitWatts, unit -> unit % 5 == 0, _ -> false);
 
+        int sign = Integer.signum(unitWatts);
+        assertThat(units)
+                .allMatch(unit -> (unit.usableWatts(sign) == 0) == (unit.slot % 5 == 0 && hasShownTheLoss(unit)));
         assertThat(capped).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4_000, -4_000})
+    void theFirstReportsOfAMakersLossTellOfTheRest(int unitWatts) {
+        reportUntil(LOSS_SECONDS + 0.15, unitWatts, unit -> unit % MAKERS == 1, _ -> false);
+
+        int sign = Integer.signum(unitWatts);
+        assertThat(units).allMatch(unit -> (unit.usableWatts(sign) == 0) == (unit.slot % MAKERS == 1));
+        assertThat(capped).isNotEmpty().allMatch(slot -> slot % MAKERS == 1);
     }
 
     @Test
@@ -58,6 +71,10 @@ class SuddenLossTest {
         reportUntil(LOSS_SECONDS + 0.5, 4_000, _ -> true, unit -> unit % 7 > 0);
 
         assertThat(capped).isEmpty();
+    }
+
+    private static boolean hasShownTheLoss(TrackedUnit unit) {
+        return Math.abs(unit.meterWatts()) < 100;
     }
 
     /** The limits that units report never change, so only their meters can show the loss. */
