@@ -24,6 +24,12 @@ With delays of 1.2, 1.35, 1.6 and 2.5 s, and of 1.3 s on the way down alone, the
 **Still open.** When every unit's commands are 2 s late for 10 s, power falls to nearly nothing until the window has widened, and can overshoot on its way back: in 5 of 12 runs, by up to 10% (before: 9 of 12, 14%).
 Each unit is steered as a prompt one until a command of its own has been timed. On the real fleet, with 60% of the units 1.3 s late, the worst of 12 runs is 3.0% (before: 13% in 16). Test: `norWhenEveryUnitsAre`, expected to fail.
 
+If the target jumps in the first seconds of late commands, power can pass it by 13% of what was sold ([P1d](P1d-standing-orders-in-a-fall.md)). Prompt units are turned against load that the late ones then drop sooner than foreseen.
+Test: `aFallToZeroAsCommandsTurnLateDoesNotPassIt`, expected to fail.
+
+When the reports of 40% of a tight pool are lost and its commands arrive, 5 of 12 runs overshoot, by up to 6.5%, as the silent units are asked blind. Asking them only for what the rest cannot give at all left 4 runs and 6.3%.
+Test: `silentUnitsThatHearDoNotCarryATightPoolPastItsTarget`, expected to fail.
+
 **Tried, and not kept.** With no probation for late units, 1.6 s gave 13.8%. Waiting out the whole window for every unit with late reports gave 10%.
 Leaving such units their load gave 3.3% with every unit late, but 6.7% with 60% of them 1.35 s late, and cost up to five points more.
 

@@ -16,7 +16,12 @@ Rationed units keep their load, so homes are driven through zero against them. T
 Near zero no aim avoids that: after a jump from -457 to 13 kW, anything outside 0 to 14 kW counts, and the forecast was 20 kW off.
 
 **Tried for that.** Steering toward zero by 5 or 10% of what late meters have lately had on its way, after falls too, fading over 2.5 or 4 s. At best 6 of 64 runs overshot where 14 did, but the worst was 59% where it was 42%,
-pools of 400 units were no better, and it cost up to 1.4 points. It was not kept. Not tried: stopping rationed units first in a fall.
+pools of 400 units were no better, and it cost up to 1.4 points. It was not kept.
+
+Stopping rationed units first in a fall did not mend it either. Of 48 sharp runs of 120 units, 11 overshoot by over 3%, the worst by 42%, and 77.4% of the targets are delivered.
+With their load taken to its new duty in the jump's first revision it was 11 runs, 29% and 74.2%. With it taken toward zero by the whole jump it was 14 runs, 35% and 76.8%. Neither was kept.
+
+**Units that ring.** When every unit rings by 30%, 10 of 24 sharp runs overshoot, by up to 109% of a small target. Test: `norDoUnitsThatRing`, expected to fail.
 
 **Cost.** A cut target is delivered 1.5% short of the award, and by more for some seconds after a reversal of the real fleet. One that is less than a band beyond the award may so be missed; it is told, as before.
 On those 40 runs delivery went from 94.9 to 95.0%, and with sleepers it stayed at 74%.

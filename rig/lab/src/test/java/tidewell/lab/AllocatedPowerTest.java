@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
+import tidewell.testkit.ExpectedToFail;
 
 /** A revision's allocated power, with what is held, is what units were told, within the band. */
 class AllocatedPowerTest {
@@ -30,6 +31,14 @@ class AllocatedPowerTest {
                     + ", events: [{at_s: 33.18, do: delay, direction: down, units: {share: 0.6}, delay_s: 1.2, for_s: 60}]";
             assertThat(worstErrorInBands(keys)).as(keys).isLessThanOrEqualTo(1);
         }
+    }
+
+    @Test
+    @ExpectedToFail("P1c")
+    void andWhatSilentUnitsWereAskedForInCaseTheyHear() {
+        String keys = "seed: 8, nameplate_ratio: 1.3, "
+                + "events: [{at_s: 33.18, do: silence, direction: up, units: {share: 0.4}, for_s: 12}]";
+        assertThat(worstErrorInBands(keys)).isLessThanOrEqualTo(1);
     }
 
     private double worstErrorInBands(String keys) {

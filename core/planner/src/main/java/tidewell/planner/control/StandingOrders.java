@@ -15,8 +15,11 @@ final class StandingOrders {
     private final Forecast believed = new Forecast();
     private final Trajectory trajectory = new Trajectory();
     private double nowSeconds;
+    private int sign;
 
-    void clear(double nowSeconds) {
+    /** Only power in the direction of the sign can overshoot. */
+    void clear(double nowSeconds, int sign) {
+        this.sign = sign;
         this.nowSeconds = nowSeconds;
         followed.clear(nowSeconds);
         believed.clear(nowSeconds);
@@ -29,7 +32,7 @@ final class StandingOrders {
         unit.commands.write(trajectory.schedule, Double.POSITIVE_INFINITY, arrivesSeconds);
         takeBack(unit, arrivesSeconds);
         addBelieved(unit);
-        unit.commands.writeFurthest(trajectory.schedule, unit.link, arrivesSeconds);
+        unit.commands.writeFurthest(trajectory.schedule, sign, unit.link, arrivesSeconds);
         takeBack(unit, leavesSeconds + unit.link.slowestSeconds());
         addFollowed(unit);
     }
@@ -37,7 +40,7 @@ final class StandingOrders {
     void addDeaf(TrackedUnit unit) {
         unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
         addBelieved(unit);
-        unit.commands.writeFurthest(trajectory.schedule, unit.link, Double.POSITIVE_INFINITY);
+        unit.commands.writeFurthest(trajectory.schedule, sign, unit.link, Double.POSITIVE_INFINITY);
         addFollowed(unit);
     }
 
@@ -69,7 +72,7 @@ final class StandingOrders {
     double[] watts() {
         double[] watts = followed.watts();
         double[] believedWatts = believed.watts();
-        Arrays.setAll(watts, step -> watts[step] - believedWatts[step]);
+        Arrays.setAll(watts, step -> sign * Math.max(0, sign * (watts[step] - believedWatts[step])));
         return watts;
     }
 }

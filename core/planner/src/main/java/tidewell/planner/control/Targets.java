@@ -81,7 +81,7 @@ public final class Targets {
     }
 
     /** The direction of the last aim that was not zero. */
-    int lastSign() {
+    public int lastSign() {
         return lastSign;
     }
 

@@ -257,16 +257,16 @@ public final class SentCommands {
     }
 
     /**
-     * Writes the furthest setpoint from zero that may be in force at each time. A command that can still be applied
+     * Writes the furthest setpoint in the direction of the sign that may be in force at each time. A command that can still be applied
      * counts, even if it is taken for lost, and ends the one before it only as late as it may come.
      *
      * @param renewedAfterSeconds a last hold that ends after this is taken to be renewed for ever
      */
-    public void writeFurthest(Schedule schedule, UnitLink link, double renewedAfterSeconds) {
+    public void writeFurthest(Schedule schedule, int sign, UnitLink link, double renewedAfterSeconds) {
         schedule.clear();
         double atSeconds = Double.NEGATIVE_INFINITY;
         while (atSeconds < Double.POSITIVE_INFINITY) {
-            double watts = 0;
+            double watts = Double.NaN;
             double nextSeconds = Double.POSITIVE_INFINITY;
             double replacedSeconds = Double.POSITIVE_INFINITY;
             for (int i = count - 1; i >= 0; i--) {
@@ -282,12 +282,12 @@ public final class SentCommands {
                         nextSeconds = Math.min(nextSeconds, fromSeconds);
                     } else if (atSeconds < untilSeconds) {
                         nextSeconds = Math.min(nextSeconds, untilSeconds);
-                        watts = Math.abs(get(i, WATTS)) > Math.abs(watts) ? get(i, WATTS) : watts;
+                        watts = sign * watts > sign * get(i, WATTS) ? watts : get(i, WATTS);
                     }
                     replacedSeconds = Math.min(replacedSeconds, lateSeconds);
                 }
             }
-            schedule.step(atSeconds, watts);
+            schedule.step(atSeconds, Double.isNaN(watts) ? 0 : watts);
             atSeconds = nextSeconds;
         }
     }
