@@ -11,7 +11,7 @@ its upper bound is its reading over that share, up to 6% more.
 
 **Test.** `MetersBeginToReadLowTest`, 4 of 4 failed.
 
-[N9b](N9b-low-meters-on-moving-units.md) has the units that never settle.
+[N9b](N9b-low-meters-on-moving-units.md) has the units that never settle, and [N9c](N9c-meters-read-high.md) the meters that read high.
 
 **Limit.** A sound unit whose meter reads 10% low sends the same bytes as one that gives 90%, and a unit of 90% with a meter 10% high the same as a sound one. No rule can tell either pair apart.
 
