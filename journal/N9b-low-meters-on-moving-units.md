@@ -8,6 +8,8 @@
 
 **Tried.** The kind's share alone left real fleets at 1 run in 40, since a large unit is often alone in its kind.
 
+The fix shifts notices, and with them the timing of runs. That brought [M2c](M2c-taken-for-slow.md) to light.
+
 **Test.** `MetersBeginToReadLowTest.norDoesNearlySix`.
 
 **Cost.** With [N9c](N9c-meters-read-high.md), which has the figures.
