@@ -146,6 +146,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L13b: Two histories of the catalog were merged](L13b-two-histories.md)
 - [L13c: The rebuild never began if the node that knew more started late](L13c-rebuild-never-began.md)
 - [L13d: A former member's log broke the rebuilt catalog](L13d-former-members-log.md)
+- [L13e: Members on old disks confirmed changes while a node that knew more was silent](L13e-changes-on-old-disks.md)
 - [L14: A returning node behind a slow link got the same data again and again](L14-narrow-link.md)
 - [L15: A start that hung](L15-start-that-hung.md)
 - [L16: Bytes of a failed sync were believed by the next process](L16-failed-sync.md)
@@ -172,7 +173,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N7b: A frozen reading could bear itself out](N7b-borne-out-by-itself.md)
 - [N8: `met` was said on a prediction](N8-predicted-met.md)
 - [N9: Meters that began to read 5% low gave a lasting false `met`](N9-meters-read-low.md)
-- [N9b: Low meters still give a false `met` while units are on the move (open)](N9b-low-meters-on-moving-units.md)
+- [N9b: Low meters still gave a false `met` while units were on the move](N9b-low-meters-on-moving-units.md)
+- [N9c: Meters that began to read 5% high gave a false `met`](N9c-meters-read-high.md)
 - [N10 to N12: What the replicas made of the planner's word](N10-roles.md)
 - [N10: The planner said `short` without proof](N10-short-by-bounds.md)
 - [N10b: False `short` from units that no shard counted](N10b-short-with-shards.md)
@@ -183,14 +185,17 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N10g: Two false `short`s of what the pool itself gives up](N10g-short-of-what-is-given-up.md)
 - [N10h: Reached targets were `short` by a proof that covered none of their time](N10h-short-from-no-bounds.md)
 - [N10i: `short` for a target that was reached as it fell due](N10i-reached-as-it-fell-due.md)
+- [N10j: No `short` for 15 s after a shard's failover (open)](N10j-no-short-after-a-shards-failover.md)
 - [N11: A notice gave as little as 1% of the lack](N11-size-of-a-notice.md)
 - [N11b: Notices that gave a fraction of the lack](N11b-sizes-that-understate.md)
 - [N12: `restored` comes late, or never, on late meters](N12-restored-on-late-meters.md)
 - [N12b: A pool whose units had all tripped only awaited meters](N12b-marked-in-a-blackout.md)
 - [N12c: `restored` came seconds into a new fault](N12c-restored-into-a-fault.md)
 - [N12d: A follower that woke said `restored` in a new fault](N12d-restored-on-waking.md)
+- [N12e: A wrong energy counter held `restored` back for ever](N12e-wrong-counters.md)
 - [N13: `accepted` came before a shard had stored its setpoints](N13-accepted-waits.md)
 - [N13b: A planned handover answered `unknown` at once](N13b-unknown-at-a-handover.md)
+- [N13c: After a restart, a target that a shard never stored is `accepted` on a retry (open)](N13c-accepted-after-a-restart.md)
 - [N14: "Was sent before" was false, and not in the record](N14-reminders.md)
 - [N14b: The record showed marked notices as alarms](N14b-marked-in-the-record.md)
 - [N14c: A marked notice got no last word during an upgrade](N14c-no-last-word-in-an-upgrade.md)
@@ -209,6 +214,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 
 - [P1: The substitute wave overshot by a quarter (partly open)](P1-substitute-wave.md)
 - [P1b: An allocation was not what units were told](P1b-allocated-and-told.md)
+- [P1c: An allocation leaves out orders of silent units (open)](P1c-orders-of-silent-units.md)
+- [P1d: Standing orders drove power past a fall](P1d-standing-orders-in-a-fall.md)
 - [P2: Shards delivered the same power twice](P2-same-power-twice.md)
 - [P2b: Shards kept shares that cancelled each other](P2b-shares-that-cancel.md)
 - [P2c: Load was handed over while slow units still carried it](P2c-load-that-lingers.md)
@@ -216,6 +223,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P2e: A split stopped its parent's opposed loads all at once (partly open as P2)](P2e-the-last-units-of-a-parent.md)
 - [P2f: A shard's revision did not add up within its pool's band](P2f-a-share-beyond-the-target.md)
 - [P2g: A successor gave a split's parent its load back](P2g-a-successor-in-a-split.md)
+- [P2h: An heir that was back took load that its parent still delivered (partly open as P2)](P2h-an-heir-that-comes-back.md)
 - [P3: Power strayed as a pool wound down (partly open)](P3-stray-power.md)
 - [P3b: A drill exported its record while the pool still wound down](P3b-export-before-rest.md)
 - [P3c: Power strayed after a schedule had ended](P3c-end-of-a-schedule.md)
@@ -223,6 +231,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P4: Overshoot with no fault, and beyond the award (partly open)](P4-overshoot-without-fault.md)
 - [P4b: Units that follow again came on top of their substitutes](P4b-units-that-follow-again.md)
 - [P4c: A pool stayed well short of its award after a reversal (partly open)](P4c-short-of-the-award.md)
+- [P4d: Units that follow again during a reversal overshoot (open)](P4d-following-again-in-a-reversal.md)
+- [P4e: A small real pool misses targets at which the signal turns (open)](P4e-targets-at-a-turn.md)
 - [P5: A meter's lag of over 10 s was accepted and cut](P5-very-late-meters.md)
 - [P6: `covered` and the power in time offered power that was not there](P6-power-in-time.md)
 - [P6b: Trial loads made a pool of sleepers stray at a target of zero](P6b-sleepers-strayed-at-zero.md)
@@ -233,6 +243,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P7c: Sound units were still listed as not following](P7c-listed-on-one-reading.md)
 - [P7d: Units that never follow, and are never listed](P7d-never-listed.md)
 - [P7e: Two ways in which a sound unit was taken to have failed](P7e-sound-units-failed.md)
+- [P7f: Test loads cost notices (partly fixed)](P7f-test-loads-cost-notices.md)
+- [P7g: A maker that never followed went unnamed](P7g-a-dead-maker-unnamed.md)
 - [P8: One log was given more units than it could steer](P8-size-of-one-log.md)
 - [P9: False reports drew a setpoint of four times the nameplate](P9-claimed-setpoint.md)
 
@@ -243,6 +255,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M1d: A lost record was taken off for too long while all commands were late](M1d-a-lost-record-among-late-commands.md)
 - [M2: Energy was paid that no meter showed](M2-no-invented-energy.md)
 - [M2b: A watt-hour beyond the ratings was paid for each record and each fall](M2b-a-digit-for-each-record.md)
+- [M2c: Units that had not followed were taken for slow, and paid for a long fall](M2c-taken-for-slow.md)
 - [M3: Records that got their receipt vanished if the unit had a new slot](M3-former-slot.md)
 - [M3b: A record was stored but not paid after both a restore and a new slot](M3b-new-slot-and-restore.md)
 - [M3c: A unit that stayed linked was never told its new slot](M3c-new-slot-never-told.md)
@@ -252,17 +265,22 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M6b: A former maker's records were not stored after a split, a restore or a new slot](M6b-former-maker-after-a-split.md)
 - [M6c: A maker that got a unit back lost the records of its earlier time](M6c-given-back.md)
 - [M6d: A maker that had a unit twice could still lose the records of its first time](M6d-given-back-across-logs.md)
+- [M6e: A maker that got a unit back in a new slot lost the records of its first time](M6e-maker-back-in-a-new-slot.md)
 - [M7: A record had no time, a gap no meter, and a trip lost the open record](M7-counters.md)
 - [M7b: The stated time in band is off the truth (partly fixed)](M7b-time-in-band.md)
 - [M7c: A trip lost what the unit had counted, and the pool had not stored](M7c-notes.md)
+- [M7d: A note on slow flash held up commands and the end of a hold](M7d-slow-flash.md)
+- [M7e: An old note took the place of a newer report](M7e-older-note.md)
 - [M8: Under a schedule, owners' energy was far from the pool's](M8-owners-under-a-schedule.md)
 - [M9: Under a schedule, missing records were paid as delivery](M9-missing-records.md)
 - [M10: Later settings rewrote earlier quarters](M10-settings-of-their-time.md)
 - [M10b: A target was requested for longer than it was kept, or for less](M10b-run-out-with-no-revision.md)
+- [M10c: A change of the keep, dated by a wrong clock, cut requests that it never touched](M10c-keep-and-wrong-clocks.md)
 - [M11: Paid availability was lost, misplaced or too high](M11-availability.md)
 - [M12: Owners' delivered energy was called what is paid](M12-dividing-the-pay.md)
 - [M13: The statement threw after the clocks stepped back under a schedule](M13-clock-step.md)
 - [M13b: An outage dropped out of the stated schedule](M13b-schedule-in-an-outage.md)
+- [M13c: Clocks that stepped ahead and back doubled the stated schedule](M13c-outage-by-a-wrong-clock.md)
 - [M14: A forwarded target was recorded as due too early](M14-due-too-early.md)
 
 ### Backup, restore and queries
@@ -272,6 +290,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R3: After a restore, a pool that was split gave too few rows](R3-split-restore.md)
 - [R3b: After a restore, units that owed a record to a shard that had been split were never paid again](R3b-spent-shard-after-a-restore.md)
 - [R3c: A cloud whose Hello was partly shed after a restore stayed unheard](R3c-hello-shed-after-a-restore.md)
+- [R3d: One unit that the backup lacked kept its cloud's batches unheard](R3d-unit-that-the-backup-lacks.md)
 - [R4: `backup` overwrote the fleet with an empty table](R4-empty-table.md)
 - [R4b: What 0.4.0's `backup` added to a listed folder was not restored](R4b-earlier-release-on-a-listed-folder.md)
 - [R5: `restore` undid the fleet of an idle cluster](R5-idle-cluster.md)
@@ -280,6 +299,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R6c: Restoring one log changed the tokens in the record of the others](R6c-tokens-after-a-leap.md)
 - [R6d: A backup without the catalog forgot a move that the folder had](R6d-backup-without-the-catalog.md)
 - [R6e: A restore made a move again that had arrived](R6e-move-made-twice.md)
+- [R6f: A restore made a move again that had ended in a third pool](R6f-move-that-ended-elsewhere.md)
 - [R7: Tables of awards and trades were misread](R7-misread-schedules.md)
 - [R7b: Some ranges of times were still read as offsets](R7b-ranges-with-seconds.md)
 - [R7c: `08:00-0900` was still read as an offset](R7c-range-in-two-notations.md)
@@ -292,16 +312,19 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R13: An older backup, restored after two restores, left the pool dead](R13-leap.md)
 - [R14: Planned owners, a pool named `lock`, and revocations](R14-small-faults.md)
 - [R14b: Two more names of pools got in the way](R14b-names-of-pools.md)
+- [R14c: Two spellings of a pool in one backup stopped the whole restore](R14c-two-spellings-in-one-backup.md)
 
 ### Sites
 
 - [S1: One failed write of the Java agent's journal lost records and left a setpoint on](S1-failing-journal.md)
 - [S2: One bad SunSpec reading became the baseline](S2-one-bad-reading.md)
 - [S3: An inverter that was back under its own control was billed](S3-own-control.md)
+- [S3b: An inverter that refused its release was steered again on its old baseline](S3b-refused-release.md)
 - [S4: A setpoint outlived a dead `tidewell sunspec`, or ended early](S4-revert-timer.md)
 - [S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery](S5-house-and-sun.md)
 - [S5b: A hybrid inverter in the sun moved its battery the wrong way](S5b-setpoint-and-sun.md)
 - [S5c: After a cloud a hybrid's battery left its setpoint for minutes, and its records hid that](S5c-clouds.md)
+- [S5d: Under a thin cloud a hybrid with a small setpoint recorded nothing](S5d-thin-cloud.md)
 - [S6: An orderly stop of `tidewell sunspec` lost the open record](S6-orderly-stop.md)
 - [S7: A counter that reset killed the example agent, and one that stuck paid nothing](S7-faulty-counter.md)
 - [S7b: A counter that was behind the power readings was counted twice](S7b-late-counter.md)
