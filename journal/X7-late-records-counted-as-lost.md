@@ -1,17 +1,19 @@
 # X7: A drill counted late records as lost (fixed)
 
-**How it showed.** A starved `three-failures` of 60,000 real units (seed 9601 at 9fb8a1b4) broke promise 4: a record of the last epoch's revision 57 was "settled with other values, or none".
+**How it showed.** `three-failures` of 60,000 real units broke promise 4 three times (seed 9601 at 9fb8a1b4, and seed 9702 at 3cc3349f and c39ce3d2): records of the last epoch were "settled with other values, or none".
+In the two runs whose output was kept, units still held 688 and 548 records without a receipt, though no wait had run out.
 
-**Cause.** A drill had one minute for both rest and receipts. Since [P3](P3-stray-power.md) rest can take 41 s of it, and the last records close 4 s later.
-After a stall the drill stopped the units while they still held those records, and exported without them.
-With all nodes paused from 15 to 63 s after the end, 1,500 units at db187c12 gave the same words for the last epoch's revisions 45 and 46, and held 541 records without a receipt.
-The files of the first run are gone, so that it had this cause is inferred, and not shown.
+**Cause.** Each thread of a simulator said once that it was drained, and the drill stopped when the last had. But a minute after the pause, coordinators are spread anew, one every 10 s, which in this case falls just after the wind-down.
+Each successor makes one revision, of zeros. In the run whose files were kept, p04's came 25.8 s after the last target, and p12's at 35.8 s. The drill stopped at 39.4 s, just as p12's records closed, and before their units had reported them.
+That p04's thread was the last to speak is inferred from those times.
 
-**Fix.** The minute for receipts starts at rest (`Drain`), as the drill's specification has it. A simulator that runs alone waits for both minutes too. What the checker asks is unchanged.
+**A second cause.** A drill had one minute for both rest and receipts, and since [P3](P3-stray-power.md) rest can take 41 s of it. With all nodes paused from 15 to 63 s after the end, 1,500 units at db187c12 gave the same words.
 
-**Test.** `DrainTest`. With the same pause, the drill keeps promise 4. So did eight drills of 3,000 real units whose nodes and simulator were paused at random through the wind-down (seeds 9621 to 9628),
-and the first case with 16,000 units on two busy cores.
+**Fix** (`Drain`). The simulators are asked again until all answer within a second. The minute for receipts starts at rest, as the drill's specification has it, and a simulator that runs alone waits for both minutes. What the checker asks is unchanged.
 
-**What failed.** The first starved run ended with a missing class, since its jars were rebuilt under it.
+**Tests.** `DrainTest`. With the same pause of all nodes, the drill keeps promise 4. So did eight drills of 3,000 real units whose processes were paused at random through the wind-down (seeds 9621 to 9628).
+Seed 9702 kept it too, but no coordinator moved in that run, so it says nothing of the first cause.
 
-**Cost.** A drill whose receipts never come ends up to a minute later.
+**What failed.** The second cause was found first, and taken for the only one, until seed 9702 broke with it mended. One starved run ended with a missing class, since its jars were rebuilt under it.
+
+**Cost.** A drill ends up to a minute later. One whose coordinators go on moving for longer than that can still stop with records on their way, and its result then counts them.
