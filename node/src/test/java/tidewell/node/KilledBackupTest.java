@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -25,7 +24,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +51,6 @@ class KilledBackupTest extends BackupFixture {
     private static final int QUERIES_AT_ONCE = 16;
     private static final List<String> POOLS = List.of("p0", "p1");
     private static final Instant FIRST_DAY = Instant.parse("2027-03-01T10:00:00Z");
-    private static final Duration TARGET_KEPT = Duration.ofSeconds(10);
     private static final String PAST_RETENTION = "past retention";
 
     private final Map<String, LiveUnits> units = new TreeMap<>();
@@ -189,22 +186,8 @@ class KilledBackupTest extends BackupFixture {
         for (String pool : POOLS) {
             epochs.put(pool, target(pool));
         }
-        for (String pool : POOLS) {
-            awaitDelivery(pool);
-        }
+        Eventually.holds("units deliver", () -> units.values().stream().allMatch(LiveUnits::anyDelivers));
         return epochs;
-    }
-
-    /** On a busy machine a target can run out before its units are heard. */
-    private void awaitDelivery(String pool) throws Exception {
-        var sentNanos = new AtomicLong(System.nanoTime());
-        Eventually.holds("units of " + pool + " deliver", () -> {
-            if (System.nanoTime() - sentNanos.get() > TARGET_KEPT.toNanos()) {
-                target(pool);
-                sentNanos.set(System.nanoTime());
-            }
-            return unitsOf(pool).anyDelivers();
-        });
     }
 
     /** A command waits for it for 15 s only. */

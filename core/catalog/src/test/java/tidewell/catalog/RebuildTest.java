@@ -251,7 +251,9 @@ class RebuildTest {
     void aVersionThatOnlyAPoolsLogRemembersIsMissed(int changesOfAnotherPool) {
         Runnable oldCopy = cluster.copyDisk(3);
         rollBackUnseen("lost");
-        cluster.vouch(MEMBERS);
+        if (changesOfAnotherPool > 0) {
+            cluster.vouch(MEMBERS);
+        }
         for (int change = 1; change <= changesOfAnotherPool; change++) {
             cluster.insist(0, Edits.pools(8000 + change));
         }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Command;
@@ -53,11 +54,13 @@ class PoolJournalsTest {
     }
 
     @Test
-    void aRecordThatWasOpenAtTheMoveIsOwed() throws IOException {
+    @Timeout(60)
+    void aRecordThatWasOpenAtTheMoveIsOwed() throws IOException, InterruptedException {
         open("north");
-        FileJournal south = open("south").current();
-        south.note(DeliveryRecord.newBuilder().setEpoch(1).build());
-        south.saveToken(1);
+        open("south").current().note(DeliveryRecord.newBuilder().setEpoch(1).build());
+        while (FileJournal.open(folder.resolve("journal"), 10).noted().isEmpty()) {
+            Thread.sleep(1);
+        }
 
         assertThat(open("north").owed()).extracting(FileJournal::pool).containsExactly("south");
     }
