@@ -17,7 +17,7 @@ record Drain(Supplier<Optional<String>> lackOfRest, Runnable askAgain, Supplier<
 
     /**
      * Each part of the fleet speaks once, and a pool at rest still makes a revision when its coordinator changes. So a word
-     * counts only while it is younger than the shortest hold, after which that revision would leave a record.
+     * counts only while it is fresh: such a revision leaves its records when its holds end, usually seconds later.
      */
     private static final Duration FRESH = Duration.ofSeconds(1);
 
