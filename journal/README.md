@@ -188,6 +188,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N10j: No `short` for 15 s after a shard's failover (open)](N10j-no-short-after-a-shards-failover.md)
 - [N11: A notice gave as little as 1% of the lack](N11-size-of-a-notice.md)
 - [N11b: Notices that gave a fraction of the lack](N11b-sizes-that-understate.md)
+- [N11c: A `short` for a brief target beyond all units is too small (open)](N11c-size-at-full-power.md)
 - [N12: `restored` comes late, or never, on late meters](N12-restored-on-late-meters.md)
 - [N12b: A pool whose units had all tripped only awaited meters](N12b-marked-in-a-blackout.md)
 - [N12c: `restored` came seconds into a new fault](N12c-restored-into-a-fault.md)
