@@ -207,6 +207,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N18: A standing target grew a full record](N18-full-record.md)
 - [N18b: With no majority, setpoints lasted for up to 13 s](N18b-baseline-in-ten-seconds.md)
 - [N19: Late answers, `unknown` on a one-way cut, and bursts](N19-answers-and-bursts.md)
+- [N19b: A cut-off node with no replica of the pool answers `unknown` (open)](N19b-cut-off-without-a-replica.md)
 - [N20: Slow links, a target's age, and a suspend (partly open)](N20-slow-links-age-suspend.md)
 - [N20b: A pipelined target with part of a request behind it looked new](N20b-part-of-a-request-behind.md)
 - [N21: One cut link took a shard out, and splits closed makers' connections](N21-one-cut-link.md)
