@@ -21,3 +21,5 @@ Shortfall had been up to half too low, also since it left out the part of a seco
 None is within 2% throughout, and the finer models take several times the work for each row. Smoothing only trades one bias for the other. Meters are themselves up to 1% off. Only stored power readings would end it.
 
 **Cost.** A pool's statement takes 14 MB more memory. Issued days get a correction.
+
+**`shortfall_kwh` is off too.** The audit's runs 8501 to 8512 had it up to 2.3% of the requested energy from the truth. `StatedTimeInBandTest.soIsTheEnergyThatLackedToTheCorridor` is expected to fail.

@@ -364,5 +364,5 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X3: `ReleasedDataTest` failed once on the digest of `notices.csv`](X3-new-notice-in-old-data.md)
 - [X4: What the audit could not see](X4-blind-spots.md)
 - [X5: Statements of the docs that the code or the figures contradicted](X5-docs-against-code.md)
-- [X6: Breaches that fault runs showed before any test did (traced)](X6-seen-and-not-traced.md)
+- [X6: Breaches that fault runs showed before any test did (partly open)](X6-seen-and-not-traced.md)
 - [X7: A drill counted late records as lost (fixed)](X7-late-records-counted-as-lost.md)

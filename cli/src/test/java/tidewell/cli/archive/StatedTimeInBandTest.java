@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.input.PoolRow;
@@ -29,11 +31,42 @@ class StatedTimeInBandTest {
     @ExpectedToFail("M7b")
     void theTimeInBandOfRealHardwareIsTrue() throws IOException {
         for (int seed = 4; seed <= 12; seed++) {
-            expectTrue(seed, root.resolve("seed" + seed));
+            Run run = run(seed, root.resolve("seed" + seed));
+            double requestedSeconds = run.stated("requested_s");
+
+            assertThat(run.stated("in_band_s"))
+                    .as("seconds in band, of %.0f", requestedSeconds)
+                    .isCloseTo(
+                            (double) run.offWatts.stream()
+                                            .filter(watts -> watts == 0)
+                                            .count()
+                                    / 10,
+                            within(0.02 * requestedSeconds));
         }
     }
 
-    private static void expectTrue(int seed, Path archive) throws IOException {
+    @Test
+    @ExpectedToFail("M7b")
+    void soIsTheEnergyThatLackedToTheCorridor() throws IOException {
+        for (int seed = 4; seed <= 12; seed++) {
+            Run run = run(seed, root.resolve("seed" + seed));
+            double requestedKwh = run.stated("requested_up_kwh") + run.stated("requested_down_kwh");
+
+            assertThat(run.stated("shortfall_kwh"))
+                    .as("seed %d, of %.2f kWh", seed, requestedKwh)
+                    .isCloseTo(
+                            run.offWatts.stream().reduce(0.0, Double::sum) / 10 / 3.6e6, within(0.005 * requestedKwh));
+        }
+    }
+
+    /** @param offWatts how far true power was outside the corridor, in each tenth of a second */
+    private record Run(Chain chain, List<Double> offWatts) {
+        double stated(String column) throws IOException {
+            return ArchiveFigures.statedSum(chain, column);
+        }
+    }
+
+    private static Run run(int seed, Path archive) throws IOException {
         Scenario scenario = Recipe.parse(
                         "{pools: 1, seed: %d, units: 30, duration_s: 200, shape: sharp, hardware: real}"
                                 .formatted(seed))
@@ -47,17 +80,10 @@ class StatedTimeInBandTest {
         pool.run(settings);
 
         long endMillis = targets.lastKey() + settings.getKeepTargetMs();
-        double trueSeconds = (double) pool.wattsByMillis().subMap(targets.firstKey(), endMillis).entrySet().stream()
-                        .filter(sample ->
-                                isInCorridor(sample.getValue(), lately(targets, sample.getKey(), settings), settings))
-                        .count()
-                / 10;
-        Chain chain = Chain.in(new SegmentFolder(archive.resolve(row.name())));
-        double requestedSeconds = ArchiveFigures.statedSum(chain, "requested_s");
-
-        assertThat(ArchiveFigures.statedSum(chain, "in_band_s"))
-                .as("seconds in band, of %.0f", requestedSeconds)
-                .isCloseTo(trueSeconds, within(0.02 * requestedSeconds));
+        List<Double> offWatts = pool.wattsByMillis().subMap(targets.firstKey(), endMillis).entrySet().stream()
+                .map(sample -> offWatts(sample.getValue(), lately(targets, sample.getKey(), settings), settings))
+                .toList();
+        return new Run(Chain.in(new SegmentFolder(archive.resolve(row.name()))), offWatts);
     }
 
     /** The targets that were in force at some time in the deadline before. */
@@ -66,8 +92,11 @@ class StatedTimeInBandTest {
         return targets.subMap(oldestMillis, true, atMillis, true).values();
     }
 
-    private static boolean isInCorridor(double watts, Collection<Long> targets, PoolSettings settings) {
-        return targets.stream().anyMatch(target -> watts >= (double) target - Pools.bandWatts(settings, target))
-                && targets.stream().anyMatch(target -> watts <= (double) target + Pools.bandWatts(settings, target));
+    private static double offWatts(double watts, Collection<Long> targets, PoolSettings settings) {
+        var edges = targets.stream()
+                .flatMapToDouble(target ->
+                        DoubleStream.of(-1, 1).map(side -> (double) target + side * Pools.bandWatts(settings, target)))
+                .summaryStatistics();
+        return Math.abs(watts - Math.clamp(watts, edges.getMin(), edges.getMax()));
     }
 }
