@@ -21,6 +21,8 @@ None of these has a fix or a test.
 
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
+| C7 | `schedule`, real, 8510 | A `restored` named a target of 244 kW, while power was 100 kW. | The operator had fallen silent, and 100 kW was the schedule, which then stood alone. |
+| D5 | `steps`, real, with a split, 8513 | Requested energy was 1.1% high. | |
 | D18 | `moves`, real, 8502 | PJM's accuracy was 0.71 for a true 0.82, and its precision 0.38 for 0.51. | In 8303 one modelled sample in a spike made them 0.1 too high. |
 | C11 | `resize`, 8509 | No warning came for 4.7 s. | Three nodes were down, and a fourth was killed for a second. |
 | C14 | 8501, 8505, 8512 | Answers took about 4 s. | In the first two, the audit itself stalled for 4.7 and 1.7 s. |
