@@ -12,3 +12,5 @@
 
 **Audit 8443** had `requested_down_kwh` 4% high, and the statement was right. The keep was cut and raised within 40 ms, and the pool never acted on the cut: it gave no `operator_silent`,
 and followed all of its 410 kW for 3.8 s more, until the next target. That is the whole difference of 0.43 kWh. The audit takes a cut to act as it is confirmed. The first case of the first test is this one.
+
+**Cost.** Only the last 16 changes of the keep between two requests count.
