@@ -170,7 +170,8 @@
   </build>
 
   <profiles>
-    <!-- Formatter, linter and null checks. `./tidewell test` turns them on. -->
+    <!-- Formatter, linter and null checks. What they catch was not measured. Off by default, since they slow the build
+         that the launcher makes. Turn them on before a commit, as `./tidewell test` does. No journal entry. -->
     <profile>
       <id>lint</id>
       <build>

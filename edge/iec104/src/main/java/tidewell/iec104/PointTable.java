@@ -94,6 +94,10 @@ public final class PointTable {
         if (scale == 0 || (coding.use == Coding.Use.STATUS && scale != 1)) {
             throw row.error("scale", "it cannot be 0, and a status has none. Correct it, or leave it empty.");
         }
+        // With `hold`, a setpoint stays in force while its master lives, and does not ramp to zero after
+        // keep_target_ms. The gain was not measured. Off by default, since a master whose link answers while its
+        // control has stopped would be followed for ever. Turn it on for a master that sends only on a change. See
+        // journal/iec104-setpoints.md.
         boolean hold = row.has("hold") && row.flag("hold");
         if (hold && coding.use != Coding.Use.COMMAND) {
             throw row.error("hold", "only a setpoint can be held. Leave it empty.");

@@ -17,6 +17,8 @@ public final class NodeOptions {
             description = "Any node's HTTP address (default: TIDEWELL_NODE, or 127.0.0.1:7200).")
     private String node;
 
+    // Encrypts the link, and proves who is asking. Off by default, since it needs a folder from `tidewell pki`. Turn
+    // it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See journal/identities.md.
     @Option(
             names = "--tls",
             paramLabel = "DIR",

@@ -16,6 +16,8 @@ import tidewell.web.NodeOptions;
         description =
                 "Says in one screen what is wrong with a cluster, and what to do. Exits with 1 if it is critical.")
 public final class StatusCommand implements Subcommand, Callable<Integer> {
+    // Leaves nothing out; there is no gain to measure. Off by default, since a large cluster's lists would bury what
+    // needs action. Turn it on when the short view says that there is more. No journal entry.
     @Option(names = "--all", description = "Lists every node, pool and finding, however long that gets.")
     private boolean all;
 

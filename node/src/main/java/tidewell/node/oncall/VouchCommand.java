@@ -27,6 +27,9 @@ public final class VouchCommand implements Subcommand, Runnable {
     @Parameters(paramLabel = "NUMBER", description = "The node whose disk you vouch for.")
     private int number;
 
+    // Ends a wait for a voter that will never return. The gain was not measured. Off by default, since entries that
+    // only its disk held are lost. Use it only when `status` asks for it and that disk is gone for good. See
+    // journal/L1-true-vouch.md.
     @Option(
             names = "--gone",
             split = ",",
@@ -34,6 +37,8 @@ public final class VouchCommand implements Subcommand, Runnable {
             description = "Also gives up these nodes for good, where `status` says that it cannot go on without them.")
     private List<Integer> gone = new ArrayList<>();
 
+    // Carries --gone out; there is no gain to measure. Off by default, since that cannot be undone. Turn it on after
+    // reading what may be lost. See journal/L1-true-vouch.md.
     @Option(
             names = "--yes",
             description = "Accepts what --gone may lose. Without it, the command only says what that is.")

@@ -24,12 +24,19 @@ public final class DrillCommand extends LongCommand {
             description = "The folder for the history. An earlier drill's files there are replaced.")
     private Path out;
 
+    // Shows a run as it goes; there is no gain to measure. Off by default, since the scores do not need it. Turn it
+    // on when a person is watching. No journal entry.
     @Option(names = "--live", description = "Show each pool's target and metered power as the drill runs.")
     private boolean live;
 
+    // Leaves the nodes' logs and records to look into; there is no gain to measure. Off by default, since they fill
+    // the disk and the scores do not need them. Turn it on to trace a broken promise. No journal entry.
     @Option(names = "--keep-data", description = "Keep the nodes' data folders, under DIR/cluster/data.")
     private boolean keepData;
 
+    // Tests the order of targets too: campaigns offered about 13,000 conflicting ones with it, and none was accepted.
+    // Off by default, since it adds requests that a scenario does not ask for. Turn it on to repeat a campaign's run.
+    // See journal/drill-faults.md and journal/fault-campaign.md.
     @Option(
             names = "--second-operator",
             description = "Repeat, reorder and contradict targets on further connections, as a campaign does.")

@@ -47,6 +47,8 @@ public final class LocalCommand extends LongCommand {
             description = "For configs, logs and data, which each start replaces (default: ${DEFAULT-VALUE}).")
     private Path dir;
 
+    // Lets several clusters share a machine; there is no gain to measure. Off by default, since the manual's commands
+    // expect the usual ports. Turn it on when those are taken. No journal entry.
     @Option(
             names = "--any-ports",
             description = "Pick free ports, in place of 7100, 7200, 7300 and up, and serve no IEC 104.")

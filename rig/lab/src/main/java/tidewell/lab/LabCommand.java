@@ -64,6 +64,8 @@ public final class LabCommand implements Subcommand, Runnable {
     @Nullable
     Integer shards;
 
+    // Tries a split under load; there is no gain to measure. Off by default, since a split disturbs the family's own
+    // figures. Turn it on after a change to shards. See journal/P2-same-power-twice.md.
     @Option(
             names = "--split-at",
             paramLabel = "SECONDS",
@@ -74,6 +76,9 @@ public final class LabCommand implements Subcommand, Runnable {
     @Nullable
     Path signal;
 
+    // Raised a day of RegA from 49% delivered to over 99.9%, at 30 minutes' notice. Off by default, since it assumes
+    // a desk that trades every proposal. Turn it on for runs of hours, in which charge drifts. See
+    // journal/energy-schedule.md.
     @Option(
             names = "--trade",
             paramLabel = "MINUTES",

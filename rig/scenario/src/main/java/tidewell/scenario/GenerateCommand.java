@@ -68,6 +68,8 @@ public final class GenerateCommand implements Subcommand, Runnable {
     @Option(names = "--out", required = true, paramLabel = "DIR", description = "The folder to write.")
     Path out;
 
+    // Saves deleting the old files; there is no gain to measure. Off by default, since they may have been edited by
+    // hand. Turn it on to generate into the same place again. No journal entry.
     @Option(names = "--force", description = "Replace a scenario that is already there.")
     boolean force;
 

@@ -47,6 +47,8 @@ public final class PoolsCommand implements Subcommand {
     @Command(description = "Lists the pools, and the nodes that they live on.")
     void list(
             @Mixin NodeOptions node,
+            // Gives a table to edit and apply again; there is no gain to measure. Off by default, since the plain
+            // list is easier to read. Turn it on for a file or a script. No journal entry.
             @Option(names = "--csv", description = "Prints every setting, as `pools apply` reads them.") boolean csv) {
         var listing = listing(node);
         var out = spec.commandLine().getOut();

@@ -28,6 +28,8 @@ public final class ScheduleCommand implements Subcommand {
     @Command(description = "Lists what is sold from now on.")
     void list(
             @Mixin NodeOptions node,
+            // Gives a table to edit and apply again; there is no gain to measure. Off by default, since the plain
+            // list is easier to read. Turn it on for a file or a script. No journal entry.
             @Option(names = "--csv", description = "Prints it as `schedule apply` reads it.") boolean csv) {
         try (var client = node.client()) {
             var listed = client.get(ROUTE, ScheduleSheet.Listing.class).schedule();
@@ -64,6 +66,9 @@ public final class ScheduleCommand implements Subcommand {
                             defaultValue = "" + Proposals.DEFAULT_NOTICE_MINUTES,
                             description = "The time that a trade takes. Default: ${DEFAULT-VALUE}.")
                     int noticeMinutes,
+            // Keeps a pool's charge in range with no step by hand: taking every proposal raised a day of RegA from
+            // 49% delivered to over 99.9%. Off by default, since the pool then delivers energy whether or not anyone
+            // bought it. Turn it on only where all that it prints is then traded. See journal/energy-schedule.md.
             @Option(
                             names = "--accept",
                             description = "Also loads it. The pools will then deliver it, so it must be traded.")

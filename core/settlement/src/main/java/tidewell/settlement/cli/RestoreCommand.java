@@ -52,6 +52,8 @@ public final class RestoreCommand extends ClusterCommand {
     @Option(names = "--units", paramLabel = "FILE", description = "Today's units, if any changed since the backup.")
     private @Nullable Path unitsNow;
 
+    // Lets a lost pool take targets again. The gain was not measured. Off by default, since its past activations can
+    // then never be proved. Use it only when no disk and no backup has the record. See journal/R6-lost-pool.md.
     @Option(
             names = "--give-up",
             paramLabel = "POOL",

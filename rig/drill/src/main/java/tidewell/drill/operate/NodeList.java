@@ -18,6 +18,8 @@ final class NodeList {
             description = "Every node's HTTP address, in the order of their numbers.")
     private List<String> addresses;
 
+    // Encrypts the link, and proves who is asking. Off by default, since it needs a folder from `tidewell pki`. Turn
+    // it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See journal/identities.md.
     @Option(names = "--tls", paramLabel = "DIR", description = "An administrator's identity, made by `tidewell pki`.")
     private @Nullable Path tls;
 

@@ -50,6 +50,8 @@ public final class ConformanceCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--port", description = "The first of three ports (default: any that are free).")
     private int port;
 
+    // Tests an agent's TLS as well. The gain was not measured. Off by default, since it needs a folder from `tidewell
+    // pki`. Turn it on for an agent that will use TLS. See journal/identities.md.
     @Option(names = "--tls", paramLabel = "DIR", description = "Serve TLS as this node identity from `tidewell pki`.")
     private @Nullable Path identity;
 
