@@ -1,9 +1,16 @@
-# N19b: A cut-off node with no replica of the pool answers `unknown` (open)
+# N19b: A cut-off node with no replica of the pool answered `unknown`
 
-**Showed.** In the audit's seed 8501, check `5d`. Nothing that node 1 sent reached its peers for 7.7 s. Two targets came 2.9 and 4.3 s into the cut, for a pool that it did not replicate. Each got `unknown` after 2.8 s, and not `refused`.
+Found by: the audit, seed 8501.
 
-**Cause.** The fix of [N19](N19-answers-and-bursts.md) is in a pool's followers. Any other node passes a target on in `Targets.forward`, which sends it even to a peer that is known to be absent, and takes silence for `unknown`. Absence only changes the order of asking. So it lasts as long as the cut, and a cut in both directions takes the same path. 0.4.0 forwards in the same way. The answer is true and a retry at another node is safe, but the operator loses 2.8 s.
+**Showed.** In check `5d`. Nothing that node 1 sent reached its peers for 7.7 s. Two targets came 2.9 and 4.3 s into the cut, for a pool that it did not replicate. Each got `unknown` after 2.8 s, and not `refused`.
 
-**Fix to try.** None has been tried. In `Targets.forward`, send nothing to a replica that `Peers.absent` names, and count it as a refusal. That must be decided before sending, since a queued message may still leave. Absence ends only with a dial, so `ReplicaClocks.refresh` must go on asking. A lane takes about 1.75 s to give up, and longer if it has yet to be dialled: check that against the 2 s of `5d`.
+**Cause.** The fix of [N19](N19-answers-and-bursts.md) is in a pool's followers. Any other node queued the target for each replica, connected or not. A queued message may still leave, so silence had to be `unknown`.
 
-**Test.** `CutOffWithoutAReplicaTest`. Its clock is virtual, but the patience of a call is not, so it takes 3 s while it fails.
+**Fix.** A target is only put on a connection whose other end has given a sign of life in the last 1.75 s. Any other replica is first asked for its clock, which every release answers, and gets the target only if it does.
+That may take 2 s, or 250 ms if the last attempt to reach it failed. So `refused` still means that the target never left, or was refused by all who got it.
+
+**Test.** `CutOffWithoutAReplicaTest`.
+
+**Not taken.** Leaving out the replicas that are known to be absent. That knowledge is missing for a node that was never dialled, and outdated for one that has come back.
+
+**Cost.** The first target over a new connection takes one more round trip. On slow links it is refused if all replicas have just come back. Within 1.75 s of a cut the answer is still `unknown`.

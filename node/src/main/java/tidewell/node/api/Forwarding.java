@@ -14,13 +14,15 @@ import tidewell.dispatch.Answer;
  */
 final class Forwarding {
     static final long HEDGE_MILLIS = 250;
+    static final Answer OUT_OF_REACH =
+            new Answer.Refused(Answer.Cause.UNAVAILABLE, "this node cannot reach any replica of the pool");
 
     private Forwarding() {}
 
     /** Each future that {@code ask} gives must complete, with an answer, in bounded time. */
     static Answer ask(List<Integer> replicas, IntFunction<CompletableFuture<Answer>> ask) throws InterruptedException {
         BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-        Answer outcome = new Answer.Refused(Answer.Cause.UNAVAILABLE, "this node cannot reach any replica of the pool");
+        Answer outcome = OUT_OF_REACH;
         int asked = 0;
         int open = 0;
         boolean more = !replicas.isEmpty();
@@ -49,7 +51,9 @@ final class Forwarding {
 
     /** "Refused" promises that nothing was proposed, so one attempt of unknown fate outweighs any refusal. */
     private static Answer weightier(Answer earlier, Answer later) {
-        return earlier instanceof Answer.Unknown || (isFinal(earlier) && later instanceof Answer.Refused)
+        return earlier instanceof Answer.Unknown
+                        || later.equals(OUT_OF_REACH)
+                        || (isFinal(earlier) && later instanceof Answer.Refused)
                 ? earlier
                 : later;
     }

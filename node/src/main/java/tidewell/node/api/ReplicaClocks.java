@@ -21,6 +21,10 @@ final class ReplicaClocks {
     private static final int FORGOTTEN_AFTER_MILLIS = 125_000;
 
     private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** Enough for a near node that has come back since it was last tried, and little to lose before a refusal. */
+    private static final Duration PATIENCE_WITH_THE_ABSENT = Duration.ofMillis(250);
+
     private static final Calls.Kind<String, Reading> CLOCK = new Calls.Kind<>("monotonic", String.class, Reading.class);
 
     record Reading(long processId, long millis) {}
@@ -45,8 +49,22 @@ final class ReplicaClocks {
         return calls.ask(node, CLOCK, "", PATIENCE);
     }
 
+    /**
+     * Whether the node can be reached. One that is not linked is asked for its clock first: a target that waited for a
+     * connection might leave at any time, and so could never be refused.
+     */
+    CompletableFuture<Boolean> reach(int node) {
+        if (calls.linked(node)) {
+            refresh(node);
+            return CompletableFuture.completedFuture(true);
+        }
+        return calls.ask(node, CLOCK, "", calls.absent(node) ? PATIENCE_WITH_THE_ABSENT : PATIENCE)
+                .thenAccept(reading -> heard(node, reading))
+                .handle((_, silence) -> silence == null);
+    }
+
     /** Asks for the node's clock, unless that was done lately. */
-    synchronized void refresh(int node) {
+    private synchronized void refresh(int node) {
         long nowMillis = clock.nowMillis();
         if (nowMillis - askedMillisByNode.getOrDefault(node, nowMillis - ASKED_EVERY_MILLIS) >= ASKED_EVERY_MILLIS) {
             askedMillisByNode.put(node, nowMillis);

@@ -1,6 +1,7 @@
 package tidewell.node.api;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -104,12 +105,21 @@ public final class Targets {
         } else if (holds(placement)) {
             answer = offerHere(pool, offer, clock.nowMillis() - arrivedMillis).join();
         } else {
-            placement.replicas().stream().filter(node -> node != calls.self()).forEach(clocks::refresh);
-            answer = Forwarding.ask(
-                    calls.nearestFirst(placement.replicas()), node -> forward(node, pool, offer, arrivedMillis));
+            answer = passOn(placement, offer, arrivedMillis);
         }
         observer.accept(new Answered(pool, answer, clock.nowMillis() - arrivedMillis));
         return answer;
+    }
+
+    private Answer passOn(Placement placement, Offer offer, long arrivedMillis) throws InterruptedException {
+        List<Integer> replicas = calls.nearestFirst(placement.replicas());
+        var reached = replicas.stream().map(clocks::reach).toList();
+        return Forwarding.ask(
+                replicas,
+                node -> reached.get(replicas.indexOf(node))
+                        .thenCompose(inReach -> inReach
+                                ? forward(node, placement.pool(), offer, arrivedMillis)
+                                : CompletableFuture.completedFuture(Forwarding.OUT_OF_REACH)));
     }
 
     /** A replica that is starting, or still on its way into the pool, leaves targets to the others. */

@@ -44,6 +44,16 @@ public final class Calls {
         return peers.self;
     }
 
+    /** See {@link Peers#linked}. */
+    public boolean linked(int node) {
+        return peers.linked(node);
+    }
+
+    /** See {@link Peers#absent}. */
+    public boolean absent(int node) {
+        return peers.absent(node);
+    }
+
     /** These nodes, with those last that could not be reached when last tried. */
     public List<Integer> nearestFirst(List<Integer> nodes) {
         var byAbsence = nodes.stream().collect(Collectors.partitioningBy(peers::absent));

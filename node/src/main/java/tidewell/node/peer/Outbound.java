@@ -64,7 +64,7 @@ final class Outbound {
     private volatile long nextWriteNanos = System.nanoTime();
     private boolean dialling;
     private long refusals;
-    private @Nullable Connection live;
+    private volatile @Nullable Connection live;
 
     Outbound(Peers peers, int node, Lane lane) {
         this.peers = peers;
@@ -84,6 +84,10 @@ final class Outbound {
             long gapMicros = (nextWriteNanos - System.nanoTime()) / 1_000;
             laterByMicros(this::pump, Math.max(gapMicros, lane.lingerMillis * 1_000));
         }
+    }
+
+    boolean isLive() {
+        return live != null;
     }
 
     private static long weight(Message message) {

@@ -154,6 +154,12 @@ public final class Peers {
         return absences.containsKey(node);
     }
 
+    /** A small message would leave at once, on a connection whose other end has given a sign of life in the last 1.75 s. */
+    boolean linked(int node) {
+        Outbound lane = lanes.get(new Route(node, Lane.URGENT));
+        return node == self || (lane != null && lane.isLive() && !strangers.contains(node));
+    }
+
     void deliver(int from, Message message) {
         Receiver receiver = receivers.get(message.part());
         if (receiver != null) {

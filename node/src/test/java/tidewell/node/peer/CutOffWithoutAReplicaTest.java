@@ -2,9 +2,17 @@ package tidewell.node.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +20,7 @@ import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.dispatch.StallWatch;
+import tidewell.node.Eventually;
 import tidewell.node.api.Targets;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.NoticeBoard;
@@ -21,36 +30,109 @@ import tidewell.node.runtime.Tally;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
 import tidewell.settlement.Archive;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.VirtualTime;
 
-/** Node 1 has no address for any peer, so all that it sends is lost. */
+/** Node 1 has no replica. All that it sends is lost, but for what a test gives it an address for. */
 @Timeout(90)
 class CutOffWithoutAReplicaTest {
     private static final List<Integer> REPLICAS = List.of(3, 0, 2);
+    private static final Message LAST = new Message(Part.CALL, "last", ByteString.EMPTY);
 
     private final VirtualTime time = new VirtualTime(0);
     private final Tally tally = new Tally();
+    private final Sockets sockets = new Sockets("test", 1, null);
+    private final Peers peers = new Peers("c", 1, sockets, time, tally);
+
+    /** The kinds of call that have reached node 3, which answers none. */
+    private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
+
+    private final Peers replica = new Peers("c", 3, sockets, time, tally);
+
+    @TempDir
+    Path folder;
+
+    private Archive archive;
+    private HostedPools pools;
+
+    @BeforeEach
+    void start() {
+        archive = new Archive(folder.resolve("archive"), 1, Duration.ZERO);
+        var notices = new NoticeBoard(time, (_, _) -> {});
+        pools = new HostedPools(
+                new Premises(1, folder.resolve("pools"), time, peers, archive, notices, tally), _ -> {});
+        replica.on(Part.CALL, (_, call) -> received.add(call.group()));
+    }
+
+    @AfterEach
+    void stop() {
+        pools.close();
+        archive.close();
+        sockets.close();
+    }
 
     @Test
-    @ExpectedToFail("N19b")
-    void aNodeThatKnowsThatItReachesNoReplicaRefuses(@TempDir Path folder) throws Exception {
-        try (var sockets = new Sockets("test", 1, null);
-                var archive = new Archive(folder.resolve("archive"), 1, Duration.ZERO)) {
-            var peers = new Peers("c", 1, sockets, time, tally);
-            var notices = new NoticeBoard(time, (_, _) -> {});
-            var premises = new Premises(1, folder.resolve("pools"), time, peers, archive, notices, tally);
-            try (var pools = new HostedPools(premises, _ -> {})) {
-                REPLICAS.forEach(node -> peers.lost(node, "it gives no sign of life"));
-                time.pass(3_000);
-                var targets = new Targets(pools, new Calls(peers), time, new StallWatch(time), _ -> {});
-                var layout = new Layout(1, List.of(new Layout.Holder(3, "127.0.0.1:1")));
-                var placement = new Placement(Pools.defaults("a", 100_000), layout, REPLICAS, REPLICAS, List.of());
+    void aNodeThatKnowsThatItReachesNoReplicaRefuses() throws Exception {
+        REPLICAS.forEach(node -> peers.lost(node, "it gives no sign of life"));
+        time.pass(3_000);
 
-                Answer answer = targets.offer(placement, new Offer(1, 50_000, 0), 0);
+        assertThat(offer()).isInstanceOf(Answer.Refused.class);
+    }
 
-                assertThat(answer).isInstanceOf(Answer.Refused.class);
-            }
+    @Test
+    void aRefusedTargetDoesNotLeaveWhenTheCutEnds() throws Exception {
+        locateTheReplica();
+
+        assertThat(offer()).isInstanceOf(Answer.Refused.class);
+
+        replica.serve();
+        sendUntilOneArrives();
+        assertThat(received).noneMatch(kind -> kind.contains("target"));
+    }
+
+    @Test
+    void aTargetThatHasLeftIsNotRefused() throws Exception {
+        locateTheReplica();
+        replica.serve();
+        sendUntilOneArrives();
+
+        assertThat(offer()).isInstanceOf(Answer.Unknown.class);
+        Eventually.holds("it has arrived", () -> received.contains("target"));
+    }
+
+    @Test
+    void aReplicaThatWasNeverDialledGetsTheTargetOnceItAnswers() throws Exception {
+        locateTheReplica();
+        replica.locate(1, bound(peers));
+        var notices = new NoticeBoard(time, (_, _) -> {});
+        try (var none = new HostedPools(new Premises(3, folder, time, replica, archive, notices, tally), _ -> {})) {
+            var _ = new Targets(none, new Calls(replica), time, new StallWatch(time), _ -> {});
+            peers.serve();
+            replica.serve();
+
+            Eventually.holds("it answers", () -> offer().toString().contains("node 3 does not host the pool"));
         }
+    }
+
+    private void locateTheReplica() throws IOException {
+        peers.locate(3, bound(replica));
+    }
+
+    private static InetSocketAddress bound(Peers node) throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        return new InetSocketAddress(loopback, node.bind(new InetSocketAddress(loopback, 0)));
+    }
+
+    private void sendUntilOneArrives() throws Exception {
+        Eventually.holds("a message arrives", () -> {
+            peers.send(3, LAST);
+            return received.contains(LAST.group());
+        });
+    }
+
+    private Answer offer() throws InterruptedException {
+        var targets = new Targets(pools, new Calls(peers), time, new StallWatch(time), _ -> {});
+        var layout = new Layout(1, List.of(new Layout.Holder(3, "127.0.0.1:1")));
+        var placement = new Placement(Pools.defaults("a", 100_000), layout, REPLICAS, REPLICAS, List.of());
+        return targets.offer(placement, new Offer(1, 50_000, 0), 0);
     }
 }
