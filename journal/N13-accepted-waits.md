@@ -10,6 +10,6 @@
 
 **Tried.** Answering such a replaced target `accepted` as `outdated`. A seeded run rightly called that a breach.
 
-**Limit.** A replica that has restarted since knows nothing of the shards of an old epoch, and answers its retry `accepted` as `outdated`: [N13c](N13c-accepted-after-a-restart.md).
+**Found later.** A replica that had restarted knew nothing of the shards of an old epoch: [N13c](N13c-accepted-after-a-restart.md).
 
 **Cost.** While a shard is silent and not yet lost, an answer is late or `unknown`.

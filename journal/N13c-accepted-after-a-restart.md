@@ -1,13 +1,17 @@
-# N13c: After a restart, a target that a shard never stored is `accepted` on a retry (open)
+# N13c: After a restart, a target that a shard never stored was `accepted` on a retry
 
-**Showed.** In seed 8000058 of the seeded pool with shards. A shard was down while a target stood, and the coordinator restarted and took the next. A node that had run all along forwarded the retry, and passed on `accepted`, marked `outdated`.
-The checker excuses only a restarted node that answers itself.
+Found by: the seeded pool with shards, seed 8000058.
 
-**Cause.** Which epochs lack a shard's setpoints is known only to the processes that watched them. The log does not say.
+**Showed.** A shard was down while a target stood, and the coordinator restarted and took the next. A retry was answered `accepted`, marked `outdated`.
 
-**Why it is open.** No fix was built. To say `unknown` for every old epoch that a process has not watched would be sound, but would break the promise that a repeat of any of the last 2,048 targets gets its epoch.
-To keep both, the pool's log and snapshot must say which epochs are not known to be stored, which changes their format.
+**Cause.** Which epochs lacked a shard's setpoints was known only to the processes that watched them. One that knew nothing took an epoch to be stored.
 
-**Harm.** The target itself is on a majority's disks, and the answer says that the pool does not follow it.
+**Fix.** `accepted` needs word that the epoch is stored. The pool's next revision lists such epochs (`stored_epochs`), and the snapshot keeps the fact with each recent target.
+Without that word, the retry of a target that is no longer followed is `unknown`.
 
-**Test.** `AcceptedWaitsForEveryShardTest.andAfterARestart`.
+**Tests.** `AcceptedWaitsForEveryShardTest.andAfterARestart`, and `butOneThatAllShardsStoredStillGetsItsEpochThen`. The seeded runs no longer excuse a restarted node, or a late answer.
+
+**Not chosen.** `unknown` for every old epoch that a process has not watched needs no field, but a restart would cost every repeat its epoch.
+
+**Cost.** A few bytes for each target. With shards, the retry of a replaced target is `unknown` if 0.4.0 took it and no newer replica watched,
+or if every replica crashed in the fifth of a second after its answer.

@@ -55,8 +55,8 @@ final class Acceptance {
     private final Notices notices;
     private final Watch watch;
     private final NavigableMap<Long, Open> openByEpoch = new TreeMap<>();
-    /** Epochs that were replaced before all their shards were known to have stored them. */
-    private final NavigableSet<Long> lapsed = new TreeSet<>();
+    /** Epochs that all their shards have stored, until the log says so. */
+    private final NavigableSet<Long> unlogged = new TreeSet<>();
     /** The newest epoch that all its shards have stored. */
     private long storedEpoch;
 
@@ -70,6 +70,7 @@ final class Acceptance {
 
     /** On every replica, so that a successor answers a retry by the same rule. */
     void committed(Allocation allocation, int roundTripMillis) {
+        allocation.getStoredEpochsList().forEach(unlogged::remove);
         long epoch = allocation.getEpoch();
         List<Share> shares = allocation.getSetpoints().getSharesList();
         if (epoch <= storedEpoch || allocation.getOutdated()) {
@@ -91,19 +92,23 @@ final class Acceptance {
 
     void accept(Attempt attempt, Answer.Accepted answer) {
         long epoch = answer.epoch();
-        if (state.settings().getShardsCount() > 0 && epoch > storedEpoch && !answer.outdated()) {
-            openByEpoch.computeIfAbsent(epoch, _ -> new Open(Optional.empty(), world.nowMillis()));
-        }
-        Open open = openByEpoch.get(epoch);
-        // One that is still followed has been carried on as an epoch that is stored.
-        if (lapsed.contains(epoch) && answer.outdated()) {
-            attempt.answer(
-                    new Answer.Unknown("a newer target came before every shard had stored this one: send the next"));
-        } else if (open == null) {
+        // One that is still followed may have been carried on as an epoch that is stored.
+        if (state.isStored(epoch) || unlogged.contains(epoch) || (!answer.outdated() && epoch <= storedEpoch)) {
             attempt.answer(answer);
+        } else if (answer.outdated() && !openByEpoch.containsKey(epoch)) {
+            attempt.answer(new Answer.Unknown(
+                    "it is no longer followed, and not every shard is known to have stored it: send the next"));
         } else {
-            open.waiting.add(new Waiting(attempt, answer));
+            openByEpoch
+                    .computeIfAbsent(epoch, _ -> new Open(Optional.empty(), world.nowMillis()))
+                    .waiting
+                    .add(new Waiting(attempt, answer));
         }
+    }
+
+    /** For the log, so that a retry gets its answer when every process that has heard the shards is gone. */
+    List<Long> unloggedStoredEpochs() {
+        return List.copyOf(unlogged);
     }
 
     void stop() {
@@ -144,9 +149,6 @@ final class Acceptance {
         }
         if (moved) {
             return release(epoch, open);
-        }
-        if (replaced && lapsed.add(epoch) && lapsed.size() > MAX_OPEN) {
-            lapsed.pollFirst();
         }
         giveUp(open, attempt -> replaced || attempt.isOverdue(nowMillis));
         return replaced;
@@ -189,6 +191,9 @@ final class Acceptance {
 
     private boolean release(long epoch, Open open) {
         storedEpoch = Math.max(storedEpoch, epoch);
+        if (!state.isStored(epoch) && unlogged.add(epoch) && unlogged.size() > MAX_OPEN) {
+            unlogged.pollFirst();
+        }
         open.waiting.forEach(waiting -> waiting.attempt().answer(waiting.answer()));
         return true;
     }

@@ -95,7 +95,7 @@ final class PoolState {
             // The operator has started counting again, so the former count's seqs will mean other targets.
             recentBySeq.clear();
         }
-        var next = allocation.toBuilder().clearSetpoints().clearEchoes();
+        var next = allocation.toBuilder().clearSetpoints().clearEchoes().clearStoredEpochs();
         if (!newTarget && last.hasRunOut()) {
             next.setRunOut(last.getRunOut());
         }
@@ -107,7 +107,13 @@ final class PoolState {
                     .setEpoch(allocation.getEpoch())
                     .setTargetW(allocation.getTargetW())
                     .setSetpointId(allocation.getSetpointId())
+                    .setStored(allocation.getSetpoints().getSharesCount() == 0)
                     .build());
+        }
+        for (long epoch : allocation.getStoredEpochsList()) {
+            targetOf(epoch)
+                    .ifPresent(target ->
+                            remember(target.toBuilder().setStored(true).build()));
         }
     }
 
@@ -232,10 +238,19 @@ final class PoolState {
     OptionalLong seqOf(long epoch) {
         return epoch == last.getEpoch() && hasHadTarget()
                 ? OptionalLong.of(last.getSeq())
-                : recentBySeq.reversed().values().stream()
-                        .filter(target -> target.getEpoch() == epoch)
-                        .mapToLong(AcceptedTarget::getSeq)
-                        .findFirst();
+                : targetOf(epoch).stream().mapToLong(AcceptedTarget::getSeq).findFirst();
+    }
+
+    /** Whether the log says that all the setpoints of a recent target's first epoch are stored. */
+    boolean isStored(long epoch) {
+        return targetOf(epoch).filter(AcceptedTarget::getStored).isPresent();
+    }
+
+    private Optional<AcceptedTarget> targetOf(long epoch) {
+        return recentBySeq.reversed().values().stream()
+                .filter(target -> target.getEpoch() <= epoch)
+                .findFirst()
+                .filter(target -> target.getEpoch() == epoch);
     }
 
     /** Whether this epoch was in force within the last deadline, if the operator keeps to its period. */
@@ -324,7 +339,11 @@ final class PoolState {
         formerMakers.restore(head.getFormerMakersList(), head.getNamedMarksList());
         reenrolments.restore(head.getReenrolmentsList());
         recentBySeq.clear();
-        head.getRecentList().forEach(this::remember);
+        for (AcceptedTarget target : head.getRecentList()) {
+            boolean stored =
+                    target.hasStored() ? target.getStored() : settings().getShardsCount() == 0;
+            remember(target.toBuilder().setStored(stored).build());
+        }
         largestFenceMillis = head.getLargestFenceMs();
         Arrays.setAll(storedThrough, head::getStoredThrough);
         return chunks.subList(end, chunks.size());

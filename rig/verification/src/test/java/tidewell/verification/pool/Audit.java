@@ -77,13 +77,10 @@ final class Audit {
     void answered(Target target, int node, long offeredMicros, Answer answer) {
         count("answers " + answer.getClass().getSimpleName());
         durable.answered(target, answer);
-        if (answer instanceof Answer.Accepted(long epoch, var _)) {
+        if (answer instanceof Answer.Accepted(long epoch, boolean outdated)) {
             neverSilent.accepted(epoch);
             truth.wasAccepted(target);
-            boolean witness = cluster.find(node)
-                    .filter(replica -> replica.tenant instanceof Host host && host.startedMicros < target.dueMicros())
-                    .isPresent();
-            shards.accepted(epoch, target, witness);
+            shards.accepted(epoch, target, outdated);
         }
         if (cluster.cutOffSince(node, offeredMicros)) {
             count("answers from a minority");

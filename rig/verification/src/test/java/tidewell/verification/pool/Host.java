@@ -35,7 +35,6 @@ final class Host implements Tenant {
 
     final PoolReplica replica;
     final Optional<PoolLedger> ledger;
-    final long startedMicros;
 
     private final int shard;
     private final Life life;
@@ -54,7 +53,6 @@ final class Host implements Tenant {
             GroupWire groups,
             Optional<Archives> archives) {
         this.shard = shard;
-        startedMicros = life.trueMicros();
         this.life = life;
         this.audit = audit;
         stalls = new StallWatch(life);

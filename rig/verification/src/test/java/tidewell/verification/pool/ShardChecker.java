@@ -71,17 +71,25 @@ final class ShardChecker {
         }
     }
 
-    /** @param witness the node that answers has run since before the target, so it is not answering from its disk */
-    void accepted(long epoch, Target target, boolean witness) {
+    void accepted(long epoch, Target target, boolean outdated) {
         acceptedEpochs.add(epoch);
-        if (witness
-                && timeline.nowMicros() < target.dueMicros() + truth.deadlineMicros()
-                && !shares(epoch).isEmpty()) {
+        boolean pastDeadline = timeline.nowMicros() >= target.dueMicros() + truth.deadlineMicros();
+        if (!shares(epoch).isEmpty()) {
             if (firstSplits(epoch).size() < shares(epoch).size()) {
                 count.accept("targets accepted with a shard in doubt");
             }
-            timeline.require(isStored(epoch), Check.DURABLE, "epoch %d was accepted without all its setpoints", epoch);
+            timeline.require(
+                    isStored(epoch) || (!outdated && pastDeadline && isCarriedOnAndStored(target)),
+                    Check.DURABLE,
+                    "epoch %d was accepted without all its setpoints",
+                    epoch);
         }
+    }
+
+    private boolean isCarriedOnAndStored(Target target) {
+        return pool.targets().stream()
+                .anyMatch(
+                        first -> first.getKeptMs() > 0 && first.getSeq() == target.seq() && isStored(first.getEpoch()));
     }
 
     /** In one of its revisions, every shard that has a share has committed setpoints of it. */
