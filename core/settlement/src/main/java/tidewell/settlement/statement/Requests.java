@@ -19,7 +19,8 @@ final class Requests {
     /** A target, in force until the next is due, the settings change, or the pool stops keeping it. */
     record Request(long fromMicros, long toMicros, long watts, long scheduledWatts, PoolSettings settings) {
         private Request endedBy(long micros) {
-            return endingAt(Math.min(toMicros, micros));
+            return new Request(
+                    Math.min(fromMicros, micros), Math.min(toMicros, micros), watts, scheduledWatts, settings);
         }
 
         private Request endingAt(long micros) {
@@ -40,6 +41,8 @@ final class Requests {
 
     private final Map<Long, Latest> byEpoch = new HashMap<>();
     private long epoch;
+    /** The place of the last target's first request. New settings and the pool's own epochs made those after it. */
+    private int targetsFirst;
 
     /** Takes the revisions of the pool's own log, in order. The first of a standing target need not be among them. */
     void add(Allocation revision, PoolSettings settings) {
@@ -49,10 +52,12 @@ final class Requests {
         }
         if (revision.getEpoch() > epoch) {
             epoch = revision.getEpoch();
-            long fromMicros = endLast(revision.getDueUs(), settings);
+            boolean isNewTarget = revision.getKeptMs() == 0;
+            long fromMicros = endFrom(isNewTarget ? targetsFirst : all.size() - 1, revision.getDueUs(), settings);
+            targetsFirst = isNewTarget ? all.size() : targetsFirst;
             add(revision, fromMicros, fromMicros);
         } else if (changed && revision.getProposedUs() < all.getLast().toMicros()) {
-            add(revision, endLast(revision.getProposedUs(), settings), revision.getDueUs());
+            add(revision, endFrom(all.size() - 1, revision.getProposedUs(), settings), revision.getDueUs());
         }
         OptionalLong since =
                 hasRunOut(revision) || revision.getProposedUs() >= all.getLast().toMicros()
@@ -143,18 +148,23 @@ final class Requests {
         return target.hasRunOut() && !target.getRunOut().getGivenUp();
     }
 
-    /** Gives the time from which the next request counts. */
-    private long endLast(long atMicros, PoolSettings settings) {
+    /**
+     * Ends the requests from this place on, and gives the time from which the next counts. A target reaches the log after
+     * it was due, so the one before it may have been revised or carried on meanwhile.
+     */
+    private long endFrom(int place, long atMicros, PoolSettings settings) {
         if (all.isEmpty()) {
             return atMicros;
         }
-        Request last = all.removeLast();
+        Request last = all.getLast();
         // After a clock has gone back, the targets that follow must not all wait for the time that it showed.
-        boolean wentBack =
-                atMicros < last.fromMicros() - settings.getDeadlineMs() * 1_000L - Revisions.CLOCK_STEP_MICROS;
-        long nextMicros = wentBack ? atMicros : Math.max(atMicros, last.fromMicros());
-        long endMicros = wentBack ? last.fromMicros() + settings.getPeriodMs() * 1_000L : nextMicros;
-        all.add(last.endedBy(endMicros));
+        if (atMicros < last.fromMicros() - settings.getDeadlineMs() * 1_000L - Revisions.CLOCK_STEP_MICROS) {
+            all.set(all.size() - 1, last.endedBy(last.fromMicros() + settings.getPeriodMs() * 1_000L));
+            targetsFirst = all.size();
+            return atMicros;
+        }
+        long nextMicros = Math.max(atMicros, all.get(place).fromMicros());
+        all.subList(place, all.size()).replaceAll(request -> request.endedBy(nextMicros));
         return nextMicros;
     }
 }
