@@ -215,10 +215,11 @@ class Chore(NamedTuple):
 
 
 class Keep(NamedTuple):
-    """A change of `keep_target_ms`."""
+    """A change of `keep_target_ms`. Earlier histories do not say when it was asked for."""
     pool: str
     keep_s: float
     confirmed: float
+    asked: float = 0
 
 
 class Resize(NamedTuple):

@@ -119,8 +119,9 @@ class Run:
         self.history.probe("recovery", "units that are not at rest, with all their receipts", [], self._undrained())
 
     def keep_targets(self, pool: str, keep_s: float) -> None:
+        asked = now()
         self.nodes.post("/v1/pools", f"pool,keep_target_ms\n{pool},{keep_s * 1000:.0f}\n")
-        self.history.keeps.append(Keep(pool, keep_s, now()))
+        self.history.keeps.append(Keep(pool, keep_s, now(), asked))
 
     def add_pool(self, name: str, sold_kw: float, **settings: object) -> ssl.SSLContext:
         """One with no units. Gives the identity of its own operator."""

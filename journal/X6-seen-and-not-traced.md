@@ -10,6 +10,9 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | E2, B10, C14 | 8301, 8308, 8312 | After several restarts, targets were refused for up to a minute. | [L17](L17-refusals-after-restarts.md) |
 | D13 | 8207, 8310 | The statement left out a part of the schedule while all nodes were down. | [M13b](M13b-schedule-in-an-outage.md) |
 | D5 | 8311 | `requested_up_kwh` was 2.2% high. | [M14](M14-due-too-early.md) |
+| D5 | 8513 | Requested energy was 1.1% high. | [M14b](M14b-due-before-a-revision.md) |
+| D5, D6, D18 | 8502, 8505, 8512 | PJM's scores seemed 0.12 low, requested energy 2.9% high, and shortfall 4% off. | [M15](M15-the-audits-own-figures.md) |
+| D18 | 8303 | One modelled sample in a spike made PJM's scores 0.1 too high. | [M7b](M7b-time-in-band.md) |
 | A9 | 8308, 8311, 8312 | 3 of 5,574 notices were not in the record. | [N15b](N15b-warnings-of-a-dropped-replica.md) |
 | C2 | 8304, 8312 | 6 of 66,883 revisions of shards were a few kW off their share. | [P2f](P2f-a-share-beyond-the-target.md) |
 | B9, C23 | 8303 | During an upgrade an older setpoint won, and a marked notice had no last word. | [I1c](I1c-order-through-an-old-station.md), [N14c](N14c-no-last-word-in-an-upgrade.md) |
@@ -22,8 +25,6 @@ None of these has a fix or a test.
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
 | C7 | `schedule`, real, 8510 | A `restored` named a target of 244 kW, while power was 100 kW. | The operator had fallen silent, and 100 kW was the schedule, which then stood alone. |
-| D5 | `steps`, real, with a split, 8513 | Requested energy was 1.1% high. | |
-| D18 | `moves`, real, 8502 | PJM's accuracy was 0.71 for a true 0.82, and its precision 0.38 for 0.51. | In 8303 one modelled sample in a spike made them 0.1 too high. |
 | C11 | `resize`, 8509 | No warning came for 4.7 s. | Three nodes were down, and a fourth was killed for a second. |
 | C14 | 8501, 8505, 8512 | Answers took about 4 s. | In the first two, the audit itself stalled for 4.7 and 1.7 s. |
 | C6 | `upgrade`, 8503 | A `short` for an overtaken target that power held. | Only 0.4.0 gives a `short` that cause, and one node still ran it. |

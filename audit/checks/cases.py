@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from itertools import pairwise
 from typing import TypeVar
 
-from ..history import KEEP_S, SAMPLE_S, Attempt, Command, Delivery, History, Notice, Receipt, Revision, Row, Span
+from ..history import KEEP_S, SAMPLE_S, Attempt, Command, Delivery, History, Keep, Notice, Receipt, Revision, Row, Span
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -18,6 +18,7 @@ KILLS = {"kill", "empty_disk", "old_disk", "torn_write", "flipped_byte", "power_
 # What keeps a node from its pool's log.
 CUTS = {"partition", "one_way_partition", "link_cut", "full_disk", "hung_disk", "given_up"}
 WARNINGS = {"short", "unconfirmed"}
+AT_ONCE_S = 0.5
 
 
 def grouped(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
@@ -70,11 +71,20 @@ def stored_records(history: History) -> list[Delivery]:
     return [*history.deliveries, *cut_short.values()]
 
 
+def _passed_over(history: History, keep: Keep) -> bool:
+    """It was replaced at once, so the pool may have got both changes together, and it did not say that it acted."""
+    replaced = any(each.pool == keep.pool and 0 < each.confirmed - keep.confirmed < AT_ONCE_S for each in history.keeps)
+    return replaced and not any(
+        (each.pool, each.kind) == (keep.pool, "operator_silent") and abs(said_at(each) - keep.confirmed) < 4 * AT_ONCE_S
+        for each in history.notices)
+
+
 def kept_until(history: History, target: Attempt) -> float:
     """When it runs out, by `keep_target_ms` as that changes. One that has run out stays out."""
     until = target.due + KEEP_S
     for keep in history.keeps:
-        if keep.pool == target.pool and keep.confirmed < until:
+        if keep.pool == target.pool and keep.confirmed < until and (
+                keep.confirmed < target.due or not _passed_over(history, keep)):
             until = target.due + keep.keep_s if keep.confirmed < target.due else max(
                 keep.confirmed, target.due + keep.keep_s)
     return until

@@ -1,10 +1,11 @@
 """The market scores in the statements, against the targets and true power. The docs give no error for them."""
+from math import inf
 from statistics import correlation, fmean, pstdev
 
 from ..history import History, Pool
 from .cases import Cases
-from .notices import powers_kw
-from .statements import QUARTER_S, requests, stated_sum, true_steps, within_one_day
+from .notices import powers_kw, samples_of
+from .statements import QUARTER_S, even_steps, requests, stated_sum, true_steps, within_one_day
 
 ACCEPTED_SHARE = 0.02
 PJM_POINTS = 0.05
@@ -38,7 +39,8 @@ def accepted_energy_is_bounded(history: History) -> Cases:
 def _pjm(history: History, pool: str, quarter: float, middle_s: float) -> dict[str, float]:
     """The means over the quarter's windows in which something was asked."""
     asked, accuracies, precisions = list(requests(history, pool)), [], []
-    responses = [fmean(powers_kw(history, pool, at, at + 1) or [0])
+    samples = samples_of(history, pool, -inf, inf)
+    responses = [sum(seconds * kw for _, seconds, kw in even_steps(samples, at, at + 1))
                  for at in range(int(quarter), int(quarter) + QUARTER_S + WINDOW_S, STEP_S)]
     count = WINDOW_S // STEP_S
     for first in range(0, QUARTER_S // STEP_S, count):

@@ -1,12 +1,13 @@
 """The statements, worked out again from what the audit's own units recorded."""
 from bisect import bisect
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from dataclasses import replace
 from itertools import pairwise
-from math import inf
-from statistics import fmean
+from math import ceil, inf
+from statistics import fmean, median
 
-from ..history import BLIP_W, RAMP_DOWN_S, History, Pool, Revision, Sample
+from ..history import BLIP_W, RAMP_DOWN_S, SAMPLE_S, History, Pool, Revision, Sample
 from .cases import Cases, address, grouped, kept_until, stored_records
 from .notices import DEADLINE_S, samples_of, targets
 from .power import corridor_bounds_kw, in_force, silent_spells, targets_by_pool
@@ -107,38 +108,71 @@ def requests(history: History, pool: str) -> Iterator[tuple[float, float, float]
         yield each.target_kw, each.due, max(each.due, min(until, kept_until(history, each)))
 
 
+def _nearest(stated: float, history: History, own: Callable[..., float], *arguments: object) -> float:
+    """The audit's own figure. A change of the keep counts from some moment between its request and its answer."""
+    soonest = replace(history, keeps=[each._replace(confirmed=each.asked or each.confirmed) for each in history.keeps])
+    return median([own(history, *arguments), stated, own(soonest, *arguments)])
+
+
+def _requested_kwh(history: History, pool: str, sign: int) -> float:
+    return sum(max(0, sign * kw) * (end - start) for kw, start, end in requests(history, pool)) / 3600
+
+
 def requested_energy_is_true(history: History) -> Cases:
     for pool in within_one_day(history):
         for way, sign in ("up", 1), ("down", -1):
-            own_kwh = sum(max(0, sign * kw) * (end - start) for kw, start, end in requests(history, pool.name)) / 3600
             stated_kwh = stated_sum(history, pool.name, f"requested_{way}_kwh")
+            own_kwh = _nearest(stated_kwh, history, _requested_kwh, pool.name, sign)
             yield abs(stated_kwh - own_kwh) <= REQUESTED_SHARE * own_kwh + 0.01, (pool, way, stated_kwh, "own", own_kwh)
 
 
+def even_steps(samples: list[Sample], start: float, end: float) -> Iterator[tuple[float, float, float]]:
+    """
+    Each step's middle, its length and one pool's true power there, on a straight line between samples. Those are few
+    where the audit was held up, so a mean of them would leave that time out.
+    """
+    count = ceil((end - start) / SAMPLE_S)
+    for step in range(count):
+        at = start + (step + 0.5) * (end - start) / count
+        place = bisect(samples, at, key=lambda each: each.at)
+        if 0 < place < len(samples):
+            earlier, later = samples[place - 1:place + 1]
+            share = (at - earlier.at) / (later.at - earlier.at)
+            yield at, (end - start) / count, earlier.true_kw + share * (later.true_kw - earlier.true_kw)
+
+
 def _corridor_steps(history: History, pool: str) -> Iterator[tuple[float, float, float, float]]:
-    """While a target was in force: each sample's seconds and power, and the edges. One that ran out is no edge."""
-    taken = targets_by_pool(history)[pool]
+    """While a target was in force: each step's seconds and power, and the edges. One that ran out is no edge."""
+    taken, samples = targets_by_pool(history)[pool], samples_of(history, pool, -inf, inf)
     for _, start, end in requests(history, pool):
-        for sample in (samples := samples_of(history, pool, start, end)):
-            recent = [each for each in in_force(taken, sample.at - DEADLINE_S, sample.at)
-                      if kept_until(history, each) > sample.at - DEADLINE_S]
-            bounds_kw = corridor_bounds_kw(history, recent, sample.at)
-            yield (end - start) / len(samples), sample.true_kw, min(bounds_kw), max(bounds_kw)
+        for at, seconds, true_kw in even_steps(samples, start, end):
+            recent = [each for each in in_force(taken, at - DEADLINE_S, at)
+                      if kept_until(history, each) > at - DEADLINE_S]
+            bounds_kw = corridor_bounds_kw(history, recent, at)
+            yield seconds, true_kw, min(bounds_kw), max(bounds_kw)
+
+
+def _in_band_s(history: History, pool: str) -> float:
+    return sum(seconds for seconds, kw, low, high in _corridor_steps(history, pool) if low <= kw <= high)
+
+
+def _shortfall_kwh(history: History, pool: str) -> float:
+    return sum(seconds * max(0, low - kw if low > 0 else kw - high if high < 0 else 0)
+               for seconds, kw, low, high in _corridor_steps(history, pool)) / 3600
 
 
 def time_in_band_is_true(history: History) -> Cases:
     for pool in within_one_day(history):
-        true_s = sum(seconds for seconds, kw, low, high in _corridor_steps(history, pool.name) if low <= kw <= high)
         stated_s, whole_s = (stated_sum(history, pool.name, column) for column in ("in_band_s", "requested_s"))
+        true_s = _nearest(stated_s, history, _in_band_s, pool.name)
         yield abs(stated_s - true_s) <= IN_BAND_SHARE * whole_s, (pool, stated_s, "of", whole_s, "true", true_s)
 
 
 def shortfall_is_true(history: History) -> Cases:
     """Within the share of the requested energy that the pay may be off."""
     for pool in within_one_day(history):
-        true_kwh = sum(seconds * max(0, low - kw if low > 0 else kw - high if high < 0 else 0)
-                       for seconds, kw, low, high in _corridor_steps(history, pool.name)) / 3600
         stated_kwh = stated_sum(history, pool.name, "shortfall_kwh")
+        true_kwh = _nearest(stated_kwh, history, _shortfall_kwh, pool.name)
         asked_kwh = sum(stated_sum(history, pool.name, column) for column in REQUESTED_COLUMNS)
         yield (abs(stated_kwh - true_kwh) <= (PAID_SHARES[1] - 1) * asked_kwh,
                (pool, stated_kwh, "of", asked_kwh, "true", true_kwh))

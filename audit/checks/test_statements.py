@@ -1,0 +1,64 @@
+"""The audit's own figures, on histories whose truth is known. Run it as `python3 -m audit.checks.test_statements`."""
+import unittest
+from collections.abc import Iterable
+
+from ..history import Attempt, Figure, History, Keep, Notice, Pool, Revision, Sample
+from .cases import Check
+from .scores import pjm_scores_are_true
+from .statements import requested_energy_is_true, shortfall_is_true
+
+START = 1_800_000_000.0
+
+
+def history_of(targets: Iterable[tuple[float, float]], samples: Iterable[tuple[float, float]]) -> History:
+    """Each is a second and its kW."""
+    history = History(pools=[Pool("p", 100, 3)], samples=[Sample("p", START + at, kw) for at, kw in samples])
+    for epoch, (second, kw) in enumerate(targets, 1):
+        due = START + second
+        history.attempts.append(Attempt("p", epoch, kw, due, due, due, 0, "accepted", epoch, 200, ""))
+        history.revisions.append(Revision("p", epoch, 0, epoch, kw, kw, 0, 0, 0, due, -1))
+    return history
+
+
+def passes(check: Check, history: History, **stated: float) -> bool:
+    history.figures = [Figure("p", "", START, column, value) for column, value in stated.items()]
+    return all(kept for kept, _ in check(history))
+
+
+def standing(*keeps: tuple[float, float, float]) -> History:
+    """360 kW until the 100th second, kept for 300 s. A change is the new keep, its request and its answer."""
+    history = history_of([(0, 360), (100, 0)], [(0, 0), (200, 0)])
+    history.keeps = [Keep("p", keep_s, START + answered, START + asked)
+                     for keep_s, asked, answered in [(300, -5, -5), *keeps]]
+    return history
+
+
+class OwnFigures(unittest.TestCase):
+    def test_a_lapse_counts_in_full_though_it_has_few_samples(self) -> None:
+        history = history_of([(0, 100)], [*((tenth / 10, 100) for tenth in range(50)), (5, 0), (10.1, 0)])
+        lacking_kwh = 5.05 * 97 / 3600
+        self.assertTrue(passes(shortfall_is_true, history, shortfall_kwh=lacking_kwh, requested_up_kwh=0.28))
+        self.assertFalse(passes(shortfall_is_true, history, shortfall_kwh=0.97 * lacking_kwh, requested_up_kwh=0.28))
+
+    def test_a_second_without_a_sample_is_not_one_without_power(self) -> None:
+        history = history_of([(0, 50), (10, 100)], [(-1, 50), (5, 50), (9, 100), (15, 100), (19, 0), (30, 0)])
+        self.assertTrue(passes(pjm_scores_are_true, history, pjm_precision=1))
+        self.assertFalse(passes(pjm_scores_are_true, history, pjm_precision=0.94))
+
+    def test_a_cut_that_is_undone_at_once_counts_only_if_the_pool_says_so(self) -> None:
+        history = standing((10, 50, 50), (300, 50.01, 50.04))
+        self.assertEqual([10], self.allowed_kwh(history))
+        history.notices.append(Notice("steady", 0, "", "p", 1, "operator_silent", START + 50.1, START + 50.2, 1, 360))
+        self.assertEqual([5], self.allowed_kwh(history))
+
+    def test_a_cut_that_stands_counts_from_between_its_request_and_its_answer(self) -> None:
+        self.assertEqual([5], self.allowed_kwh(standing((10, 50, 50), (300, 51, 51))))
+        self.assertEqual([5, 6], self.allowed_kwh(standing((10, 50, 60))))
+
+    @staticmethod
+    def allowed_kwh(history: History) -> list[int]:
+        return [kwh for kwh in range(12) if passes(requested_energy_is_true, history, requested_up_kwh=kwh)]
+
+
+if __name__ == "__main__":
+    unittest.main()
