@@ -14,9 +14,28 @@ public final class Owners {
 
     /**
      * Gives the unit to a new owner from a time on, which is now if it has passed. That replaces any change which was
-     * set for the same time or later.
+     * set for the same time or later, and one to the same owner that is still to come.
      */
     public static Unit handOver(Unit unit, String owner, long fromMicros, long nowMicros) {
+        if (isChanging(unit, nowMicros) && owner.equals(unit.getOwner())) {
+            return changed(calledOff(unit), owner, fromMicros, nowMicros);
+        }
+        return changed(unit, owner, fromMicros, nowMicros);
+    }
+
+    /** Whether a change of owner is still to come. */
+    public static boolean isChanging(Unit unit, long nowMicros) {
+        return unit.getFormerOwnersList().stream().anyMatch(former -> former.getUntilUs() > nowMicros);
+    }
+
+    private static Unit calledOff(Unit unit) {
+        return unit.toBuilder()
+                .setOwner(unit.getFormerOwnersList().getLast().getOwner())
+                .removeFormerOwners(unit.getFormerOwnersCount() - 1)
+                .build();
+    }
+
+    private static Unit changed(Unit unit, String owner, long fromMicros, long nowMicros) {
         long effectiveMicros = Math.max(fromMicros, nowMicros);
         var next = unit.toBuilder().setOwner(owner).clearFormerOwners();
         unit.getFormerOwnersList().stream()

@@ -120,6 +120,31 @@ final class UnitEditor {
     }
 
     private void apply(UnitEdit edit) {
+        checkPool(edit);
+        if (edit.getSuperseded()) {
+            restoreSlot(edit);
+            return;
+        }
+        var whereabouts = Objects.requireNonNull(named.get(edit.getName()));
+        boolean moving = edit.hasMovingTo() && edit.getStanding() == Standing.RETIRED;
+        if (whereabouts.pool == null) {
+            enrol(edit);
+            if (moving) {
+                goOnMoving(edit);
+            }
+            return;
+        }
+        var row = draft.unit(whereabouts.pool, whereabouts.slot);
+        var edited = edited(whereabouts.pool, row, moving ? arrival(edit) : edit);
+        if (edited.equals(row)) {
+            tally.unchanged();
+        } else {
+            draft.rewrite(whereabouts.pool, edited);
+            describe(whereabouts.pool, row, edited);
+        }
+    }
+
+    private void checkPool(UnitEdit edit) {
         if (edit.hasPool()
                 && draft.base()
                         .directory()
@@ -128,23 +153,32 @@ final class UnitEditor {
                         .isEmpty()) {
             throw refusal(edit, unknownPool(edit.getPool()));
         }
-        if (edit.getSuperseded()) {
-            restoreSlot(edit);
-            return;
-        }
-        var whereabouts = Objects.requireNonNull(named.get(edit.getName()));
-        if (whereabouts.pool == null) {
-            enrol(edit);
-            return;
-        }
-        var row = draft.unit(whereabouts.pool, whereabouts.slot);
-        var edited = edited(whereabouts.pool, row, edit);
-        if (edited.equals(row)) {
-            tally.unchanged();
-        } else {
-            draft.rewrite(whereabouts.pool, edited);
-            describe(whereabouts.pool, row, edited);
-        }
+    }
+
+    /** What the row of a unit on its way says of the unit itself. */
+    private UnitEdit arrival(UnitEdit moving) {
+        var edit =
+                moving.toBuilder().setPool(moving.getMovingTo()).clearStanding().build();
+        checkPool(edit);
+        return edit;
+    }
+
+    /** The unit has just been given the slot that it was leaving. */
+    private void goOnMoving(UnitEdit edit) {
+        var row = draft.unit(edit.getPool(), draft.pool(edit.getPool()).getSlots() - 1);
+        draft.rewrite(
+                edit.getPool(),
+                transferred(
+                        row,
+                        arrival(edit).getPool(),
+                        row.getUnit().toBuilder()
+                                .setStanding(Standing.SUSPENDED)
+                                .build()));
+        tally.warn(String.valueOf(refusal(
+                        edit,
+                        "was listed on its way to " + edit.getMovingTo()
+                                + ", with no word of its standing. It arrives suspended: resume it if it served.")
+                .getMessage()));
     }
 
     private String unknownPool(String name) {
@@ -230,20 +264,24 @@ final class UnitEditor {
         }
         String wanted = edit.hasPool() ? edit.getPool() : pool;
         boolean wasRetired = inService(row).getStanding() == Standing.RETIRED;
+        if (!wanted.equals(pool) && !wasRetired && !request.getAllowMoves()) {
+            throw refusal(
+                    edit,
+                    "is already in pool " + pool + ". Give it a name of its own, or allow moves (--move, ?move=true).");
+        }
         if (unit.getStanding() == Standing.RETIRED) {
             if (wasRetired && !edit.hasStanding()) {
                 throw refusal(edit, "is retired. Leave it out, or give it the standing active to enrol it again.");
             }
             return retired(row).clearTransfer().build();
         }
-        if (!wanted.equals(pool) && !wasRetired && !request.getAllowMoves()) {
-            throw refusal(
-                    edit,
-                    "is already in pool " + pool + ". Give it a name of its own, or allow moves (--move, ?move=true).");
-        }
         if (!Draft.retired(row) && wanted.equals(home)) {
             return row.toBuilder().setUnit(unit).build();
         }
+        return transferred(row, wanted, unit);
+    }
+
+    private UnitRow transferred(UnitRow row, String wanted, Unit unit) {
         long version = row.hasTransfer() ? row.getTransfer().getVersion() : draft.version();
         return retired(row)
                 .setTransfer(Transfer.newBuilder()
@@ -278,11 +316,23 @@ final class UnitEditor {
     private Unit owned(Unit unit, UnitEdit edit) {
         long nowMicros = request.getAskedUs();
         boolean planned = edit.getOwnerFromUs() > nowMicros;
-        if (planned && !edit.hasOwner() && !restores(edit)) {
+        boolean pending = Owners.isChanging(unit, nowMicros);
+        if ((planned || (pending && edit.hasOwnerFromUs())) && !edit.hasOwner() && !restores(edit)) {
             throw refusal(edit, "has owner_from and no owner. Name the new owner too.");
         }
-        if (!planned && (!edit.hasOwner() || edit.getOwner().equals(unit.getOwner()))) {
+        boolean same = edit.getOwner().equals(unit.getOwner());
+        if (!planned && (!edit.hasOwner() || (same && !pending))) {
             return unit;
+        }
+        if (same && !edit.hasOwnerFromUs()) {
+            // An export of 0.4.0 names the owner to come, and no time.
+            if (edit.hasSuperseded()) {
+                return unit;
+            }
+            throw refusal(
+                    edit,
+                    "goes to this owner at " + ownerFrom(unit)
+                            + ". Give that as owner_from to keep it, or the present minute to change the owner now.");
         }
         if (edit.hasOwnerFromUs() && edit.getOwnerFromUs() < nowMicros - JUST_PAST_MICROS) {
             throw refusal(

@@ -86,7 +86,8 @@ record UnitJson(
 
     static UnitJson of(FoundUnit found, boolean withOwner, long nowMicros) {
         var row = found.getRow();
-        var unit = row.getUnit();
+        var slot = row.getUnit();
+        var unit = row.hasTransfer() ? row.getTransfer().getUnit() : slot;
         Optional<FormerOwner> seller = unit.getFormerOwnersList().stream()
                 .filter(former -> withOwner && former.getUntilUs() > nowMicros)
                 .findFirst();
@@ -99,8 +100,8 @@ record UnitJson(
                 unit.getChargeW() / 1e3,
                 unit.getCapacityWh() / 1e3,
                 withOwner ? unit.getOwner() : null,
-                Words.of(unit.getStanding()),
-                unit.getSlot(),
+                Words.of(slot.getStanding()),
+                slot.getSlot(),
                 row.hasTransfer() ? row.getTransfer().getPool() : null,
                 row.getSuperseded(),
                 unit.getMeterLagMs(),

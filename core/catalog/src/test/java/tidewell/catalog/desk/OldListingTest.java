@@ -1,0 +1,69 @@
+package tidewell.catalog.desk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** A listing that is applied again takes no unit out of service in a pool that it does not speak of. */
+class OldListingTest extends DeskFixture {
+    private static final String MOVING = "u1,north,m1,cloud,5,5,10,Ada,retired,0,south,false,0,0,,\n";
+
+    @Test
+    void aRowThatSaysRetiredLeavesTheUnitInItsNewPool() throws Exception {
+        enrol();
+        run("units", "retire", "u1");
+        String old = run("units", "list", "north");
+        run("units", "enrol", "u1", "pool=south");
+        awaitArrival();
+
+        assertThat(run("units", "apply", file(old))).contains("refused", "is already in pool south");
+        assertThat(run("units", "list", "south")).contains(",active,");
+    }
+
+    @Test
+    void theRowOfAMoveChangesNothingDuringItOrAfterIt() throws Exception {
+        enrol();
+        run("units", "move", "u1", "--to", "south");
+        assertThat(run("units", "apply", listing(MOVING))).isEqualTo("1 unchanged\n");
+        awaitArrival();
+
+        assertThat(run("units", "apply", listing(MOVING))).isEqualTo("1 unchanged\n");
+        assertThat(run("units", "list", "south")).contains(",active,");
+    }
+
+    @Test
+    void itMakesTheMoveInAFleetFromBeforeIt() throws Exception {
+        enrol();
+        assertThat(run("units", "apply", listing(MOVING))).contains("refused", "is already in pool north");
+        assertThat(run("units", "apply", "--move", listing(MOVING))).endsWith("1 moved\n");
+        awaitArrival();
+
+        assertThat(run("units", "list", "south")).contains("u1,south,m1,cloud,5,5,10,Ada,active,0,");
+    }
+
+    @Test
+    void itKeepsItsSlotInAnEmptyPoolAndArrivesSuspended() throws Exception {
+        assertThat(run("units", "apply", listing(MOVING + "u2,north,m1,cloud,5,5,10,,active,1,,false,0,0,,\n")))
+                .contains("resume");
+        awaitArrival();
+
+        assertThat(run("units", "list"))
+                .contains("u1,north,m1,cloud,5,5,10,Ada,retired,0,,true", "u2,north,m1,cloud,5,5,10,,active,1,")
+                .contains("u1,south,m1,cloud,5,5,10,Ada,suspended,0,");
+    }
+
+    private void enrol() throws IOException {
+        run("units", "apply", listing("u1,north,m1,cloud,5,5,10,Ada,active,0,,false,0,0,,\n"));
+    }
+
+    private String listing(String rows) throws IOException {
+        return file(String.join(",", UnitJson.COLUMNS) + "\n" + rows);
+    }
+
+    private void awaitArrival() throws InterruptedException {
+        while (run("units", "list", "north").contains(",south,false")) {
+            Thread.sleep(20);
+        }
+    }
+}
