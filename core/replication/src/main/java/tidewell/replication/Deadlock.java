@@ -15,7 +15,7 @@ import tidewell.replication.format.Standing;
  * rely on this roster, or may have gone on with a later one. On a person's word that it is gone, it gets a {@link StandIn}.
  */
 final class Deadlock {
-    /** An older answer says too little of what its sender has done with the lost voters since. */
+    /** Beyond a round trip. An answer to an older question says too little of what its sender has done with the lost voters since. */
     private static final long FRESH_MILLIS = 1_000;
 
     /** More elections than the lost voters can have held unseen, so that no term, and no token, is used twice. */
@@ -23,23 +23,33 @@ final class Deadlock {
 
     private final int self;
     private final RaftTime time;
-    private final Map<Integer, Long> answeredMillis = new TreeMap<>();
+    private final RoundTrip roundTrip;
+    private final long nonceAtTimeZero;
     private final Presence presence;
     private final Lineage lineage;
     private final Map<Integer, Standing> standings = new TreeMap<>();
     private Optional<StandIn> standIn = Optional.empty();
     private boolean givingUp;
 
-    Deadlock(int self, Presence presence, Lineage lineage, RaftTime time) {
+    /** @param nonceAtTimeZero random, so that no answer to another process counts */
+    Deadlock(int self, Presence presence, Lineage lineage, RaftTime time, RoundTrip roundTrip, long nonceAtTimeZero) {
+        this.roundTrip = roundTrip;
+        this.nonceAtTimeZero = nonceAtTimeZero;
         this.time = time;
         this.self = self;
         this.presence = presence;
         this.lineage = lineage;
     }
 
+    /** For a question that leaves now. It dates the answer, which may be long on its way. */
+    long nonce() {
+        return nonceAtTimeZero + time.realMillis();
+    }
+
     void answered(int node, Standing standing) {
-        standings.put(node, standing);
-        answeredMillis.put(node, time.runMillis());
+        if (isFresh(standing) && (!isFresh(node) || ageMillis(standing) <= ageMillis(standing(node)))) {
+            standings.put(node, standing);
+        }
     }
 
     /** The voters that would have to be given up. Only a replica that can be elected without them names any. */
@@ -104,8 +114,16 @@ final class Deadlock {
     }
 
     private boolean isFresh(int node) {
-        Long answered = answeredMillis.get(node);
-        return answered != null && time.runMillis() - answered <= FRESH_MILLIS;
+        return standings.containsKey(node) && isFresh(standing(node));
+    }
+
+    private boolean isFresh(Standing answer) {
+        long ageMillis = ageMillis(answer);
+        return ageMillis >= 0 && ageMillis <= FRESH_MILLIS + roundTrip.millis();
+    }
+
+    private long ageMillis(Standing answer) {
+        return nonce() - answer.getNonce();
     }
 
     private Stream<Integer> others() {

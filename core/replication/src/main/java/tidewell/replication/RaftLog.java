@@ -111,9 +111,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
         applier = new Applier(machine);
         lineage = new Lineage(group, store, found.ballot(), random);
-        deadlock = new Deadlock(group.self, presence, lineage, time);
         var parts = new Engine.Parts(group, store, applier, time, roundTrip, presence, steps, this::send);
         rollCall = new RollCall(parts, found, lineage, random);
+        deadlock = new Deadlock(group.self, presence, lineage, time, roundTrip, ~rollCall.nonce());
         settled = new SettledRoster(store, rollCall.standing().getCommitted());
         reads = new Reads(group.self, rollCall::engine, this::send, clock, roundTrip, random);
     }
@@ -432,20 +432,21 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             reads.askAgain();
             if (engine.leads()) {
                 // The question shows a newcomer where the group is, and the answer shows that it runs.
-                askAllBut(roster().getMembersList());
+                askAllBut(roster().getMembersList(), rollCall.nonce());
                 engine.reconcile(lineup.version() < newestLineup ? lineup.keeping(roster().getMembersList()) : lineup);
-            } else if (engine.leader() == NOBODY && voters().size() % 2 == 0) {
-                // A deadlock is judged by the answers of all who run.
-                askAllBut(List.of(group.self));
             }
+        }
+        if ((engine == null || engine.leader() == NOBODY) && voters().size() % 2 == 0) {
+            // A deadlock is judged by the answers of all who run. One word may end both it and the roll call.
+            askAllBut(List.of(group.self), deadlock.nonce());
         }
     }
 
-    private void askAllBut(List<Integer> known) {
+    private void askAllBut(List<Integer> known, long nonce) {
         Stream.concat(lineup.members().stream(), voters().stream())
                 .distinct()
                 .filter(node -> !known.contains(node))
-                .forEach(rollCall::ask);
+                .forEach(node -> rollCall.ask(node, nonce));
     }
 
     private void endStep() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,8 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import tidewell.replication.ReplicaStatus.Need;
 import tidewell.replication.format.DiskRecord;
+import tidewell.testkit.ExpectedToFail;
+import tidewell.verification.world.Cluster;
 
 /** A word for a disk speaks for no other node. Giving a voter up takes a word that names it. */
 class GivingUpTest {
@@ -98,11 +101,7 @@ class GivingUpTest {
     /** Node 1 cannot record that node 2 votes again, so it would trust its roster of two if node 0 lost its disk. */
     @Test
     void aVoterThatRunsAndCannotWriteIsNamedAndCanBeGivenUp() {
-        removeNodeTwo();
-        stage.cluster.volume(1).full(true);
-        stage.restart(1, () -> stage.time.run(3_000));
-        stage.cluster.start(2);
-        stage.time.run(12_000);
+        fillTheDiskOfNodeOneWhileNodeTwoHasNoVote();
 
         assertThat(stage.cluster.leader()).isEmpty();
         assertThat(stage.log(0).status().waitingFor()).containsExactly(1);
@@ -156,6 +155,40 @@ class GivingUpTest {
         assertThat(five.time.findings()).isEmpty();
     }
 
+    /** Node 2 may since have regained its vote, and committed entries that node 1 lacks. */
+    @Test
+    void anAnswerThatWasLongOnItsWayDoesNotShowThatAReplicaIsBack() {
+        removeNodeTwo();
+        var delayed = new ArrayList<Cluster.Packet>();
+        stage.cluster.cut(Set.of(0), false);
+        stage.cluster.filter(packet -> {
+            if (packet.from() == 2 && packet.to() == 1 && Stage.open(packet).hasStanding()) {
+                delayed.add(packet);
+            }
+            return true;
+        });
+        stage.cluster.start(2);
+        stage.time.run(2_000);
+        Cluster.Packet answer = delayed.getLast();
+        stage.cluster.kill(2);
+        stage.time.run(3_000);
+
+        stage.cluster.deliver(answer);
+        stage.time.run(10);
+
+        assertThat(stage.log(1).status().need()).isEqualTo(Need.NOTHING);
+        assertThat(stage.log(1).vouch(List.of(0))).isFalse();
+    }
+
+    /** Node 1 runs and cannot write. The two others have sound disks. */
+    @Test
+    @ExpectedToFail("L13f")
+    void aMajorityOnSoundDisksGoesOnThoughOneOfThemHadLostItsVote() {
+        fillTheDiskOfNodeOneWhileNodeTwoHasNoVote();
+
+        assertThat(stage.cluster.leader()).isPresent();
+    }
+
     /** Releases before 0.5.0 read format 1 only. They would hand the new mark to the voter that was given up. */
     @Test
     void messagesAndFilesChangeTheirFormatOnlyOnceAVoterIsGivenUp() {
@@ -202,6 +235,14 @@ class GivingUpTest {
         } catch (InvalidProtocolBufferException unreadable) {
             throw new AssertionError(unreadable);
         }
+    }
+
+    private void fillTheDiskOfNodeOneWhileNodeTwoHasNoVote() {
+        removeNodeTwo();
+        stage.cluster.volume(1).full(true);
+        stage.restart(1, () -> stage.time.run(3_000));
+        stage.cluster.start(2);
+        stage.time.run(12_000);
     }
 
     private void removeNodeTwo() {

@@ -48,6 +48,12 @@ class LogSeedsTest {
         assertThat(LogWorld.runWithAKeeper(seed).findings()).isEmpty();
     }
 
+    /** A dead replica's answer to an earlier process made it seem back, and a voter was given up. */
+    @Test
+    void aLateAnswerLosesNothing() {
+        assertThat(LogWorld.runWithAKeeper(704_206).findings()).isEmpty();
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(LogWorld.run(7).timeline().fingerprint())
