@@ -494,7 +494,7 @@ class Unit:
         self.links: dict[str, mqtt.Client] = {}
         self.layout = pb.Welcome()
         self.slot: int | None = None
-        self.admitted_version = 0
+        self.admitted_version, self.named_since_connecting = 0, False
 
     def link(self, address: str) -> mqtt.Client:
         client = mqtt.Client(client_id=self.client_id, protocol=mqtt.MQTTv5)
@@ -503,8 +503,7 @@ class Unit:
 
         def answered(_client: object, _data: object, _flags: object, code: object, terms: object) -> None:
             if client.is_connected():
-                client.subscribe(self.topic + "down")
-                self.hello(client)
+                self.connected(client)
             else:
                 warn(f"{address} refused the connection: {getattr(terms, 'ReasonString', code)}")
 
@@ -525,6 +524,16 @@ class Unit:
         client.loop_start()
         return client
 
+    def connected(self, client: mqtt.Client) -> None:
+        self.named_since_connecting = False
+        client.subscribe(self.topic + "down")
+        self.hello(client)
+
+    def slot_in_doubt(self) -> bool:
+        """A restore may have given the slot to another unit, and a broker passes on that one's receipts too."""
+        return bool(self.options.broker) and (
+            not self.named_since_connecting or self.admitted_version < self.layout.layout_version)
+
     def hello(self, client: mqtt.Client) -> None:
         client.publish(self.topic + "hello", pb.Hello(units=[self.options.unit]).SerializeToString())
 
@@ -541,15 +550,16 @@ class Unit:
                 if admission.HasField("slot"):
                     if welcome.layout_version >= self.admitted_version:
                         self.slot, self.admitted_version = admission.slot, welcome.layout_version
+                        self.named_since_connecting = True
                 else:
                     if welcome.layout_version > self.admitted_version:  # the pool was restored without this unit
                         self.slot, self.admitted_version = None, welcome.layout_version
                     warn(f"refused by pool {self.pool}: {admission.refusal}")
             for command in batch.commands:
-                if command.slot == self.slot:
+                if command.slot == self.slot and (command.boot_id == self.agent.boot_id or not self.slot_in_doubt()):
                     self.agent.handle(batch.token, (batch.epoch, batch.revision), command)
             for receipt in message.receipts.receipts:
-                if receipt.slot == self.slot:
+                if receipt.slot == self.slot and not self.slot_in_doubt():
                     self.agent.journal.forget(receipt.epoch, receipt.revision)
 
     def keep_links(self, wanted: set[str]) -> None:
@@ -592,6 +602,8 @@ class Unit:
                 self.keep_links(self.holders())
             else:
                 self.keep_links(self.holders() | set(self.options.nodes))
+        if self.slot_in_doubt():
+            self.hello_at_s = min(self.hello_at_s, now_s + HELLO_PERIOD_S)
         if now_s >= self.hello_at_s:
             self.hello_at_s = now_s + (HELLO_PERIOD_S if self.slot is None or not self.options.broker
                                        else BROKER_HELLO_PERIOD_S)

@@ -1,6 +1,7 @@
 """The example agent on faulty hardware, in virtual time. It needs unit_pb2, as the agent does."""
 from __future__ import annotations
 
+import argparse
 import math
 import os
 import shutil
@@ -65,6 +66,30 @@ class AgentTest(unittest.TestCase):
 
     def path(self) -> Path:
         return Path(self.enterContext(tempfile.TemporaryDirectory()), "journal")
+
+    def test_behind_a_broker_it_takes_no_receipt_for_a_slot_that_may_be_another_unit_s(self) -> None:
+        _, device = Bench().play(self.path(), 6)
+        unit = agent.Unit(device, argparse.Namespace(unit="c", pool="north", broker="127.0.0.1:1"))
+        held = list(device.journal.records)
+
+        def welcome(name: str, slot: int, version: int) -> None:
+            unit.receive(pb.Downlink(welcome=pb.Welcome(
+                shards=[pb.ShardHolders()], layout_version=version, units=[pb.Admission(unit=name, slot=slot)])))
+
+        def receipts(slot: int) -> list[tuple[int, int]]:
+            unit.receive(pb.Downlink(receipts=pb.Receipts(receipts=[pb.Receipt(slot=slot, epoch=900)])))
+            unit.receive(pb.Downlink(commands=pb.Commands(commands=[pb.Command(slot=slot, stored_epoch=900)])))
+            return list(device.journal.records)
+
+        welcome("c", 1, 5)
+        welcome("b", 1, 800)
+        self.assertEqual(len(held), 3)
+        self.assertEqual(receipts(1), held)
+        welcome("c", 2, 800)
+        unit.connected(mock.Mock())
+        self.assertEqual(receipts(2), held)
+        welcome("c", 2, 800)
+        self.assertEqual(receipts(2), [])
 
     def test_whichever_calls_fail_the_hold_ends_and_every_record_is_saved(self) -> None:
         for calls in 1, 3, 30:

@@ -34,6 +34,9 @@ final class SlotTrust {
 
     private boolean believed;
 
+    /** Only for a bridge. */
+    private @Nullable SharedSlots shared;
+
     /** For a cloud that has gone on in slots from before the restore, since the answer to its Hello. */
     private @Nullable Reminders reminders;
 
@@ -51,7 +54,7 @@ final class SlotTrust {
 
     /** A single unit can mean only itself, whichever node told it its slot, and whatever it was told here before. */
     private int soleSlot(Roster roster) {
-        return named.size() == 1
+        return named.size() == 1 && !link.isBridge()
                 ? roster.named(named.iterator().next()).map(Unit::getSlot).orElse(NO_SLOT)
                 : NO_SLOT;
     }
@@ -74,6 +77,9 @@ final class SlotTrust {
             sure += isSure.test(report) ? 1 : 0;
         }
         believed |= sure > 0;
+        if (link.isBridge()) {
+            noteShared(batch, isSure.negate(), ledger, nowMillis);
+        }
         if (sure == batch.count()) {
             return Optional.empty();
         }
@@ -91,6 +97,21 @@ final class SlotTrust {
             remind(batch, roster, rosterComplete, nowMillis);
         }
         return Optional.of(batch.retain(isSure));
+    }
+
+    private void noteShared(ScannedReports batch, IntPredicate isUnsure, Ledger ledger, long nowMillis) {
+        shared = shared == null ? new SharedSlots() : shared;
+        shared.listening(ledger.tokenBase(), nowMillis);
+        for (int report = 0; report < batch.count(); report++) {
+            if (isUnsure.test(report)) {
+                shared.heardFromBefore(batch.slot(report), nowMillis);
+            }
+        }
+    }
+
+    /** Whether only the slot's own unit can take a receipt that goes down this link. */
+    boolean mayGetReceipt(int slot, Ledger ledger, long nowMillis) {
+        return shared == null || !shared.mayInclude(slot, ledger.tokenBase(), nowMillis);
     }
 
     /** A busy node may have shed a part of its Hello. The cloud cannot know, since those units still have slots. */

@@ -9,6 +9,11 @@ public interface UnitLink {
     /** Whether the client's identity covers this unit. */
     boolean speaksFor(Unit unit);
 
+    /** Whether the client is a broker's bridge: many devices speak on it, and each of them hears all that is sent. */
+    default boolean isBridge() {
+        return false;
+    }
+
     /** Whether the link is backed up. Nothing is queued for such a link: the next revision supersedes it anyway. */
     boolean congested();
 

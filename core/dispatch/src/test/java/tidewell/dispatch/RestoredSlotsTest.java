@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
@@ -123,6 +126,61 @@ class RestoredSlotsTest {
 
         send(Reports.newBuilder(), 2, 7);
         assertThat(holder.planner.heard).extracting(Report::getSlot).containsExactly(2);
+    }
+
+    /** The other devices behind it have yet to say Hello, and any of them may have had that slot. */
+    @Test
+    void aBridgeIsNoSingleUnitThoughItHasNamedOnlyOne() {
+        link.bridge = true;
+        long version = hello("u0");
+        send(Reports.newBuilder().setSlotsVersion(OLD_VERSION), 0, 7);
+        assertThat(holder.planner.heard).isEmpty();
+
+        send(Reports.newBuilder().setSlotsVersion(version), 0, 7);
+        assertThat(holder.planner.heard).hasSize(1);
+    }
+
+    /** Such a device would take the receipt for its own, and forget all that it holds. */
+    @Test
+    void noReceiptGoesOverABridgeWhileAnotherDeviceMayListenInItsSlot() {
+        link.bridge = true;
+        bench.answer(0, 1, 5_000);
+        long version = hello("u0");
+        reportARecordFor(10, version);
+        assertThat(receipts()).as("before the slowest device has been heard").isEmpty();
+
+        for (int round = 0; round < 6; round++) {
+            send(Reports.newBuilder().setSlotsVersion(OLD_VERSION), 0, 7);
+            reportARecordFor(10, version);
+        }
+        assertThat(link.commands()).isNotEmpty();
+        assertThat(receipts()).as("while it reports in that slot").isEmpty();
+
+        reportARecordFor(25, version);
+        assertThat(link.receiptEpochs()).contains(1L);
+        assertThat(link.commands().getLast().getCommands(0).getStoredEpoch()).isEqualTo(1);
+    }
+
+    private void reportARecordFor(int seconds, long version) {
+        for (int second = 0; second < seconds; second++) {
+            clockMillis += 1_000;
+            var report = Report.newBuilder()
+                    .setBootId(7)
+                    .setClockMs(clockMillis)
+                    .addRecords(DeliveryRecord.newBuilder().setEpoch(1));
+            var batch = Reports.newBuilder().setSlotsVersion(version).addReports(report);
+            holder.replica.reports(link, batch.build().toByteString(), holder.nowMillis());
+            bench.run(500);
+            holder.offer(clockMillis, 5_000, 0);
+            bench.run(500);
+        }
+    }
+
+    private Stream<Long> receipts() {
+        Stream<Long> riding = link.commands().stream()
+                .flatMap(commands -> commands.getCommandsList().stream())
+                .map(Command::getStoredEpoch);
+        return Stream.concat(link.receiptEpochs().stream(), riding).filter(epoch -> epoch > 0);
     }
 
     private static Reports.Builder cloud() {

@@ -21,6 +21,7 @@ final class TestLink implements UnitLink {
     final List<String> rejections = new ArrayList<>();
     final List<String> greetedAgain = new ArrayList<>();
     long bootId = 7;
+    boolean bridge;
     private final Bench bench;
     private final Bench.Node node;
     private final String maker;
@@ -67,6 +68,11 @@ final class TestLink implements UnitLink {
     @Override
     public boolean speaksFor(Unit unit) {
         return maker.equals(ANY_MAKER) || unit.getMaker().equals(maker);
+    }
+
+    @Override
+    public boolean isBridge() {
+        return bridge;
     }
 
     @Override

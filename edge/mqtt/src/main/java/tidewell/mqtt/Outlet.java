@@ -9,6 +9,9 @@ public interface Outlet {
 
     Identity client();
 
+    /** Whether the client has subscribed as a broker's bridge does. */
+    boolean isBridge();
+
     /** Whether the client has left so much unread that {@link #send} would drop a message. */
     boolean congested();
 

@@ -55,7 +55,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     private @Nullable Future<?> aliveCheck;
     private long heardMillis;
     private boolean over;
-    private boolean bridge;
+    private volatile boolean bridge;
 
     Session(
             Server server,
@@ -284,6 +284,11 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         @Override
         public Identity client() {
             return client.identity();
+        }
+
+        @Override
+        public boolean isBridge() {
+            return bridge;
         }
 
         @Override

@@ -99,6 +99,7 @@ class BridgeTest implements Uplink {
             assertThat(heard.receive().getPayloadAsBytes()).isEqualTo(WELCOME.toByteArray());
         }
         assertThat(links).as("one connection carried it all").hasSize(1);
+        assertThat(links).allMatch(ClientLink::isBridge);
         device.disconnect();
     }
 

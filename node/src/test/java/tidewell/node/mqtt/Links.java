@@ -39,6 +39,11 @@ public final class Links implements Outlet, Uplink {
     }
 
     @Override
+    public boolean isBridge() {
+        return false;
+    }
+
+    @Override
     public boolean congested() {
         return false;
     }
