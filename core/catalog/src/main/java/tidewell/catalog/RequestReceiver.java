@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Envelope;
@@ -25,19 +24,25 @@ final class RequestReceiver {
     /** Longer than a sender waits, so that a request is not run again while it still asks. */
     private static final long KEEP_MILLIS = RequestSender.GIVE_UP_MILLIS + 2_000;
 
+    interface Handler {
+        /** @param askedMillis the earliest that the client can have sent it */
+        void serve(ByteString request, long askedMillis, Consumer<Outcome> done);
+    }
+
     private static final class Arrival {
         final List<ByteString> parts = new ArrayList<>();
         final Progress.Builder progress = Progress.newBuilder();
         long heardMillis;
+        long askedMillis;
     }
 
     private final Clock clock;
     private final Post post;
-    private final BiConsumer<ByteString, Consumer<Outcome>> handler;
+    private final Handler handler;
     private final Map<Long, Arrival> arrivals = new HashMap<>();
     private long bytesHeld;
 
-    RequestReceiver(Clock clock, Post post, BiConsumer<ByteString, Consumer<Outcome>> handler) {
+    RequestReceiver(Clock clock, Post post, Handler handler) {
         this.clock = clock;
         this.post = post;
         this.handler = handler;
@@ -51,7 +56,15 @@ final class RequestReceiver {
         var arrival = arrivals.computeIfAbsent(part.getId(), _ -> new Arrival());
         var progress = arrival.progress.setId(part.getId());
         arrival.heardMillis = clock.nowMillis();
-        if (!progress.hasOutcome() && part.getIndex() == progress.getParts() && part.getIndex() < part.getCount()) {
+        if (!progress.hasOpenedMs()) {
+            progress.setOpenedMs(arrival.heardMillis);
+        }
+        // An age counts only if it was read after the request was opened here.
+        boolean dated = !part.hasAgeMs() || (part.hasOpenedMs() && part.getOpenedMs() == progress.getOpenedMs());
+        if (dated
+                && !progress.hasOutcome()
+                && part.getIndex() == progress.getParts()
+                && part.getIndex() < part.getCount()) {
             take(from, arrival, part);
         }
         answer(from, progress);
@@ -68,6 +81,9 @@ final class RequestReceiver {
     }
 
     private void take(int from, Arrival arrival, RequestPart part) {
+        if (arrival.parts.isEmpty()) {
+            arrival.askedMillis = arrival.progress.getOpenedMs() - part.getAgeMs();
+        }
         arrival.parts.add(part.getRequest());
         arrival.progress.setParts(arrival.parts.size());
         bytesHeld += part.getRequest().size();
@@ -82,7 +98,7 @@ final class RequestReceiver {
         if (bytesHeld > MAX_BYTES) {
             conclude.accept(busy());
         } else if (arrival.parts.size() == part.getCount()) {
-            handler.accept(ByteString.copyFrom(arrival.parts), conclude);
+            handler.serve(ByteString.copyFrom(arrival.parts), arrival.askedMillis, conclude);
         }
     }
 

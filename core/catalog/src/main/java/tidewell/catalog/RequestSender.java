@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ final class RequestSender {
     private static final class Errand {
         final List<ByteString> parts;
         final Consumer<Outcome> done;
+        final OptionalLong askedMillis;
+        OptionalLong openedMillis = OptionalLong.empty();
         int leader = ReplicatedLog.NOBODY;
         int delivered;
         long sentMillis;
@@ -32,7 +35,8 @@ final class RequestSender {
         @Nullable
         Outcome outcome;
 
-        Errand(List<ByteString> parts, Consumer<Outcome> done) {
+        Errand(List<ByteString> parts, OptionalLong askedMillis, Consumer<Outcome> done) {
+            this.askedMillis = askedMillis;
             this.parts = parts;
             this.done = done;
         }
@@ -52,7 +56,12 @@ final class RequestSender {
     }
 
     void submit(ByteString request, Consumer<Outcome> done) {
-        var errand = new Errand(Codec.split(request), done);
+        submit(request, OptionalLong.empty(), done);
+    }
+
+    /** @param askedMillis of a client's change: the earliest that it can have been sent. See {@link Overtaking} */
+    void submit(ByteString request, OptionalLong askedMillis, Consumer<Outcome> done) {
+        var errand = new Errand(Codec.split(request), askedMillis, done);
         errand.heardMillis = clock.nowMillis();
         errands.put(random.nextLong(), errand);
         tick();
@@ -64,13 +73,16 @@ final class RequestSender {
             return;
         }
         errand.heardMillis = clock.nowMillis();
+        var opened = progress.hasOpenedMs() ? OptionalLong.of(progress.getOpenedMs()) : OptionalLong.empty();
+        boolean newlyDated = errand.askedMillis.isPresent() && !opened.equals(errand.openedMillis);
+        errand.openedMillis = opened;
         if (progress.hasOutcome()) {
             errand.outcome = progress.getOutcome();
             if (progress.getOutcome().getVersion() > follower.directory().version()) {
                 follower.poll();
             }
             tick();
-        } else if (progress.getParts() != errand.delivered) {
+        } else if (progress.getParts() != errand.delivered || newlyDated) {
             errand.delivered = Math.min(progress.getParts(), errand.parts.size());
             send(progress.getId(), errand);
         }
@@ -99,6 +111,7 @@ final class RequestSender {
         } else if (follower.leader() != errand.leader) {
             errand.leader = follower.leader();
             errand.delivered = 0;
+            errand.openedMillis = OptionalLong.empty();
             send(id, errand);
         } else if (clock.nowMillis() - errand.sentMillis >= RESEND_MILLIS) {
             send(id, errand);
@@ -113,6 +126,8 @@ final class RequestSender {
                     .setId(id)
                     .setIndex(errand.delivered)
                     .setCount(errand.parts.size());
+            errand.askedMillis.ifPresent(asked -> part.setAgeMs(clock.nowMillis() - asked));
+            errand.openedMillis.ifPresent(part::setOpenedMs);
             if (errand.delivered < errand.parts.size()) {
                 part.setRequest(errand.parts.get(errand.delivered));
             }

@@ -21,7 +21,7 @@ class RequestReceiverTest implements Clock {
     private final RequestReceiver receiver = new RequestReceiver(
             this,
             (_, message) -> answers.add(message.getProgress()),
-            (_, done) -> done.accept(Outcome.newBuilder().setVersion(++runs).build()));
+            (_, _, done) -> done.accept(Outcome.newBuilder().setVersion(++runs).build()));
 
     private Outcome send(long id, CatalogRequest.Builder request) {
         receiver.receive(

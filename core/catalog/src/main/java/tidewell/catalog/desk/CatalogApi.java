@@ -93,7 +93,7 @@ public final class CatalogApi {
                         "/v1/nodes/rebalance",
                         Access.ADMINISTER,
                         request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
-        new FleetRoutes(catalog, clock, request -> api.ask(request, "")).mount(router);
+        new FleetRoutes(catalog, clock, api::ask).mount(router);
         new TreeMap<>(ACTIONS)
                 .forEach((action, state) -> router.post(
                         "/v1/nodes/{node}/" + action,
@@ -136,7 +136,7 @@ public final class CatalogApi {
         return json;
     }
 
-    private Response editPools(Request request) throws InterruptedException {
+    private Response editPools(Request request) throws IOException, InterruptedException {
         var sheet = Sheets.pools(source(request), text(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
         checkLeap(leap);
@@ -158,7 +158,7 @@ public final class CatalogApi {
                 .toList()));
     }
 
-    private Response editSchedule(Request request) throws InterruptedException {
+    private Response editSchedule(Request request) throws IOException, InterruptedException {
         var edits = ScheduleSheet.read(
                 source(request),
                 text(request, MAX_POOLS_BYTES),
@@ -171,7 +171,7 @@ public final class CatalogApi {
                 List.of());
     }
 
-    private Response editUnits(Request request) throws InterruptedException {
+    private Response editUnits(Request request) throws IOException, InterruptedException {
         if (!uploads.tryAcquire()) {
             throw HttpException.unavailable("this node is reading " + MAX_UPLOADS + " tables already. Try again.");
         }
@@ -196,7 +196,7 @@ public final class CatalogApi {
         int slots = catalog.directory().poolRow(name).map(row -> row.getSlots()).orElse(0);
         request.reserveForAnswer(bytesOfPage(slots - from));
         var found =
-                ask(question().setListUnits(UnitQuery.newBuilder().setPool(name).setFromSlot(from)), "");
+                ask(question().setListUnits(UnitQuery.newBuilder().setPool(name).setFromSlot(from)));
         var pool = catalog.directory()
                 .poolRow(name)
                 .filter(Directory::isPool)
@@ -213,7 +213,7 @@ public final class CatalogApi {
 
     private Response findUnit(Request request) throws InterruptedException {
         String name = request.path("unit");
-        var slots = units(request, ask(question().setFindUnit(name), ""));
+        var slots = units(request, ask(question().setFindUnit(name)));
         if (slots.isEmpty()) {
             throw HttpException.notFound("unit " + TextFiles.quote(name) + " was never enrolled. Check the name.");
         }
@@ -231,7 +231,7 @@ public final class CatalogApi {
     }
 
     private Response listNodes() throws InterruptedException {
-        var reports = ask(question().setSurvey(true), "").getNodesList();
+        var reports = ask(question().setSurvey(true)).getNodesList();
         return Response.json(NodeJson.list(catalog.directory(), reports));
     }
 
@@ -260,7 +260,7 @@ public final class CatalogApi {
     }
 
     /** Founders that are only slow to start have as long as any request waits for a leader. */
-    private Response refound(Request request) throws InterruptedException {
+    private Response refound(Request request) throws IOException, InterruptedException {
         try {
             return change(request, question().setEnlist(true), List.of());
         } catch (HttpException noLeader) {
@@ -272,19 +272,20 @@ public final class CatalogApi {
         }
     }
 
-    private Response editNodes(Request request, NodeEdits.Builder edits) throws InterruptedException {
+    private Response editNodes(Request request, NodeEdits.Builder edits) throws IOException, InterruptedException {
         return change(request, question().setNodes(edits), List.of());
     }
 
     private Response change(Request request, CatalogRequest.Builder change, List<String> unread)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         request.allowQueryKeys(CHANGE_KEYS);
         change.setDryRun(request.flag("dry_run"));
-        return Response.json(Changes.of(ask(change, source(request)), change.getDryRun(), unread));
+        Outcome outcome = await(catalog.change(change.build(), request.waitedMillis()), source(request));
+        return Response.json(Changes.of(outcome, change.getDryRun(), unread));
     }
 
-    private Outcome ask(CatalogRequest.Builder question, String source) throws InterruptedException {
-        return await(catalog.submit(question.build()), source);
+    private Outcome ask(CatalogRequest.Builder question) throws InterruptedException {
+        return await(catalog.submit(question.build()), "");
     }
 
     private static Outcome await(Future<Outcome> answer, String source) throws InterruptedException {
