@@ -11,6 +11,7 @@ import picocli.CommandLine.ScopeType;
 import tidewell.input.InputException;
 import tidewell.input.Subcommand;
 import tidewell.node.oncall.Release;
+import tidewell.settlement.cli.StandardOutput;
 
 /** The {@code tidewell} command. It exits with 2 on bad input, and with 1 when a check fails. */
 @Command(
@@ -24,7 +25,16 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(commandFor(args).execute(args));
+        CommandLine command = commandFor(args);
+        int code = command.execute(args);
+        command.getOut().flush();
+        if (StandardOutput.lostText()) {
+            command.getErr()
+                    .println(
+                            "tidewell: the output is not whole, since it could not be written. Is its disk full? What the command changed stays changed.");
+            code = CommandLine.ExitCode.USAGE;
+        }
+        System.exit(code);
     }
 
     static CommandLine commandFor(String[] args) {

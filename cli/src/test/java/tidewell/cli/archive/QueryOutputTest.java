@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -46,15 +47,26 @@ class QueryOutputTest {
         assertThat(query.waitFor()).isEqualTo(2);
     }
 
+    @Test
+    void soItIsForACommandThatPrintsText() throws IOException, InterruptedException {
+        Process version =
+                tidewell("--version").redirectOutput(new File("/dev/full")).start();
+
+        assertThat(version.getErrorStream()).asString(UTF_8).contains("not whole");
+        assertThat(version.waitFor()).isEqualTo(2);
+    }
+
     private static ProcessBuilder query() {
-        return new ProcessBuilder(
+        return tidewell("query", "commands", "--pool=p01", "--archive=" + archive);
+    }
+
+    private static ProcessBuilder tidewell(String... words) {
+        var process = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "query",
-                "commands",
-                "--pool=p01",
-                "--archive=" + archive);
+                Main.class.getName());
+        process.command().addAll(List.of(words));
+        return process;
     }
 }

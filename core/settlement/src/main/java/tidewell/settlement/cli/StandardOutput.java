@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import tidewell.settlement.proof.FileAudit.Source;
 
 /** Ends quietly when its reader has had enough, as {@code head} does. Any other failure is still an error. */
-final class StandardOutput extends FilterOutputStream {
+public final class StandardOutput extends FilterOutputStream {
     private static final int FILE_TYPE_BITS = 0xF000;
     private static final int PIPE = 0x1000;
 
@@ -19,6 +19,11 @@ final class StandardOutput extends FilterOutputStream {
 
     private StandardOutput() {
         super(new FileOutputStream(FileDescriptor.out));
+    }
+
+    /** Whether text that went through {@code System.out}, which throws nothing, was lost. */
+    public static boolean lostText() {
+        return System.out.checkError() && !isPipe();
     }
 
     static void write(Source source) throws IOException {
