@@ -339,7 +339,11 @@ final class UnitEditor {
                     edit,
                     "has an owner_from that has passed, and the record is never rewritten. Leave it out to change the owner now, and settle the time between from the statements.");
         }
-        Unit sold = Owners.handOver(unit, edit.getOwner(), edit.getOwnerFromUs(), nowMicros);
+        boolean otherSeller = planned
+                && edit.hasFormerOwner()
+                && !edit.getFormerOwner().equals(Owners.at(unit.getOwner(), unit.getFormerOwnersList(), nowMicros));
+        Unit sellers = otherSeller ? Owners.handOver(unit, edit.getFormerOwner(), nowMicros, nowMicros) : unit;
+        Unit sold = Owners.handOver(sellers, edit.getOwner(), edit.getOwnerFromUs(), nowMicros);
         if (sold.getFormerOwnersList().stream()
                         .filter(former -> former.getUntilUs() > nowMicros)
                         .count()

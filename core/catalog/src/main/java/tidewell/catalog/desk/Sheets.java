@@ -158,8 +158,8 @@ final class Sheets {
                 "command_gap_ms",
                 column -> millis(row, column, FleetRow.MAX_COMMAND_GAP_MILLIS),
                 edit::setCommandGapMs);
-        given(row, "owner", column -> row.text(column).equals(NO_OWNER) ? "" : row.name(column), edit::setOwner);
-        given(row, "former_owner", row::name, edit::setFormerOwner);
+        given(row, "owner", column -> owner(row, column), edit::setOwner);
+        given(row, "former_owner", column -> owner(row, column), edit::setFormerOwner);
         given(
                 row,
                 "owner_from",
@@ -173,6 +173,10 @@ final class Sheets {
         given(row, "moving_to", row::name, edit::setMovingTo);
         given(row, "superseded", row::flag, edit::setSuperseded);
         return edit;
+    }
+
+    private static String owner(Table row, String column) {
+        return row.text(column).equals(NO_OWNER) ? "" : row.name(column);
     }
 
     static <T> void given(Table row, String column, Function<String, T> read, Consumer<T> set) {

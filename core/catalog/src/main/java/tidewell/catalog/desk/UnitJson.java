@@ -70,18 +70,22 @@ record UnitJson(
                         dischargeKw,
                         chargeKw,
                         capacityKwh,
-                        // An empty cell would leave the owner as it is.
-                        ownerFrom != null && "".equals(owner) ? Sheets.NO_OWNER : owner,
+                        cellOf(owner),
                         standing,
                         slot,
                         movingTo,
                         superseded,
                         meterLagMs,
                         commandGapMs,
-                        formerOwner,
+                        cellOf(formerOwner),
                         ownerFrom)
                 .map(Columns::text)
                 .toList();
+    }
+
+    /** An empty cell would leave the owner as it is. */
+    private static @Nullable String cellOf(@Nullable String owner) {
+        return "".equals(owner) ? Sheets.NO_OWNER : owner;
     }
 
     static UnitJson of(FoundUnit found, boolean withOwner, long nowMicros) {

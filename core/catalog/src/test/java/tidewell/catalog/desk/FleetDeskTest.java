@@ -151,7 +151,7 @@ class FleetDeskTest extends DeskFixture {
     void anExportThatHoldsTwoSpellingsIsRestoredAndCanBeMended() throws IOException {
         String export = run("units", "list") + """
                 u1,north,Acme,cloud,5,5,10,7,active,0,,false,0,0,,
-                u2,north,ACME,cloud,5,5,10,,active,1,,false,0,0,,
+                u2,north,ACME,cloud,5,5,10,(none),active,1,,false,0,0,,
                 """;
         assertThat(run("units", "apply", file(export))).endsWith("2 enrolled\n");
         assertThat(run("units", "list")).isEqualTo(export);
@@ -214,7 +214,9 @@ class FleetDeskTest extends DeskFixture {
         }
         String export = run("units", "list");
         assertThat(export)
-                .contains("u1,north,m1,cloud,5,5,10,,retired,0,,true", "u1,south,m1,cloud,5,5,10,,active,1,,false");
+                .contains(
+                        "u1,north,m1,cloud,5,5,10,(none),retired,0,,true",
+                        "u1,south,m1,cloud,5,5,10,(none),active,1,,false");
         assertThat(run("units", "apply", file(export))).isEqualTo("4 unchanged\n");
 
         stop();

@@ -44,13 +44,33 @@ class OldListingTest extends DeskFixture {
 
     @Test
     void itKeepsItsSlotInAnEmptyPoolAndArrivesSuspended() throws Exception {
-        assertThat(run("units", "apply", listing(MOVING + "u2,north,m1,cloud,5,5,10,,active,1,,false,0,0,,\n")))
+        assertThat(run("units", "apply", listing(MOVING + "u2,north,m1,cloud,5,5,10,(none),active,1,,false,0,0,,\n")))
                 .contains("resume");
         awaitArrival();
 
         assertThat(run("units", "list"))
-                .contains("u1,north,m1,cloud,5,5,10,Ada,retired,0,,true", "u2,north,m1,cloud,5,5,10,,active,1,")
+                .contains("u1,north,m1,cloud,5,5,10,Ada,retired,0,,true", "u2,north,m1,cloud,5,5,10,(none),active,1,")
                 .contains("u1,south,m1,cloud,5,5,10,Ada,suspended,0,");
+    }
+
+    /** As in a restore, where the fleet is the backup's and the listing today's. */
+    @Test
+    void itBringsTodaysOwnersToAnOlderFleet() throws IOException {
+        String older = """
+                u1,north,m1,cloud,5,5,10,Ada,active,0,,false,0,0,,
+                u2,north,m1,cloud,5,5,10,Ada,active,1,,false,0,0,,
+                u3,north,m1,cloud,5,5,10,Ada,active,2,,false,0,0,,
+                """;
+        run("units", "apply", listing(older));
+        run("units", "apply", file("unit,owner\nu1,(none)\nu2,Carl\nu3,(none)\n"));
+        run("units", "apply", file("unit,owner,owner_from\nu2,Bob,2027-02-01T00:00Z\nu3,Bob,2027-02-01T00:00Z\n"));
+        String today = run("units", "list");
+        now = now.plusSeconds(1);
+        run("units", "apply", listing(older));
+        now = now.plusSeconds(1);
+
+        assertThat(run("units", "apply", file(today))).endsWith("3 changed\n");
+        assertThat(run("units", "list")).isEqualTo(today).doesNotContain("Ada");
     }
 
     private void enrol() throws IOException {

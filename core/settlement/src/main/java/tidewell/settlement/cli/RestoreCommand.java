@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,8 +39,10 @@ public final class RestoreCommand extends ClusterCommand {
 
     /** Where the cluster takes a table, and the table. */
     private record Upload(String route, byte[] table) {
-        void send(NodeClient client) {
-            client.call("POST", route, Response.CSV, table, JsonNode.class);
+        void send(NodeClient client, Consumer<String> say) {
+            client.call("POST", route, Response.CSV, table, JsonNode.class)
+                    .path("warnings")
+                    .forEach(warning -> say.accept("warning: " + warning.asString()));
         }
     }
 
@@ -105,9 +108,9 @@ public final class RestoreCommand extends ClusterCommand {
             }
             return;
         }
-        pools.ifPresent(table -> table.send(client));
+        pools.ifPresent(table -> table.send(client, this::say));
         Thread.sleep(SLOT_RECALL);
-        units.ifPresent(table -> table.send(client));
+        units.ifPresent(table -> table.send(client, this::say));
         say("Restored. The operator may send targets. Keep the backup until every node is ready.");
     }
 
