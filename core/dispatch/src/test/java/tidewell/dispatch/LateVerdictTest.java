@@ -83,6 +83,24 @@ class LateVerdictTest {
     }
 
     @Test
+    void norByAProcessThatHasNeverHeardThatReplica() {
+        bench.node(2).releaseBefore = true;
+        bench.run(1_000);
+        bench.node(2).mute = true;
+        bench.restart(1);
+        bench.run(1_000);
+        say(AWAITING);
+        bench.node(2).planner.outlook = new Outlook.Unconfirmed(2_000, "it knows no mark");
+        bench.answer(0, 1, 50_000);
+        bench.run(100);
+
+        bench.node(0).paused = true;
+        bench.run(3_900);
+
+        assertThat(bench.node(1).notices).isNotEmpty().noneMatch(Notice::getAwaitingMeters);
+    }
+
+    @Test
     void aLateMetDoesNotEndALapseFromAfterItsDeadline() {
         awaitMeters();
         bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(9_000, "derated"));
