@@ -169,7 +169,8 @@ def notices_are_recorded(history: History) -> Cases:
     """Each repeat too, unless its seq never took effect."""
     logged, taken = set(history.logged_notices), {(each.pool, each.seq) for each in history.revisions}
     for key, copies in grouped(history.notices, lambda each: (each.pool, each.epoch, each.kind, each.repeat)).items():
-        if key in logged or any((each.pool, each.seq) in taken and _could_be_logged(history, each) for each in copies):
+        owed = (each for each in copies if (each.pool, each.seq) in taken or each.epoch and each.seq is None)
+        if key in logged or any(_could_be_logged(history, each) for each in owed):
             yield key in logged, [each for each in copies if each.listener == "steady"]
 
 

@@ -2,7 +2,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from itertools import groupby, pairwise
-from math import inf
+from math import ceil, inf
 
 from ..history import RAMP_DOWN_S, Attempt, History
 from .cases import KILLS, WARNINGS, Cases, faults, grouped, kept_until, own_stall, replicas, said_at, without_repeats
@@ -36,6 +36,17 @@ def targets_by_pool(history: History) -> dict[str, list[Attempt]]:
                        "accepted", each.epoch, 200, CARRIED_ON, each.scheduled_kw)
                for each in history.revisions if each.revision == 0 and each.carried_on]
     return grouped(sorted(targets(history) + carried, key=lambda each: (each.due, each.epoch)), lambda each: each.pool)
+
+
+def as_followed(history: History, taken: list[Attempt]) -> list[Attempt]:
+    """The same, where an epoch that began after its target had run out asks only for what the ramp had left of it."""
+    followed, ends = [], inf
+    for each in taken:
+        if each.reason != CARRIED_ON:
+            ends = kept_until(history, each)
+        share = min(1, max(0, 1 - ceil(each.due - ends) / RAMP_DOWN_S)) if each.due > ends else 1
+        followed.append(each._replace(target_kw=share * each.target_kw))
+    return followed
 
 
 def _lapses(history: History, taken: list[Attempt]) -> Iterator[tuple[float, float]]:

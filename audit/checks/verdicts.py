@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from ..history import SAMPLE_S, Attempt, History, Notice
 from .cases import CUTS, KILLS, WARNINGS, Cases, faults, grouped, own_stall, replicas, said_at, without_repeats
 from .notices import DEADLINE_S, SPREAD_S, band_kw, can_be_warned, powers_kw, reached, samples_of, targets
-from .power import outside_corridor, targets_by_pool
+from .power import CARRIED_ON, as_followed, outside_corridor, targets_by_pool
 
 # A target that was only touched may rightly be called short by meters that lag.
 HELD_S = 0.5
@@ -21,12 +21,14 @@ def _has_the_stream(history: History, target: Attempt) -> bool:
 
 
 def _said(history: History, kind: str) -> Iterator[tuple[Notice, Attempt, list[Attempt]]]:
-    """Each such verdict with its target, and all the targets of its pool."""
-    by_pool = targets_by_pool(history)
-    by_epoch = {(each.pool, each.epoch): each for taken in by_pool.values() for each in taken}
-    for verdict in without_repeats(history.verdicts):
-        if verdict.kind == kind and (target := by_epoch.get((verdict.pool, verdict.epoch))):
-            yield verdict, target, by_pool[verdict.pool]
+    """Each such verdict with its target, and all the targets of its pool. One with no seq speaks of the schedule."""
+    for pool, asked in targets_by_pool(history).items():
+        for named, taken in (True, asked), (False, as_followed(history, asked)):
+            by_epoch = {each.epoch: each for each in taken}
+            for verdict in without_repeats(history.verdicts):
+                if ((verdict.pool, verdict.kind, verdict.seq is not None) == (pool, kind, named)
+                        and (target := by_epoch.get(verdict.epoch))):
+                    yield verdict, target, taken
 
 
 def _keeps_corridor(history: History, taken: list[Attempt], start: float, end: float) -> list[bool]:
@@ -95,8 +97,12 @@ def waiting_for_meters_ends(history: History) -> Cases:
 def epochs_are_those_of_their_seq(history: History) -> Cases:
     """Only a node that has been kept from the log may warn under an epoch that goes to another target."""
     seqs = {(each.pool, each.epoch): each.seq for each in history.revisions}
+    run_out = {(pool, each.epoch) for pool, asked in targets_by_pool(history).items()
+               for each, followed in zip(asked, as_followed(history, asked))
+               if each.reason == CARRIED_ON and (followed != each or not each.target_kw)}
     for verdict in history.verdicts:
-        if verdict.epoch:
+        of_the_schedule = verdict.seq is None and verdict.repeat > 1 and (verdict.pool, verdict.epoch) in run_out
+        if verdict.epoch and not of_the_schedule:
             near = faults(history, said_at(verdict) - 2 * DEADLINE_S, verdict.received)
             lonely = any(span.fault in KILLS | CUTS | {"pause"} and (verdict.node in span.nodes or len(span.nodes) > 1)
                          for span in near)

@@ -101,7 +101,10 @@ final class Judge {
         }
         watch.heard(verdicts);
         if (verdicts.hasInsideAgeMs()) {
-            lapses.heard(dating.earliestMillis(summary.getClock()) - verdicts.getInsideAgeMs(), nowMillis);
+            lapses.heard(
+                    verdicts.getLastEpoch(),
+                    dating.earliestMillis(summary.getClock()) - verdicts.getInsideAgeMs(),
+                    nowMillis);
         }
     }
 }

@@ -211,7 +211,8 @@ final class Notices {
         String when = sinceMillis.isEmpty()
                 ? ""
                 : " within the last " + Math.ceilDiv(world.nowMillis() - sinceMillis.getAsLong(), 1_000) + " s";
-        return draft(epoch, Notice.Kind.RESTORED, 0, "the meters show that the pool was back on its target" + when);
+        String what = epoch == state.last().getEpoch() && state.hasOutlivedTarget() ? "schedule" : "target";
+        return draft(epoch, Notice.Kind.RESTORED, 0, "the meters show that the pool was back on its " + what + when);
     }
 
     /** While there are signs that power is outside the corridor now, no proof of an earlier time brings a restored. */

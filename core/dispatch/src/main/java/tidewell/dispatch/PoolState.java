@@ -235,8 +235,14 @@ final class PoolState {
         return hasHadTarget() && last.getSeq() <= MAX_SEQ ? OptionalLong.of(last.getSeq()) : OptionalLong.empty();
     }
 
+    /** The newest epoch began after its target had run out, so it is made for the schedule. */
+    boolean hasOutlivedTarget() {
+        return last.hasRunOut() && last.getKeptMs() > last.getRunOut().getKeepTargetMs();
+    }
+
+    /** That of the target which a notice of this epoch speaks of. */
     OptionalLong seqOf(long epoch) {
-        return epoch == last.getEpoch() && hasHadTarget()
+        return epoch == last.getEpoch() && hasHadTarget() && !hasOutlivedTarget()
                 ? OptionalLong.of(last.getSeq())
                 : targetOf(epoch).stream().mapToLong(AcceptedTarget::getSeq).findFirst();
     }

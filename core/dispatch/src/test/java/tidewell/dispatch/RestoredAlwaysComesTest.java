@@ -56,6 +56,26 @@ class RestoredAlwaysComesTest {
                 .returns(17L, Notice::getSeq);
     }
 
+    @Test
+    void butNotForAnOldTargetOnTheProofOfANewerOne() {
+        var bench = new Bench(Bench.POOL.toBuilder().setKeepTargetMs(120_000).build());
+        bench.answer(0, 1, 50_000);
+        bench.run(16_000);
+        bench.nodes.forEach(node -> node.planner.lapse = DERATED);
+        bench.run(4_000);
+
+        bench.node(1).logHeldUp = true;
+        bench.node(0).planner.outlook = new Outlook.Unconfirmed(1_000, "late");
+        bench.answer(0, 2, 30_000);
+        bench.node(0).planner.lapse = null;
+        bench.run(12_000);
+
+        assertThat(bench.heard)
+                .filteredOn(notice -> notice.getKind() == Notice.Kind.RESTORED)
+                .extracting(Notice::getSeq)
+                .containsOnly(2L);
+    }
+
     /** The proofs are good enough to end the warnings, so they must be good enough to say so. */
     @Test
     void withinTwoDeadlinesAlsoIfTheMetersAreLate() {
