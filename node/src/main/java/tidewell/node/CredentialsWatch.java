@@ -2,6 +2,7 @@ package tidewell.node;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -24,14 +25,17 @@ final class CredentialsWatch implements AutoCloseable {
             Thread.ofPlatform().name("credentials").daemon().factory());
 
     private final Credentials credentials;
+    private final RevokedSerials revoked;
     private final Runnable sweep;
+    private volatile Optional<WebServer> web = Optional.empty();
 
-    CredentialsWatch(Credentials credentials, RevokedSerials revoked, List<Sockets> ports, WebServer web) {
+    CredentialsWatch(Credentials credentials, RevokedSerials revoked, List<Sockets> ports) {
+        this.revoked = revoked;
         revoked.store(credentials.revoked());
         this.credentials = credentials;
         sweep = () -> {
             ports.forEach(Sockets::closeUntrusted);
-            web.closeUntrusted();
+            web.ifPresent(WebServer::closeUntrusted);
             revoked.store(credentials.revoked());
         };
         every(EXPIRY_EVERY_SECONDS, sweep);
@@ -43,17 +47,22 @@ final class CredentialsWatch implements AutoCloseable {
         });
     }
 
+    /** The HTTP port opens after the others. */
+    void guard(WebServer server) {
+        web = Optional.of(server);
+    }
+
     Set<BigInteger> revoked() {
         return credentials.revoked();
     }
 
-    /** Says whether they are now refused. They are not while the node's own files are broken, or among them. */
+    /** Says whether they are now refused, and stored. They are not while the node's own files are broken, or among them. */
     CompletableFuture<Boolean> revoke(Set<BigInteger> serials) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     credentials.refresh(serials);
                     sweep.run();
-                    return revoked().containsAll(serials);
+                    return revoked.stored().containsAll(serials);
                 },
                 timer);
     }

@@ -126,6 +126,10 @@ public final class Node implements AutoCloseable {
         peers.onDisconnect(node -> pools.all().forEach(pool -> pool.disconnected(node)));
         peers.serve();
         var calls = new Calls(peers);
+        var watch = credentials.map(
+                inUse -> own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets))));
+        watch.ifPresent(
+                own -> new RevocationPoll(own, calls, () -> idsIn(catalog)).catchUp(loop("asking what is revoked")));
         mqtt.serve(new Switchboard(pools, catalog::directory, calls, tally));
         mount(
                 new SelfCheck.Subject(
@@ -144,8 +148,7 @@ public final class Node implements AutoCloseable {
         // Only now, so that until then an operator is refused at once and turns to another node, rather than waiting.
         WebServer web = own(bind(
                 "http_port", config.self().httpPort(), address -> WebServer.bind(address, credentials.orElse(null))));
-        var watch = credentials.map(inUse ->
-                own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets), web)));
+        watch.ifPresent(own -> own.guard(web));
         new RevocationRoutes(watch, catalog, calls).mount(router);
         web.serve(router);
     }
@@ -153,13 +156,7 @@ public final class Node implements AutoCloseable {
     private void mount(SelfCheck.Subject parts, Calls calls, StationPort station) {
         Catalog catalog = parts.catalog();
         Premises premises = parts.premises();
-        new ClockPoll(
-                        clock,
-                        calls,
-                        () -> catalog.directory().nodes().stream()
-                                .map(NodeAddress::id)
-                                .toList())
-                .keepAsking(loop("asking for the time"));
+        new ClockPoll(clock, calls, () -> idsIn(catalog)).keepAsking(loop("asking for the time"));
         var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
         var selfCheck = new SelfCheck(parts);
         var targets = new Targets(parts.pools(), calls, clock, watchForStalls(), metrics::answered);
@@ -178,6 +175,10 @@ public final class Node implements AutoCloseable {
                 .mount(router));
         SettlementRoutes.mount(
                 router, own(new ClusterLogs(config, premises.archive(), catalog, calls, parts.credentials())));
+    }
+
+    private static List<Integer> idsIn(Catalog catalog) {
+        return catalog.directory().nodes().stream().map(NodeAddress::id).toList();
     }
 
     private StallWatch watchForStalls() {

@@ -26,7 +26,18 @@ final class RevocationRoutes {
     private static final int RADIX = 16;
 
     /** In hexadecimal. */
-    record Serials(List<String> serials) {}
+    record Serials(List<String> serials) {
+        static Serials of(Set<BigInteger> numbers) {
+            return new Serials(numbers.stream()
+                    .sorted()
+                    .map(serial -> serial.toString(RADIX))
+                    .toList());
+        }
+
+        Set<BigInteger> numbers() {
+            return serials.stream().map(serial -> new BigInteger(serial, RADIX)).collect(Collectors.toSet());
+        }
+    }
 
     private static final Calls.Kind<Serials, Boolean> REVOKE = new Calls.Kind<>("revoke", Serials.class, Boolean.class);
 
@@ -46,11 +57,8 @@ final class RevocationRoutes {
         router.get(
                         ROUTE,
                         Access.READ,
-                        _ -> Response.json(new Serials(watch.stream()
-                                .flatMap(own -> own.revoked().stream())
-                                .sorted()
-                                .map(serial -> serial.toString(RADIX))
-                                .toList())))
+                        _ -> Response.json(
+                                Serials.of(watch.map(CredentialsWatch::revoked).orElse(Set.of()))))
                 .post(ROUTE, Access.ADMINISTER, this::revokeEverywhere);
     }
 
@@ -71,9 +79,6 @@ final class RevocationRoutes {
     }
 
     private CompletableFuture<Boolean> revokeHere(Serials asked) {
-        Set<BigInteger> serials = asked.serials().stream()
-                .map(serial -> new BigInteger(serial, RADIX))
-                .collect(Collectors.toSet());
-        return watch.map(own -> own.revoke(serials)).orElse(CompletableFuture.completedFuture(true));
+        return watch.map(own -> own.revoke(asked.numbers())).orElse(CompletableFuture.completedFuture(true));
     }
 }

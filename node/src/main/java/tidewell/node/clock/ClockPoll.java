@@ -1,7 +1,6 @@
 package tidewell.node.clock;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -38,11 +37,7 @@ public final class ClockPoll {
         loop.schedule(
                 () -> keepAsking(loop),
                 clock.wallTrust() == Clock.Trust.CONFIRMED ? GAP_MILLIS : UNCONFIRMED_GAP_MILLIS);
-        List<Integer> ring = nodes.get().stream()
-                .filter(node -> node != calls.self())
-                .sorted(Comparator.comparing(node -> node < calls.self()))
-                .toList();
-        calls.nearestFirst(ring).stream().limit(WITNESSES).forEach(this::ask);
+        calls.neighbours(nodes.get(), WITNESSES).forEach(this::ask);
     }
 
     /** A node that does not answer is simply no witness. */

@@ -3,6 +3,7 @@ package tidewell.node.peer;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,15 @@ public final class Calls {
         return Stream.of(false, true)
                 .flatMap(absent -> byAbsence.getOrDefault(absent, List.of()).stream())
                 .toList();
+    }
+
+    /** The next few after this one in a ring of these nodes, with those last that could not be reached. */
+    public List<Integer> neighbours(List<Integer> rising, int count) {
+        List<Integer> ring = rising.stream()
+                .filter(node -> node != self())
+                .sorted(Comparator.comparing(node -> node < self()))
+                .toList();
+        return nearestFirst(ring).stream().limit(count).toList();
     }
 
     /** The handler runs on an I/O thread, so it must not wait. */
