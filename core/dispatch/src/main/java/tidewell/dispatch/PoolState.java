@@ -41,6 +41,7 @@ final class PoolState {
     private final Roster roster = new Roster();
     private final FormerMakers formerMakers = new FormerMakers();
     private final Reenrolments reenrolments = new Reenrolments();
+    private final Retirements retirements = new Retirements();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
     private Allocation last = Allocation.getDefaultInstance();
     private Heirs heirs = Heirs.in(PoolSettings.getDefaultInstance());
@@ -63,6 +64,7 @@ final class PoolState {
         enrolment.getUnitsList().forEach(this::noteFormerMaker);
         reenrolments.apply(enrolment, roster);
         roster.apply(enrolment);
+        retirements.apply(enrolment.getUnitsList(), roster.size(), lastStamp());
         heirs = Heirs.in(settings());
         storedThrough = Arrays.copyOf(storedThrough, roster.size());
     }
@@ -90,6 +92,7 @@ final class PoolState {
                     .formatted(allocation.getEpoch(), allocation.getRevision()));
         }
         reenrolments.apply(allocation);
+        retirements.apply(allocation);
         boolean newTarget = allocation.getRevision() == 0 && allocation.getKeptMs() == 0;
         if (newTarget && allocation.getSeq() <= last.getSeq()) {
             // The operator has started counting again, so the former count's seqs will mean other targets.
@@ -181,6 +184,15 @@ final class PoolState {
     boolean isLeavingFormerSlot(Report report) {
         return reenrolments.isUncommanded(report.getSlot())
                 && (report.getRecordsCount() > 0 || storedThrough(report.getSlot()) > lastStamp());
+    }
+
+    Retirements retirements() {
+        return retirements;
+    }
+
+    /** Whether this slot is retired, and the command with this stamp must have gone to a later slot of its unit. */
+    boolean isOfLaterSlot(int slot, long stamp, long restoredEpoch) {
+        return retirements.endedBefore(slot, stamp) && Stamp.epoch(stamp) > Math.max(restoredEpoch, afterEpoch());
     }
 
     Heirs heirs() {
@@ -322,6 +334,7 @@ final class PoolState {
                 .addAllNamedMarks(formerMakers.namedMarks())
                 .addAllRecent(recentBySeq.values())
                 .addAllReenrolments(reenrolments.all())
+                .addAllRetiredStamps(retirements.lastStamps())
                 .setLargestFenceMs(largestFenceMillis);
         Arrays.stream(storedThrough).forEach(head::addStoredThrough);
         return Stream.concat(Stream.of(head.build().toByteString()), roster.chunks().stream())
@@ -344,6 +357,7 @@ final class PoolState {
         last = markedIfRunOut(head.getLast().toBuilder());
         formerMakers.restore(head.getFormerMakersList(), head.getNamedMarksList());
         reenrolments.restore(head.getReenrolmentsList());
+        retirements.restore(head.getRetiredStampsList(), lastStamp());
         recentBySeq.clear();
         for (AcceptedTarget target : head.getRecentList()) {
             boolean stored =

@@ -1,26 +1,18 @@
 package tidewell.dispatch;
 
-import java.util.BitSet;
-import tidewell.protocol.log.Unit;
+import java.util.function.IntPredicate;
 
 /** Has the slots of units looked up that report in a retired one. Such a unit may have been enrolled again, perhaps in another shard. */
 final class RetiredSlots {
-    private final BitSet retired = new BitSet();
     private final Reminders reminders = new Reminders();
 
-    void enrolled(Unit unit) {
-        retired.set(unit.getSlot(), unit.getStanding() == Unit.Standing.RETIRED);
-    }
-
     /** A unit that still has records hands them in first, in the slot whose commands they are of. */
-    void heard(UnitLink link, ScannedReports batch, Roster roster, long nowMillis) {
-        if (!retired.isEmpty()) {
-            reminders.send(
-                    link,
-                    batch,
-                    report -> retired.get(batch.slot(report)) && batch.records(report) == 0,
-                    roster,
-                    nowMillis);
+    void heard(UnitLink link, ScannedReports batch, PoolState state, long restoredEpoch, long nowMillis) {
+        if (state.retirements().any()) {
+            IntPredicate isDone = report -> state.retirements().has(batch.slot(report))
+                    && (batch.records(report) == 0
+                            || state.isOfLaterSlot(batch.slot(report), batch.newestStamp(report), restoredEpoch));
+            reminders.send(link, batch, isDone, state.roster(), nowMillis);
         }
     }
 }

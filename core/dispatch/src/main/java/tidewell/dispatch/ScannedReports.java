@@ -313,6 +313,11 @@ final class ScannedReports {
         return value(report, NEWEST_RECORD);
     }
 
+    /** Of all the commands that it names, as applied or in a record. */
+    long newestStamp(int report) {
+        return records(report) > 0 ? Math.max(stamp(report), newestRecordStamp(report)) : stamp(report);
+    }
+
     int size(int report) {
         return (int) (value(report, TO) - value(report, FROM));
     }

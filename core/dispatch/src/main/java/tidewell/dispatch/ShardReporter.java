@@ -211,6 +211,7 @@ final class ShardReporter {
                 .setClock(clock)
                 .setAfterEpoch(parts.state().afterEpoch())
                 .setAwaitsRevision(awaitsRevision.getAsBoolean())
+                .setRetiredInEpoch(parts.state().retirements().newestEpoch())
                 .setSteering(shares.at(clock.getClockMs()))
                 .setClosedBelow(closedBelow)
                 .setOpenMs(

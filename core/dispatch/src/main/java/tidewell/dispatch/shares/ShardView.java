@@ -212,6 +212,10 @@ final class ShardView {
         return epoch > newest.getAfterEpoch();
     }
 
+    long retiredInEpoch() {
+        return newest.getRetiredInEpoch();
+    }
+
     boolean awaitsRevision() {
         return newest.getAwaitsRevision();
     }

@@ -11,8 +11,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.agent.Agent;
 import tidewell.agent.Inverter;
 import tidewell.agent.MemoryJournal;
@@ -33,6 +36,7 @@ import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 import tidewell.testkit.NoLedger;
@@ -61,10 +65,50 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     private int slot;
     private int watts;
     private boolean speaks = true;
+    private boolean greeted;
 
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "2, false", "2, true"})
     void eachRecordIsStoredOnceUnderItsCommandsSlot(int newSlot, boolean targetStands) {
+        enrolAgain(newSlot, targetStands);
+        assertAllAreStoredInTheEnd(newSlot);
+    }
+
+    /** A replica that is behind knows no other, and an agent takes the slot of any Welcome. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void alsoIfItIsToldItsFormerSlotAgain(int newSlot) {
+        enrolAgain(newSlot, false);
+        speaks = false;
+        pass(2_000, true);
+        slot = 0;
+        speaks = true;
+        greeted = false;
+        pass(4_000, true);
+        boolean reminded = greeted;
+        slot = newSlot;
+
+        assertAllAreStoredInTheEnd(newSlot);
+        assertThat(reminded).isTrue();
+        assertThat(replica(0).status().orElseThrow().unstoredUnits()).isZero();
+    }
+
+    /** Shards number one epoch's revisions apart, so within it no stamp would tell the two slots' commands apart. */
+    @Test
+    void aStandingTargetGoesOnAsANewEpochForTheNewSlot() {
+        enrolAgain(1, true);
+
+        long formerEpoch = epochsIn(0).max().orElseThrow();
+        assertThat(epochsIn(1)).isNotEmpty().allMatch(epoch -> epoch > formerEpoch);
+    }
+
+    private LongStream epochsIn(int poolSlot) {
+        return applied.stream()
+                .filter(each -> each.poolSlot() == poolSlot)
+                .mapToLong(each -> Stamp.epoch(each.stamp()));
+    }
+
+    private void enrolAgain(int newSlot, boolean targetStands) {
         units.add(unit(0, "u0").build());
         for (int shard = Shards.NONE; shard < 2; shard++) {
             start(shard);
@@ -91,6 +135,9 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         agent.stop(time.nowMillis());
         agent = new Agent(2, this, journal);
         pass(50_000, !targetStands);
+    }
+
+    private void assertAllAreStoredInTheEnd(int newSlot) {
         pass(10_000, true);
         pass(200_000, false);
 
@@ -177,6 +224,11 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         message.getReceipts()
                 .getReceiptsList()
                 .forEach(receipt -> agent.stored(Stamp.of(receipt.getEpoch(), receipt.getRevision())));
+    }
+
+    @Override
+    public void greetAgain(Hello hello) {
+        greeted = true;
     }
 
     @Override
