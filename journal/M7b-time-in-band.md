@@ -22,4 +22,4 @@ None is within 2% throughout, and the finer models take several times the work f
 
 **Cost.** A pool's statement takes 14 MB more memory. Issued days get a correction.
 
-**`shortfall_kwh` and PJM's scores** rest on the same curve. The 4.4% that the audit found was [its own error](M15-the-audits-own-figures.md), and 0.7% is left in one of its pools. `StatedTimeInBandTest.soIsTheEnergyThatLackedToTheCorridor` is expected to fail.
+**`shortfall_kwh` and PJM's scores** rest on the same curve. The 4.4% that the audit found was [its own error](M16-the-audits-own-figures.md), and 0.7% is left in one of its pools. `StatedTimeInBandTest.soIsTheEnergyThatLackedToTheCorridor` is expected to fail.

@@ -11,7 +11,7 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | D13 | 8207, 8310 | The statement left out a part of the schedule while all nodes were down. | [M13b](M13b-schedule-in-an-outage.md) |
 | D5 | 8311 | `requested_up_kwh` was 2.2% high. | [M14](M14-due-too-early.md) |
 | D5 | 8513 | Requested energy was 1.1% high. | [M14b](M14b-due-before-a-revision.md) |
-| D5, D6, D18 | 8502, 8505, 8512 | PJM's scores seemed 0.12 low, requested energy 2.9% high, and shortfall 4% off. | [M15](M15-the-audits-own-figures.md) |
+| D5, D6, D18 | 8502, 8505, 8512 | PJM's scores seemed 0.12 low, requested energy 2.9% high, and shortfall 4% off. | [M16](M16-the-audits-own-figures.md) |
 | D18 | 8303 | One modelled sample in a spike made PJM's scores 0.1 too high. | [M7b](M7b-time-in-band.md) |
 | A9 | 8308, 8311, 8312 | 3 of 5,574 notices were not in the record. | [N15b](N15b-warnings-of-a-dropped-replica.md) |
 | C2 | 8304, 8312 | 6 of 66,883 revisions of shards were a few kW off their share. | [P2f](P2f-a-share-beyond-the-target.md) |

@@ -1,4 +1,4 @@
-# M15: The audit misjudged shortfall, PJM's scores and requested energy
+# M16: The audit misjudged shortfall, PJM's scores and requested energy
 
 Found by: the audit, seeds 8501 to 8512
 
