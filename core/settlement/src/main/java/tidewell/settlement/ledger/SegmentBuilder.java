@@ -70,6 +70,10 @@ final class SegmentBuilder {
         openSince = new long[units];
         nextRow = new int[units];
         reachStamp = tail.head.throughStamp() + 1;
+        // A backup does not say which units are open, and the records that followed it are lost.
+        if (tail.followsRestore() && (mayBeNewest || purpose == Purpose.QUERY)) {
+            Arrays.fill(openSince, Stamp.of(1, 0));
+        }
         for (int i = 0; i < tail.headSeal.getOpenSlotsCount(); i++) {
             openSince[tail.headSeal.getOpenSlots(i)] = tail.headSeal.getOpenStamps(i);
         }
