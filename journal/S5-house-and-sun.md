@@ -13,4 +13,8 @@
 That is impossible only with the models that the agent reads. A site's own meter would show the house, and a guess that the inverter follows it would then mend the commonest case. That was not built.
 It stays a guess, since an inverter's own control also follows tariffs and charge. A shorter baseline age trades the error for time withdrawn.
 
+**A false `met`.** The reports have the same error. In the review's scene of an inverter that leaves remote control, the house also draws 2 kW more, and the inverter follows for up to 2 s longer. One run had a target `met` in that time.
+It did not recur in 19 runs. With the inverter following for a second more, it did in 3 of 12, each on readings from before it left. A twin whose house changed only then got the same `met` from the same registers, rightly.
+`aHouseThatDrawsMoreShowsInNoReport*` shows that the reports are equal, and are zero at the first look after it has left. `whatTheHouseWouldHaveDrawnMeanwhileIsNotReported` is expected to fail.
+
 **Cost.** A unit that is steered without pause is withdrawn for 2 to 5% of the time. While the sun shines, the battery's AC power is known only to within its losses.

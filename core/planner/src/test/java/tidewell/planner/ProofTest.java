@@ -24,6 +24,7 @@ class ProofTest {
     private int revision;
     private boolean recording;
     private boolean bridged;
+    private boolean fromReadings;
 
     ProofTest() {
         planner.enrol(
@@ -130,6 +131,13 @@ class ProofTest {
         assertThat(repeatExactly(true)).isInstanceOf(Outlook.Unconfirmed.class);
     }
 
+    @Test
+    void norByThoseOfAUnitThatHasNoEnergyCounter() {
+        fromReadings = true;
+
+        assertThat(repeatExactly(true)).isInstanceOf(Outlook.Unconfirmed.class);
+    }
+
     private Outlook repeatExactly(boolean withRecords) {
         recording = withRecords;
         for (int i = 0; i < 12; i++) {
@@ -158,7 +166,8 @@ class ProofTest {
         nowMillis += PERIOD_MILLIS;
         Report.Builder report = report(0, setpointWatts).setDeliveredW(deliveredWatts);
         if (recording) {
-            report.addRecordsBuilder()
+            report.setRecordsFromReadings(fromReadings)
+                    .addRecordsBuilder()
                     .setEpoch(1)
                     .setRevision(revision - 1)
                     .setDeliveredW(deliveredWatts)

@@ -9,10 +9,23 @@ final class RecordMeter {
     /** What the meter shows later than this after a setpoint has run out is no delivery. */
     private static final int FALL_MILLIS = 10_000;
 
+    /** An agent that has not counted for so long was held up. A record may be a second longer than its hold. */
+    private static final int HELD_UP_MILLIS = 900;
+
     private static final long MOST_JOULES = 0xFFFF_FFFFL;
+
+    /** Otherwise a setpoint is in force until the agent ends it, however late, and its record must show that. */
+    private final boolean inverterEndsHolds;
 
     private long stamp = Stamp.NONE;
     private long startMillis;
+    private int setpointWatts;
+    /** Of the open record's hold or lease. */
+    private long endMillis;
+    /** The agent was held up past that, so the record ends there and not when it is closed. */
+    private boolean overdue;
+
+    private long countedMillis;
     private long fallEndsMillis = Long.MIN_VALUE;
     private boolean recordedSinceBoot;
     private double totalJoules;
@@ -20,7 +33,14 @@ final class RecordMeter {
     private double downJoules;
     private double fallUpJoules;
     private double fallDownJoules;
+    /** What has been counted past the open record's end. It is of the fall after it. */
+    private double laterJoules;
+
     private boolean bridged;
+
+    RecordMeter(boolean inverterEndsHolds) {
+        this.inverterEndsHolds = inverterEndsHolds;
+    }
 
     /** Whether a record is open, or the fall after one may still go on. */
     boolean isCounting(long nowMillis) {
@@ -33,12 +53,30 @@ final class RecordMeter {
         totalJoules = joules;
         bridged |= byReadings && isCounting(nowMillis);
         if (stamp != Stamp.NONE) {
+            if (inverterEndsHolds && !overdue && nowMillis > endMillis && nowMillis - countedMillis > HELD_UP_MILLIS) {
+                overdue = true;
+                endMillis = Math.max(endMillis, countedMillis);
+            }
+            movedJoules = overdue ? untilTheEnd(movedJoules, nowMillis) : movedJoules;
             upJoules += Math.max(movedJoules, 0);
             downJoules -= Math.min(movedJoules, 0);
         } else if (isCounting(nowMillis)) {
             fallUpJoules += Math.max(movedJoules, 0);
             fallDownJoules -= Math.min(movedJoules, 0);
         }
+        countedMillis = nowMillis;
+    }
+
+    /** The record gets its part by time, or more if the setpoint explains that. The fall gets the part of its own time. */
+    private double untilTheEnd(double movedJoules, long nowMillis) {
+        double inForceMillis = (double) Math.max(0, endMillis - countedMillis);
+        double byTimeJoules = movedJoules * inForceMillis / (double) Math.max(1, nowMillis - countedMillis);
+        double ownJoules = Math.clamp(
+                setpointWatts * inForceMillis / 1_000,
+                Math.min(byTimeJoules, movedJoules),
+                Math.max(byTimeJoules, movedJoules));
+        laterJoules += (movedJoules - ownJoules) * Math.min(1, FALL_MILLIS / (double) (nowMillis - endMillis));
+        return ownJoules;
     }
 
     /** The fall after an earlier boot's last record goes into this boot's first. */
@@ -48,14 +86,20 @@ final class RecordMeter {
         bridged = noted.getBridged();
     }
 
-    void open(long commandStamp, long nowMillis) {
+    void open(long commandStamp, int watts, long nowMillis, long untilMillis) {
         stamp = commandStamp;
+        setpointWatts = watts;
         startMillis = nowMillis;
+        endMillis = untilMillis;
+    }
+
+    void keepOpen(long untilMillis) {
+        endMillis = untilMillis;
     }
 
     /** As of the last count. With none open, it has no stamp and only the fall. */
     DeliveryRecord soFar(long nowMillis) {
-        long inForceMillis = stamp == Stamp.NONE ? 0 : nowMillis - startMillis;
+        long inForceMillis = stamp == Stamp.NONE ? 0 : (overdue ? endMillis : nowMillis) - startMillis;
         long meanWatts = inForceMillis == 0 ? 0 : Math.round((upJoules - downJoules) * 1000 / inForceMillis);
         return DeliveryRecord.newBuilder()
                 .setEpoch(Stamp.epoch(stamp))
@@ -76,10 +120,12 @@ final class RecordMeter {
     DeliveryRecord close(long nowMillis) {
         DeliveryRecord record = soFar(nowMillis);
         stamp = Stamp.NONE;
-        fallEndsMillis = nowMillis + FALL_MILLIS;
+        fallEndsMillis = (overdue ? endMillis : nowMillis) + FALL_MILLIS;
         recordedSinceBoot = true;
-        upJoules = downJoules = fallUpJoules = fallDownJoules = 0;
-        bridged = false;
+        fallUpJoules = Math.max(laterJoules, 0);
+        fallDownJoules = Math.max(-laterJoules, 0);
+        upJoules = downJoules = laterJoules = 0;
+        bridged = overdue = false;
         return record;
     }
 

@@ -1,8 +1,11 @@
 package tidewell.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Counters;
@@ -62,6 +65,28 @@ class AgentCountersTest implements Inverter {
                                 .setFallUpJ(1_500)
                                 .setFallDownJ(90)
                                 .build());
+    }
+
+    /** The inverter goes on for the given time into the pause. The agent's first call after it is a look, which notes. */
+    @ParameterizedTest
+    @CsvSource({"1000, 4000, 0", "2000, 6000, 0", "3000, 6000, 2000"})
+    void aPausePastTheHoldDoesNotLengthenTheRecord(int followedMillis, int recordJoules, int fallJoules) {
+        command(1, 3_000);
+        give(2_000, 1_000);
+        nowMillis += 6_000;
+        joules += 2 * followedMillis;
+        agent.look(nowMillis);
+        assertThat(journal.noted().orElseThrow().getInForceMs()).isEqualTo(3_000);
+        give(0, 500);
+        command(2, 1_000);
+        give(0, 1_000);
+
+        assertThat(journal.records())
+                .extracting(
+                        DeliveryRecord::getInForceMs,
+                        record -> record.getCounters().getUpJ(),
+                        record -> record.getCounters().getFallUpJ())
+                .containsExactly(tuple(3_000, recordJoules, 0), tuple(1_000, 0, fallJoules));
     }
 
     @Test
@@ -151,6 +176,11 @@ class AgentCountersTest implements Inverter {
 
     @Override
     public void steer(int setpointWatts) {}
+
+    @Override
+    public boolean endsHolds() {
+        return true;
+    }
 
     @Override
     public double deliveredJoules() {

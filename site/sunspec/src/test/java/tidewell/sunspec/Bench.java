@@ -16,6 +16,9 @@ import tidewell.protocol.unit.Welcome;
 
 /** A run of the agent on a modelled inverter, with the calls that {@link Site} makes, in virtual time. */
 final class Bench {
+    /** The modelled register has no noise, so the battery is now and then asked for this much less. */
+    static final int NUDGE_WATTS = 25;
+
     final ModelledInverter device;
     final SunSpecInverter inverter;
     final MemoryJournal journal = new MemoryJournal(1_000);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +31,8 @@ class HybridTest {
     void theBatteryMovesByItsSetpoint(int model, boolean setpointHasSun, int watts) {
         Bench bench = inTheSun(model, setpointHasSun);
         bench.keep(watts, 60_000);
-        assertThat(device.batteryWatts).isCloseTo(300 + watts, within(10));
+        assertThat(List.of(watts, watts - Integer.signum(watts) * Bench.NUDGE_WATTS))
+                .anySatisfy(asked -> assertThat(device.batteryWatts).isCloseTo(300 + asked, within(10)));
 
         bench.pass(12_000);
         assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(2));

@@ -31,6 +31,7 @@ final class ModelledInverter implements Bus {
     boolean hidesBattery;
 
     int batteryWatts = 300;
+    int mostWatts = Integer.MAX_VALUE;
     int lagMillis;
     /** The battery's, less what it would have done for its owner. */
     double trueJoules;
@@ -97,6 +98,7 @@ final class ModelledInverter implements Bus {
             leaveRemoteControl();
         }
         int wanted = steered() ? (short) words[SETPOINT] - (setpointHasSun ? sunWatts : 0) : ownWatts;
+        wanted = Math.min(wanted, mostWatts);
         changedMillis = wanted == goalWatts ? changedMillis : nowMillis;
         goalWatts = wanted;
         batteryWatts = nowMillis >= changedMillis + lagMillis ? goalWatts : batteryWatts;

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.agent.Agent;
+import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.testkit.ExpectedToFail;
 
 /** What is reported and recorded is what the battery did for the pool. */
@@ -68,7 +71,7 @@ class TrueDeliveryTest {
         assertThat(bench.report.getWithdrawn()).isTrue();
 
         bench.keep(2_000, 20_000);
-        assertThat(device.batteryWatts).isEqualTo(4_300);
+        assertThat(device.batteryWatts).isIn(4_300, 4_300 - Bench.NUDGE_WATTS);
         assertRecordsAreTrue(bench);
     }
 
@@ -130,8 +133,22 @@ class TrueDeliveryTest {
         bench.pass(500);
         bench.keep(1_000, 60_000);
 
-        assertThat(bench.report.getDeliveredW()).isEqualTo(1_000);
-        assertThat(device.batteryWatts).isEqualTo(1_300);
+        assertThat(bench.report.getDeliveredW()).isIn(1_000, 1_000 - Bench.NUDGE_WATTS);
+        assertThat(bench.report.getBaselineW()).isEqualTo(300);
+        assertThat(device.batteryWatts).isIn(1_300, 1_300 - Bench.NUDGE_WATTS);
+    }
+
+    @Test
+    void theRecordOfAPausedAgentEndsWithItsHold() {
+        var bench = Bench.ready(device);
+        bench.command(2_000, 10_000);
+        bench.pass(2_000);
+        for (int step = 0; step < 600; step++) {
+            device.pass(20);
+        }
+        bench.pass(1_000);
+
+        assertThat(bench.journal.records()).singleElement().returns(10_000, DeliveryRecord::getInForceMs);
     }
 
     @Test
@@ -183,6 +200,34 @@ class TrueDeliveryTest {
 
         assertThat(withdrawnMillis).isBetween(6_000, 8_000);
         assertThat(device.batteryWatts).isEqualTo(3_300);
+    }
+
+    /** One house draws 2 kW more while its inverter still follows, and the other only as it leaves remote control. */
+    @Test
+    void aHouseThatDrawsMoreShowsInNoReportAndNothingIsReportedOnceControlIsLeft() {
+        var twin = new ModelledInverter();
+        List<Bench> benches = List.of(Bench.ready(device), Bench.ready(twin));
+        benches.forEach(bench -> bench.keep(2_000, 6_000));
+        device.ownWatts = 2_300;
+        benches.forEach(bench -> bench.keep(2_000, 2_000));
+        assertThat(benches.getFirst().report.toBuilder().clearBootId().build())
+                .isEqualTo(benches.getLast().report.toBuilder().clearBootId().build());
+
+        device.leaveRemoteControl();
+        benches.getFirst().pass(Agent.LOOK_PERIOD_MILLIS);
+        assertThat(benches.getFirst().inverter.meterWatts()).hasValue(0);
+    }
+
+    /** So the pool can call a target met that is not. */
+    @Test
+    @ExpectedToFail("S5")
+    void whatTheHouseWouldHaveDrawnMeanwhileIsNotReported() {
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 6_000);
+        device.ownWatts = 2_300;
+        bench.keep(2_000, 2_000);
+
+        assertThat(bench.report.getDeliveredW()).isCloseTo(0, within(100));
     }
 
     @Test

@@ -1,0 +1,21 @@
+# S8: Behind `tidewell sunspec`, a frozen power register proved targets and was paid
+
+Found by: a tester of the connectors
+
+**Showed.** The battery stopped, and `W` kept its last value. All 23 later targets were `met`, with no notice, and 40 Wh were paid for 7.
+
+**Cause.** The agent sums its records from that register. They agreed with the repeated value, and the pool took them for an energy counter's word: [N7](N7-frozen-coarse-meter.md) again. Nor did the agent ever doubt the value.
+
+**Fix.** A report says `records_from_readings`, and the pool takes such records neither as proof nor as a sign of life. That alone would make every quiet register a stuck one.
+So `MeterProbe` asks the battery for a little less whenever the value stands still, until it moves. A register that does not answer is frozen, and its power is unknown.
+
+**Tests.** `StillRegisterTest`, and `ProofTest.norByThoseOfAUnitThatHasNoEnergyCounter`.
+
+| rejected | why |
+| --- | --- |
+| Marking every record `bridged` | A statement would model all their falls, a quiet register would prove nothing, and a frozen one would still be paid. |
+| The inverter's own energy counter, or its voltage, as a sign of life | The counter is optional, and has the sun in it. A voltage can move beside a frozen power. |
+
+**Left.** A freeze is claimed until it is known: for 12 s with the default `--settle-ms`, and up to 17 s on a slow register. An agent or a node of 0.4.0 has the old fault.
+
+**Cost.** Where a register has no noise, the battery gives 0.5% of its rating less for up to half of the time, and 4% less if the register is coarse. Each nudge is four writes, and can make the revert timer end up to a second after the hold.

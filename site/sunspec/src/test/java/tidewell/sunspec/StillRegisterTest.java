@@ -1,0 +1,74 @@
+package tidewell.sunspec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A power register that repeats itself may be quiet or frozen, and the records are made of it. */
+class StillRegisterTest {
+    private final ModelledInverter device = new ModelledInverter();
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, -2_000})
+    void aFrozenOneIsClaimedForTwelveSecondsAtMostAndThenUnknownUntilItMoves(int watts) {
+        var bench = Bench.ready(device);
+        bench.keep(watts, 2_000);
+        device.meter = _ -> 300 + watts;
+        bench.keep(watts, 60_000);
+
+        assertThat(bench.report.getRecordsFromReadings()).isTrue();
+        assertThat(bench.report.hasDeliveredW()).isFalse();
+        assertThat(device.steered()).isFalse();
+        assertThat(Math.abs(bench.recordedJoules())).isLessThanOrEqualTo(2_000 * 14);
+
+        device.meter = shown -> shown;
+        bench.pass(4_000);
+        bench.keep(watts, 2_000);
+        assertThat(bench.report.getDeliveredW()).isEqualTo(watts);
+    }
+
+    /** The last two cannot give more than 1.5 kW. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 0, 5000",
+        "10, 1000, 5000",
+        "10, 4000, 5000",
+        "200, 0, 5000",
+        "200, 4000, 5000",
+        "10, 0, 1500",
+        "10, 4000, 1500"
+    })
+    void aQuietOneIsMadeToMove(int stepWatts, int lagMillis, int mostWatts) {
+        device.meter = watts -> Math.round((float) watts / stepWatts) * stepWatts;
+        device.ownWatts = 400;
+        device.lagMillis = lagMillis;
+        device.mostWatts = mostWatts;
+        var bench = new Bench(device);
+        bench.pass(12_000);
+        for (int command = 0; command < 60; command++) {
+            bench.keep(2_000, 2_000);
+            assertThat(bench.report.hasDeliveredW()).isTrue();
+        }
+        bench.command(0, 10_000);
+        bench.pass(15_000);
+
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(1));
+        assertThat(device.trueJoules).isCloseTo(120.0 * Math.min(2_000, mostWatts - 400), withinPercentage(10));
+    }
+
+    @Test
+    void aNudgeLeavesTheTimerToEndTheHold() {
+        var bench = Bench.ready(device);
+        bench.command(2_000, 6_000);
+        bench.pass(5_000);
+        for (int step = 0; step <= 100; step++) {
+            device.pass(20);
+        }
+
+        assertThat(device.steered()).isFalse();
+    }
+}
