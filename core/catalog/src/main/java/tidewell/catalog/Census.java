@@ -80,6 +80,12 @@ record Census(
                         .get(pool.getSettings().getName()));
     }
 
+    /** The node runs, knows the pool's row, and has no replica of it. */
+    boolean holdsNothingOf(PoolRow pool, int node) {
+        return polls.getOrDefault(node, Poll.getDefaultInstance()).getVersion() >= pool.getVersion()
+                && report(pool, node).isEmpty();
+    }
+
     /** The replica has caught up, with its sealed segments too. */
     boolean ready(PoolRow pool, int node) {
         return report(pool, node)

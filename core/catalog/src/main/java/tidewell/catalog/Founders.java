@@ -32,8 +32,34 @@ final class Founders {
         for (var group : draft.base().directory().poolRows()) {
             if (group.getFounding() != Founding.FOUNDED) {
                 step(draft, group, census);
+            } else if (hasMoved(group) && isLost(group, draft.base().directory(), census)) {
+                draft.pool(group.getSettings().getName())
+                        .setFounding(Founding.PENDING)
+                        .clearFounders()
+                        .addAllFounders(group.getReplicasList())
+                        .clearDepartedFounders()
+                        .clearMove()
+                        .clearLastWaits();
             }
         }
+    }
+
+    /** Its empty replicas would wait for founders that have left, or for a log to join. */
+    private static boolean hasMoved(PoolRow group) {
+        return group.getDepartedFoundersCount() > 0 || !group.getFoundersList().containsAll(Directory.hosts(group));
+    }
+
+    /** Any node that is away may be a former replica that has yet to drop its log, unless a person has said that it is gone. */
+    private static boolean isLost(PoolRow group, Directory directory, Census census) {
+        List<Integer> hosts = Directory.hosts(group);
+        return hosts.stream()
+                        .allMatch(node -> census.report(group, node)
+                                .filter(ReplicaReport::getBlank)
+                                .isPresent())
+                && directory.nodeRows().stream()
+                        .filter(node -> !hosts.contains(node.getId()))
+                        .allMatch(node -> census.holdsNothingOf(group, node.getId())
+                                || (node.getState() == NodeRow.State.LEAVING && census.absent(node.getId())));
     }
 
     private static void step(Draft draft, PoolRow group, Census census) {
