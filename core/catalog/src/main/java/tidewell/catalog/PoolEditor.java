@@ -73,7 +73,8 @@ final class PoolEditor {
         // A restore learns how far a pool's logs leap only once they have their records, and before it enrols any unit.
         edits.stream()
                 .flatMap(edit -> directory.poolRow(edit.getSettings().getName()).stream())
-                .filter(pool -> pool.getSlots() == 0 && pool.getSettings().getLeap() < request.getLeap())
+                .filter(pool -> pool.getSlots() == 0 || request.getLostEntries())
+                .filter(pool -> pool.getSettings().getLeap() < request.getLeap())
                 .forEach(pool -> draft.pool(pool.getSettings().getName())
                         .setDefinitionVersion(draft.version())
                         .getSettingsBuilder()

@@ -252,7 +252,7 @@ public final class SelfCheck {
             case WORD_FOR_DAMAGE ->
                 found.add(Finding.critical(
                         self + " found damage in " + of + ", and knows of no other replica to repair it from",
-                        "Start any node that has one, or restore a backup. To go on with what is left, and lose the rest, run `"
+                        "Start any node that has one. Or stop this one, move each such log's folder out of pools/ (for the catalog, the whole data folder), start it and restore a backup. To go on with what is left, and lose the rest, run `"
                                 + vouch + "`.",
                         pools));
             case WORD_FOR_LOST_VOTERS ->

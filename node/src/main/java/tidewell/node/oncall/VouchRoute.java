@@ -1,6 +1,7 @@
 package tidewell.node.oncall;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.NodeAddress;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.PoolEdits;
 import tidewell.node.peer.Calls;
+import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
+import tidewell.protocol.Shards;
+import tidewell.replication.ReplicaStatus;
+import tidewell.settlement.Leap;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Request;
@@ -68,7 +76,10 @@ final class VouchRoute {
                 : calls.ask(node, GIVE_UP, new Word(person, gone), PATIENCE);
         return answer.thenApply(Response::json)
                 .exceptionally(
-                        _ -> Response.error(504, "node " + node + " did not answer: ask it directly, with --node"))
+                        _ -> Response.error(
+                                504,
+                                "node " + node
+                                        + " did not answer: ask it directly, with --node. A damaged log also needs the catalog to go on"))
                 .join();
     }
 
@@ -82,9 +93,15 @@ final class VouchRoute {
     }
 
     private CompletableFuture<Vouched> vouchHere(Word word) {
-        Map<String, CompletableFuture<Boolean>> byPool = new TreeMap<>();
-        pools.all().forEach(pool -> byPool.put(pool.placement().pool(), inTime(pool.vouch(word.gone()))));
         var seat = inTime(catalog.vouch(word.gone()));
+        List<HostedPool> hosted = pools.all();
+        List<HostedPool> damaged = hosted.stream().filter(VouchRoute::isDamaged).toList();
+        CompletableFuture<Void> leapt = seat.thenCompose(_ -> leap(damaged));
+        Map<String, CompletableFuture<Boolean>> byPool = new TreeMap<>();
+        for (HostedPool pool : hosted) {
+            var fit = damaged.contains(pool) ? leapt : CompletableFuture.completedFuture(pool);
+            byPool.put(pool.placement().pool(), fit.thenCompose(_ -> inTime(pool.vouch(word.gone()))));
+        }
         return CompletableFuture.allOf(byPool.values().toArray(CompletableFuture<?>[]::new))
                 .thenCombine(seat, (_, seatWaited) -> {
                     var waited = byPool.entrySet().stream()
@@ -94,6 +111,35 @@ final class VouchRoute {
                     LOG.warn(
                             "{} vouched for this node's disk, and gave up {}: {}", word.person(), word.gone(), vouched);
                     return vouched;
+                });
+    }
+
+    private static boolean isDamaged(HostedPool pool) {
+        return pool.sighting()
+                .filter(seen -> seen.log().need() == ReplicaStatus.Need.WORD_FOR_DAMAGE)
+                .isPresent();
+    }
+
+    /** Units remember the tokens and epochs that these logs have lost, and would refuse them a second time. */
+    private CompletableFuture<Void> leap(List<HostedPool> damaged) {
+        if (damaged.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        long latest = damaged.stream()
+                .mapToLong(pool -> pool.placement().settings().getLeap())
+                .max()
+                .orElseThrow();
+        var edits = PoolEdits.newBuilder().setLostEntries(true).setLeap(Leap.beyond(latest, Instant.now()));
+        damaged.stream()
+                .map(pool -> Shards.poolOf(pool.placement().pool()))
+                .distinct()
+                .forEach(name -> edits.addEditsBuilder().getSettingsBuilder().setName(name));
+        return catalog.submit(CatalogRequest.newBuilder().setPools(edits).build())
+                .thenAccept(outcome -> {
+                    if (outcome.getStatus() != Outcome.Status.DONE) {
+                        LOG.warn("a damaged log cannot go on yet: {}", outcome.getProblem());
+                        throw new IllegalStateException(outcome.getProblem());
+                    }
                 });
     }
 

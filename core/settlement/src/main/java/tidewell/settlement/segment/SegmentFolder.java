@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import tidewell.input.DraftFile;
 import tidewell.input.Durable;
@@ -75,6 +77,17 @@ public record SegmentFolder(Path path) {
 
     public void write(long number, byte[] bytes) throws IOException {
         write(fileName(number), bytes);
+    }
+
+    /** A log that has lost its end seals a number again. The file that had it may be the only record of its time. */
+    public void setAsideAnyOther(long number, byte[] bytes) throws IOException {
+        if (Files.isRegularFile(file(number))) {
+            byte[] present = Files.readAllBytes(file(number));
+            if (!Arrays.equals(present, bytes)) {
+                new SegmentFolder(path.resolve("replaced"))
+                        .write(UUID.nameUUIDFromBytes(present) + "-" + fileName(number), present);
+            }
+        }
     }
 
     public void write(String name, byte[] bytes) throws IOException {

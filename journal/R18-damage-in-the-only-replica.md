@@ -1,0 +1,13 @@
+# R18: Neither remedy for damage in the only replica worked
+
+Found by: a tester of the operator's tools.
+
+**Showed.** On real nodes, with one flipped byte in a pool's only log. `restore` failed. After `vouch`, the pool wrote over its sound sealed segments, and gave out old epochs, which all units refused.
+
+**Cause.** The runbook left out that the damaged log must first be moved away. A seal wrote over any file of its number. A vouch took no leap.
+
+**Fix.** A seal first copies a different file of its number to `replaced/`. A vouch for a damaged log first has the catalog give its pool a leap. The runbook and the status name the missing step.
+
+**Test.** `DamagedOnlyReplicaTest`.
+
+**Cost.** That vouch needs the catalog's majority. One optional field in its requests, which a leader of 0.4.0 ignores. A target in the moment before the log has taken the leap can still get an old epoch.
