@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import tidewell.protocol.Clock;
 import tidewell.protocol.log.Entry;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.export.Edition;
@@ -54,6 +55,24 @@ final class Replicas {
     final Set<Integer> notUpgraded = new HashSet<>();
 
     boolean memoryIsShort;
+    Clock.Trust wallTrust = time.wallTrust();
+
+    private final Clock clock = new Clock() {
+        @Override
+        public long nowMillis() {
+            return time.nowMillis();
+        }
+
+        @Override
+        public long wallMicros() {
+            return time.wallMicros();
+        }
+
+        @Override
+        public Trust wallTrust() {
+            return wallTrust;
+        }
+    };
 
     Replicas(Path root, CutRule rule) {
         this(root, rule, Duration.ZERO);
@@ -162,7 +181,7 @@ final class Replicas {
                 folder(node),
                 retention,
                 rule,
-                time,
+                clock,
                 time,
                 (to, message) -> send(node, to, message),
                 time,

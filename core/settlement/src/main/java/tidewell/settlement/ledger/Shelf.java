@@ -222,7 +222,7 @@ final class Shelf {
             SegmentFile file = folder.open(number);
             check(file, number, link.get().hash());
             file.checkSums();
-            if (!file.isStub() && expired(link.get()) && outlived(link.get())) {
+            if (!file.isStub() && isPastRetention(link.get())) {
                 folder.cutToStub(link.get());
             } else if (lacksRowsEarly(file) && sought == null) {
                 sought = link.get();
@@ -245,7 +245,17 @@ final class Shelf {
 
     /** Retention took its rows under another setting, here or on a peer. So some peer may have them, or none. */
     private boolean lacksRowsEarly(SegmentFile file) {
-        return file.isStub() && !expired(file.link());
+        return file.isStub() && !file.link().isUndated() && !expired(file.link());
+    }
+
+    /** One without a time goes with the first that has one. */
+    private boolean isPastRetention(Link link) throws IOException {
+        Optional<Link> dated = Optional.of(link);
+        while (dated.isPresent() && dated.get().isUndated()) {
+            long next = dated.get().number() + 1;
+            dated = next <= head.number() ? index.get(next) : Optional.empty();
+        }
+        return dated.isPresent() && expired(dated.get()) && outlived(dated.get());
     }
 
     /**

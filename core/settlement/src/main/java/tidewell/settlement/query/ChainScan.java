@@ -59,7 +59,9 @@ public final class ChainScan {
         for (long number = chain.head().number(); number > 0; number--) {
             Link link = chain.link(number);
             lowestConsulted = number;
-            if (link.throughStamp() < selection.fromStamp() || link.lastMicros() < selection.fromMicros()) {
+            if (link.throughStamp() < selection.fromStamp()
+                    || link.lastMicros() < selection.fromMicros()
+                    || isEmptyStub(chain, link)) {
                 break;
             }
             if (link.afterStamp() <= selection.throughStamp() && link.firstMicros() < selection.toMicros()) {
@@ -280,6 +282,11 @@ public final class ChainScan {
             opened.pollFirstEntry();
         }
         return withRows(file);
+    }
+
+    /** Release 0.4.0 took a segment without a time for one of 1970, and cut it down at once. It had no rows. */
+    static boolean isEmptyStub(Chain chain, Link link) throws IOException {
+        return link.isUndated() && chain.open(link.number()).isStub();
     }
 
     static SegmentFile withRows(SegmentFile file) {

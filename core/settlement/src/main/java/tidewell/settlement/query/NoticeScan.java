@@ -47,7 +47,9 @@ public final class NoticeScan {
             Link link = record.chain().link(number);
             lowestConsulted = number;
             long latest = Objects.requireNonNullElse(ends.higher(link.lastMicros() + MARGIN_MICROS), Long.MAX_VALUE);
-            if (link.throughStamp() < selection.fromStamp() || latest < selection.fromMicros()) {
+            if (link.throughStamp() < selection.fromStamp()
+                    || latest < selection.fromMicros()
+                    || ChainScan.isEmptyStub(record.chain(), link)) {
                 break;
             }
             ends.add(link.lastMicros());

@@ -51,6 +51,11 @@ public record Link(
         return new Link(pool, 0, Hash.ZERO, Stamp.NONE, Stamp.NONE, Stamp.NONE, 0, 0, 0, Hash.ZERO, Hash.ZERO);
     }
 
+    /** Neither it nor an earlier one has a revision, so it has no rows and its times are 0. */
+    public boolean isUndated() {
+        return throughStamp == Stamp.NONE;
+    }
+
     /** @throws IllegalArgumentException unless the text is exactly what {@link #text} gives */
     public static Link parse(String text) {
         List<String> values =
