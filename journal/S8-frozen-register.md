@@ -16,6 +16,8 @@ So `MeterProbe` asks the battery for a little less whenever the value stands sti
 | Marking every record `bridged` | A statement would model all their falls, a quiet register would prove nothing, and a frozen one would still be paid. |
 | The inverter's own energy counter, or its voltage, as a sign of life | The counter is optional, and has the sun in it. A voltage can move beside a frozen power. |
 
+**A bug of this fix.** On a fine and quiet register the nudges looked like noise, and the pool then called it `meter_stuck` between two of them. For such units it now waits 5 s (`RegisterTest.aQuietMeterThatIsNudged*`).
+
 **Left.** A freeze is claimed until it is known: for 12 s with the default `--settle-ms`, and up to 17 s on a slow register. An agent or a node of 0.4.0 has the old fault.
 
-**Cost.** Where a register has no noise, the battery gives 0.5% of its rating less for up to half of the time, and 4% less if the register is coarse. Each nudge is four writes, and can make the revert timer end up to a second after the hold.
+**Cost.** The load of a frozen unit is taken off after 5 s at the soonest. A register whose steps are wider than the pool's band proves no steady target. Where a register has no noise, the battery gives 0.5% of its rating less for up to half of the time, and 4% less if the register is coarse. Each nudge is four writes, and can make the revert timer end up to a second after the hold.

@@ -61,6 +61,20 @@ class RegisterTest {
         assertThat(register.spanSeconds()).isCloseTo(2, within(0.1));
     }
 
+    /** What looks like noise is its agent, which moves the power whenever the value has stood for 2 s. */
+    @Test
+    void aQuietMeterThatIsNudgedIsFrozenOnlyOnceItStopsAnswering() {
+        IntFunction<Report.Builder> nudged = millis -> Report.newBuilder()
+                .setRecordsFromReadings(true)
+                .setDeliveredW(millis % 3_500 == 0 ? 1_975 - millis / 3_500 % 2 : 2_000)
+                .setMeterAgeMs(Math.max(0, millis % 3_500 - 500))
+                .setMeterSpanMs(200);
+
+        assertThat(report(70, nudged)).doesNotContain(News.FROZEN);
+        assertThat(report(7, millis -> nudged.apply(500).setMeterAgeMs(millis - 70_500)))
+                .endsWith(News.FROZEN);
+    }
+
     @Test
     void aNoisyMeterThatRepeatsItselfProvesNothingFromTheFirstRepeat() {
         report(10, millis -> noisy(millis / 500));
