@@ -17,4 +17,4 @@ It stays a guess, since an inverter's own control also follows tariffs and charg
 It did not recur in 19 runs. With the inverter following for a second more, it did in 3 of 12, each on readings from before it left. A twin whose house changed only then got the same `met` from the same registers, rightly.
 `aHouseThatDrawsMoreShowsInNoReport*` shows that the reports are equal, and are zero at the first look after it has left. `whatTheHouseWouldHaveDrawnMeanwhileIsNotReported` is expected to fail.
 
-**Cost.** A unit that is steered without pause is withdrawn for 2 to 5% of the time. While the sun shines, the battery's AC power is known only to within its losses.
+**Cost.** A unit that is steered without pause is withdrawn for 2 to 5% of the time. In the sun the battery's AC power rests on [learned losses](S5e-losses-in-the-sun.md).

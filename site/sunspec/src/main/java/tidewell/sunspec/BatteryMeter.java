@@ -13,13 +13,11 @@ enum BatteryMeter {
     STORAGE_PORTS,
     BATTERY_BANK;
 
-    /** The two parts of the power at the AC terminals. */
-    record Reading(double batteryWatts, double sunWatts) {}
+    /** The two parts of the power at the AC terminals, and the loss by which they are told apart while there is sun. */
+    record Reading(double batteryWatts, double sunWatts, double lossShare) {}
 
     private static final int PV_PORT = 0;
     private static final int STORAGE_PORT = 1;
-    private static final double LEAST_LOSS = 0.02;
-    private static final double MOST_LOSS = 0.09;
     /** A value whose scale factor has moved before it is tenfold. */
     private static final double BEYOND_RATING = 1.25;
 
@@ -42,38 +40,31 @@ enum BatteryMeter {
     }
 
     /** Empty if the device does not show the battery's power, or shows what it cannot do. */
-    Optional<Reading> read(Device device) throws IOException {
+    Optional<Reading> read(Device device, Losses losses) throws IOException {
         device.refresh(Point.W.model);
         OptionalDouble acWatts = device.get(Point.W);
-        OptionalDouble watts = switch (this) {
+        OptionalDouble ownWatts = switch (this) {
             case AC_TERMINALS -> acWatts;
             case STORAGE_PORTS -> {
                 device.refresh(Point.PRT_DCW.model);
-                yield share(acWatts, storageWatts(device));
+                yield storageWatts(device);
             }
             case BATTERY_BANK -> {
                 device.refresh(Point.BANK_W.model);
-                yield share(acWatts, device.get(Point.BANK_W));
+                yield device.get(Point.BANK_W);
             }
         };
+        if (acWatts.isEmpty() || ownWatts.isEmpty()) {
+            return Optional.empty();
+        }
         double ratedWatts = Stream.of(Point.W_MAX_RTG, Point.W_CHA_RTE_MAX_RTG, Point.W_DIS_CHA_RTE_MAX_RTG)
                 .flatMapToDouble(point -> device.get(point).stream())
                 .max()
                 .orElse(Double.POSITIVE_INFINITY);
-        return watts.stream()
-                .filter(value -> Math.abs(value) <= BEYOND_RATING * ratedWatts)
-                .mapToObj(value -> new Reading(value, acWatts.orElseThrow() - value))
-                .findAny();
-    }
-
-    /** As much of the AC power as the battery's DC power can account for, which is all of it at night. */
-    private static OptionalDouble share(OptionalDouble acWatts, OptionalDouble dcWatts) {
-        if (acWatts.isEmpty() || dcWatts.isEmpty()) {
-            return OptionalDouble.empty();
-        }
-        double dc = dcWatts.getAsDouble();
-        return OptionalDouble.of(
-                Math.clamp(acWatts.getAsDouble(), dc - MOST_LOSS * Math.abs(dc), dc - LEAST_LOSS * Math.abs(dc)));
+        double ac = acWatts.getAsDouble();
+        double watts = this == AC_TERMINALS ? ac : losses.batteryWatts(ac, ownWatts.getAsDouble(), ratedWatts);
+        return Optional.of(new Reading(watts, ac - watts, losses.share()))
+                .filter(_ -> Math.abs(watts) <= BEYOND_RATING * ratedWatts);
     }
 
     private static OptionalDouble storageWatts(Device device) {

@@ -38,6 +38,18 @@ class HybridTest {
         assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(2));
     }
 
+    @ParameterizedTest
+    @CsvSource({"714, 0.06, 2000", "714, 0.06, -2000", "802, 0.085, 2500", "714, 0.085, -5000", "802, 0.025, 2000"})
+    void itsLossesAreNoDeliveryAndNoChangeOfTheSun(int model, double lossShare, int watts) {
+        device.lossShare = lossShare;
+        Bench bench = inTheSun(model, true);
+        bench.keep(watts, 60_000);
+        bench.pass(12_000);
+
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(1));
+        assertThat(device.releases).isOne();
+    }
+
     /** The battery makes up for the sun until the baseline is taken anew, and may even go the wrong way. */
     @ParameterizedTest
     @CsvSource({"714, 500, 1000", "714, 500, -1000", "802, 3500, 1000", "802, 3500, -1000"})

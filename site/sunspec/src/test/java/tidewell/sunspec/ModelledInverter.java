@@ -32,6 +32,7 @@ final class ModelledInverter implements Bus {
 
     int batteryWatts = 300;
     int mostWatts = Integer.MAX_VALUE;
+    double lossShare = 0.03;
     int lagMillis;
     /** The battery's, less what it would have done for its owner. */
     double trueJoules;
@@ -137,7 +138,7 @@ final class ModelledInverter implements Bus {
             words[METER + 10] = meter.applyAsInt(batteryWatts + sunWatts) & 0xFFFF;
         }
         words[batteryAt] =
-                hidesBattery ? 0x8000 : (int) Math.round(batteryWatts + 0.03 * Math.abs(batteryWatts)) & 0xFFFF;
+                hidesBattery ? 0x8000 : (int) Math.round(batteryWatts + lossShare * Math.abs(batteryWatts)) & 0xFFFF;
         words[TIMER + 2] = steered() ? Math.clamp((revertsMillis - nowMillis) / 1_000, 0, 0xFFFF) : 0;
         return Arrays.copyOfRange(words, address, address + count);
     }

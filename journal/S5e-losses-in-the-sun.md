@@ -1,0 +1,15 @@
+# S5e: In the sun, a hybrid's losses were paid as delivery
+
+Found by: a tester of the connectors
+
+**Showed.** Under a steady sun, a sound hybrid with losses of 6 to 8% was paid 4 to 7% wrong. One of 30 kW was released again and again, and gave half of its energy.
+
+**Cause.** The battery's part of the AC power was taken as the most that its DC power allowed. In the sun that is always a loss of 2%. The rest seemed to be a change of the sun, for which the baseline is taken anew.
+
+**Fix.** `Losses` compares readings that are 3 s apart. Where the battery made a step of over 5% of its rating, the steps of AC and DC power give the loss, and the median of the last hundred counts.
+
+**Test.** `HybridTest.itsLossesAreNoDeliveryAndNoChangeOfTheSun`.
+
+**Left.** One share stands for all powers and both directions. A unit that has made no such step since its agent started still assumes 2%.
+
+**Cost.** None.
