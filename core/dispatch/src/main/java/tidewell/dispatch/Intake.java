@@ -69,8 +69,13 @@ final class Intake {
                 .filter(earlier -> Offer.mayBeOne(earlier.getSetpointId(), attempt.setpointId()));
     }
 
+    /** One that is already too old to be accepted does not count. */
     boolean hasNewerThan(Attempt attempt) {
-        return !waiting.isEmpty() && waiting.getLast().seq() > attempt.seq();
+        long nowMillis = parts.world().nowMillis();
+        return waiting.stream()
+                .anyMatch(newer -> newer.seq() > attempt.seq()
+                        && Beat.excessiveAgeMillis(state.settings(), newer, 0, false, nowMillis)
+                                .isEmpty());
     }
 
     private void answerOld(Attempt attempt) {
