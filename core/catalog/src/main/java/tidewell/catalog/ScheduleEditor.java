@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ScheduleEdit;
@@ -125,6 +126,9 @@ final class ScheduleEditor {
                         "%s overlaps line %d. Add the two up in one row, or remove one."
                                 .formatted(column.name(), edits.get(i - 1).getLine()));
             }
+            if (column.equals(ENERGY)) {
+                warnIfTooLate(old, edit, earliestSecond);
+            }
             if (edit.getUntilS() > earliestSecond) {
                 function.set(
                         Math.max(earliestSecond, edit.getFromS()),
@@ -144,6 +148,21 @@ final class ScheduleEditor {
                             .formatted(column.name(), pool.getName(), MAX_STEPS));
         }
         return steps;
+    }
+
+    /** Time that is still to come, and is yet too near for a step's ramp, keeps the power that it has. */
+    private void warnIfTooLate(Steps old, ScheduleEdit edit, long earliestSecond) {
+        boolean running = edit.getFromS() <= request.getNowS();
+        boolean whole = edit.getUntilS() <= earliestSecond;
+        boolean lost = LongStream.range(
+                        Math.max(edit.getFromS(), request.getNowS()), Math.min(edit.getUntilS(), earliestSecond))
+                .anyMatch(second -> StepFunction.wattsAt(old, second) != edit.getScheduledW());
+        if (lost && (whole || !running)) {
+            tally.warn("line %d: it is too late for the ramp of this scheduled_kw, so it counts %s"
+                    .formatted(
+                            edit.getLine(),
+                            whole ? "for nothing" : "only from " + Instant.ofEpochSecond(earliestSecond)));
+        }
     }
 
     private void check(PoolSettings pool, Column column, ScheduleEdit edit) {

@@ -101,7 +101,7 @@ final class UnitEditor {
             whereabouts.pool = found.getPool();
             whereabouts.slot = found.getRow().getUnit().getSlot();
         }
-        var unit = inService(found.getRow());
+        var unit = UnitRows.latest(found.getRow());
         boolean serves = unit.getStanding() != Standing.RETIRED;
         units.enrolled(unit.getName(), serves);
         makers.enrolled(unit.getMaker(), serves && (whereabouts == null || !whereabouts.givesMaker));
@@ -257,13 +257,13 @@ final class UnitEditor {
 
     private UnitRow edited(String home, UnitRow row, UnitEdit edit) {
         String pool = row.hasTransfer() ? row.getTransfer().getPool() : home;
-        var unit = owned(merged(inService(row), edit), edit);
-        checkLag(unit, edit, unit.getMeterLagMs() == inService(row).getMeterLagMs());
-        if (Ratings.differ(inService(row), unit)) {
+        var unit = owned(merged(UnitRows.latest(row), edit), edit);
+        checkLag(unit, edit, unit.getMeterLagMs() == UnitRows.latest(row).getMeterLagMs());
+        if (Ratings.differ(UnitRows.latest(row), unit)) {
             checkRatings(unit, edit);
         }
         String wanted = edit.hasPool() ? edit.getPool() : pool;
-        boolean wasRetired = inService(row).getStanding() == Standing.RETIRED;
+        boolean wasRetired = UnitRows.latest(row).getStanding() == Standing.RETIRED;
         if (!wanted.equals(pool) && !wasRetired && !request.getAllowMoves()) {
             throw refusal(
                     edit,
@@ -273,7 +273,8 @@ final class UnitEditor {
             if (wasRetired && !edit.hasStanding()) {
                 throw refusal(edit, "is retired. Leave it out, or give it the standing active to enrol it again.");
             }
-            return retired(row).clearTransfer().build();
+            var left = retired(row).clearTransfer().clearLatest();
+            return (unit.equals(left.getUnit()) ? left : left.setLatest(unit)).build();
         }
         if (!Draft.retired(row) && wanted.equals(home)) {
             return row.toBuilder().setUnit(unit).build();
@@ -284,6 +285,7 @@ final class UnitEditor {
     private UnitRow transferred(UnitRow row, String wanted, Unit unit) {
         long version = row.hasTransfer() ? row.getTransfer().getVersion() : draft.version();
         return retired(row)
+                .clearLatest()
                 .setTransfer(Transfer.newBuilder()
                         .setVersion(version)
                         .setPool(wanted)
@@ -291,13 +293,8 @@ final class UnitEditor {
                 .build();
     }
 
-    /** A retired slot keeps the nameplate and owner that its record was made under. */
     private static UnitRow.Builder retired(UnitRow row) {
         return row.toBuilder().setUnit(row.getUnit().toBuilder().setStanding(Standing.RETIRED));
-    }
-
-    private static Unit inService(UnitRow row) {
-        return row.hasTransfer() ? row.getTransfer().getUnit() : row.getUnit();
     }
 
     private static Unit merged(Unit old, UnitEdit edit) {
@@ -363,8 +360,8 @@ final class UnitEditor {
     }
 
     private void describe(String home, UnitRow before, UnitRow after) {
-        var old = inService(before);
-        var unit = inService(after);
+        var old = UnitRows.latest(before);
+        var unit = UnitRows.latest(after);
         String destination = after.getTransfer().getPool();
         if (after.hasTransfer() && !destination.equals(before.getTransfer().getPool())) {
             tally.changed(

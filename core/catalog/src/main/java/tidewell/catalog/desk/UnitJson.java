@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidewell.catalog.UnitRows;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.input.FleetRow;
 import tidewell.input.Words;
@@ -91,7 +92,7 @@ record UnitJson(
     static UnitJson of(FoundUnit found, boolean withOwner, long nowMicros) {
         var row = found.getRow();
         var slot = row.getUnit();
-        var unit = row.hasTransfer() ? row.getTransfer().getUnit() : slot;
+        var unit = UnitRows.latest(row);
         Optional<FormerOwner> seller = unit.getFormerOwnersList().stream()
                 .filter(former -> withOwner && former.getUntilUs() > nowMicros)
                 .findFirst();

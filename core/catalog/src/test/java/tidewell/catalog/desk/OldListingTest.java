@@ -53,6 +53,17 @@ class OldListingTest extends DeskFixture {
                 .contains("u1,south,m1,cloud,5,5,10,Ada,suspended,0,");
     }
 
+    @Test
+    void aRetirementKeepsWhatWasChangedOnTheWayOrWithIt() throws Exception {
+        enrol();
+        run("units", "apply", "--move", file("unit,pool,owner,charge_kw\nu1,south,Bob,4\n"));
+        run("units", "apply", file("unit,standing,discharge_kw\nu1,retired,3\n"));
+        run("units", "enrol", "u1", "pool=south");
+        awaitArrival();
+
+        assertThat(run("units", "list", "south")).contains("u1,south,m1,cloud,3,4,10,Bob,active,");
+    }
+
     /** As in a restore, where the fleet is the backup's and the listing today's. */
     @Test
     void itBringsTodaysOwnersToAnOlderFleet() throws IOException {

@@ -45,6 +45,21 @@ class ScheduleDeskTest extends DeskFixture {
     }
 
     @Test
+    void aTradeWhoseRampCannotBeginInTimeIsNotTakenInSilence() throws IOException {
+        run("pools", "set", "north", "schedule_ramp_ms=900000");
+        now = Instant.parse("2027-01-05T09:09:00Z");
+        String header = "pool,from,until,scheduled_kw\n";
+
+        assertThat(run("schedule", "apply", file(header + "north,2027-01-05T09:00:00Z,,500\n")))
+                .contains("line 2", "too late");
+        String next = file(header + "north,2027-01-05T09:15:00Z,,500\n");
+        assertThat(run("schedule", "apply", next)).contains("1 changed", "only from 2027-01-05T09:16:31Z");
+
+        now = Instant.parse("2027-01-05T09:29:00Z");
+        assertThat(run("schedule", "apply", next)).isEqualTo("1 unchanged\n");
+    }
+
+    @Test
     void theLatestChangesOfTheKeepHaveTheirTimes() {
         for (int seconds = 11; seconds <= 30; seconds++) {
             now = now.plusSeconds(1);
