@@ -90,7 +90,7 @@ final class Attendance {
     Optional<String> groupBeyond(Directory directory) {
         return heard.entrySet().stream()
                 .flatMap(last -> last.getValue().poll().getReplicasList().stream()
-                        .filter(report -> report.getCoordinator() == last.getKey()))
+                        .filter(report -> report.getReady() || report.getCoordinator() == last.getKey()))
                 .filter(report -> report.getDisputesDefinition()
                         || report.getEnrolmentVersion() > definedAt(directory, report.getPool()))
                 .map(ReplicaReport::getPool)

@@ -1,14 +1,19 @@
 package tidewell.catalog;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.ReplicaReport;
 
 /**
  * Whether the log can lack versions that were committed. A member that starts cannot tell an old disk from a sound one,
- * and if most are old, only another node's copy shows it. A change before that node is heard would make two histories.
+ * and if most are old, only another node's copy or a pool's log shows it. A change before those are heard would make two
+ * histories.
  */
 final class Certainty {
     private static final long NO_TERM = -1;
@@ -17,6 +22,9 @@ final class Certainty {
 
     /** Their disks hold as little of this catalog as empty ones. */
     private final Supplier<List<Integer>> strangers;
+
+    /** The pools and shards whose logs have been heard to hold nothing that this one lacks. */
+    private final Set<String> agreeing = new HashSet<>();
 
     private boolean sure;
     private long certainTerm = NO_TERM;
@@ -41,7 +49,7 @@ final class Certainty {
     }
 
     /** On the leader, while nothing shows a loss. Once it is empty, it stays so for the term. */
-    Optional<Doubt> doubt(long term, Directory directory, List<Integer> voters) {
+    Optional<Doubt> doubt(long term, Directory directory, List<Integer> voters, Supplier<Census> census) {
         if (certainIn(term)) {
             return Optional.empty();
         }
@@ -55,13 +63,43 @@ final class Certainty {
                 .filter(node -> attendance.freshPoll(node).map(Poll::getUnsure).orElse(true))
                 .toList();
         // What follows on from version 0 is another founding, which the nodes of this one ignore.
-        if (directory.version() > 0 && !silent.isEmpty() && 2 * unsure.size() > voters.size()) {
-            return Optional.of(new Doubt(
-                    silent,
-                    unsure.stream().filter(node -> !silent.contains(node)).toList()));
+        if (directory.version() > 0 && 2 * unsure.size() > voters.size()) {
+            List<String> unheard = silent.isEmpty() ? unheardLogs(directory, census.get()) : List.of();
+            if (!silent.isEmpty() || !unheard.isEmpty()) {
+                return Optional.of(new Doubt(
+                        silent,
+                        unheard,
+                        unsure.stream().filter(node -> !silent.contains(node)).toList()));
+            }
         }
         certainTerm = term;
         sure = true;
+        agreeing.clear();
         return Optional.empty();
+    }
+
+    private List<String> unheardLogs(Directory directory, Census census) {
+        directory.poolRows().stream()
+                .filter(group -> hasCaughtUp(group, census) || isBlank(group, census))
+                .forEach(group -> agreeing.add(group.getSettings().getName()));
+        return directory.poolRows().stream()
+                .map(group -> group.getSettings().getName())
+                .filter(name -> !agreeing.contains(name))
+                .toList();
+    }
+
+    private static boolean hasCaughtUp(PoolRow group, Census census) {
+        return Directory.hosts(group).stream()
+                .flatMap(node -> census.report(group, node).stream())
+                .anyMatch(ReplicaReport::getReady);
+    }
+
+    /** Such a group may need the catalog to get a coordinator at all. A node that is silent here is not waited for. */
+    private static boolean isBlank(PoolRow group, Census census) {
+        return Directory.hosts(group).stream()
+                .filter(census::heard)
+                .allMatch(node -> census.report(group, node)
+                        .filter(ReplicaReport::getBlank)
+                        .isPresent());
     }
 }

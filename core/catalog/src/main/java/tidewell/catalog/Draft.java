@@ -6,7 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import tidewell.catalog.Contents.PageKey;
 import tidewell.catalog.wire.Delta;
 import tidewell.catalog.wire.NodeRow;
@@ -22,6 +24,8 @@ final class Draft {
     private final Map<Integer, NodeRow.Builder> nodes = new TreeMap<>();
     private final Map<String, PoolRow.Builder> pools = new TreeMap<>();
     private final Map<PageKey, List<ByteString>> openPages = new LinkedHashMap<>();
+    private final Set<String> concerned = new TreeSet<>();
+    private final Set<String> withNewOwners = new TreeSet<>();
 
     private Optional<Delta> regained = Optional.empty();
 
@@ -82,11 +86,28 @@ final class Draft {
         int slot = row.getUnit().getSlot();
         var old = unit(name, slot);
         count(pool, old, -1);
+        if (!old.getUnit().getFormerOwnersList().equals(row.getUnit().getFormerOwnersList())
+                || !old.getUnit().getOwner().equals(row.getUnit().getOwner())) {
+            withNewOwners.add(name);
+        }
         if (!retired(old) && retired(row)) {
             pool.setRetirementVersion(version());
         }
         pageOf(name, slot).set(slot % Contents.PAGE_SLOTS, row.toByteString());
         written(pool, row);
+    }
+
+    /** A request sets something that this pool already has. It may be a repeat, and change nothing. See {@link Uptake}. */
+    void concerns(String pool) {
+        concerned.add(pool);
+    }
+
+    Set<String> concerned() {
+        return concerned;
+    }
+
+    Set<String> withNewOwners() {
+        return withNewOwners;
     }
 
     static boolean retired(UnitRow row) {
@@ -124,6 +145,8 @@ final class Draft {
         nodes.clear();
         pools.clear();
         openPages.clear();
+        concerned.clear();
+        withNewOwners.clear();
     }
 
     /** The directory as it would be. */

@@ -166,6 +166,7 @@ final class PoolEditor {
 
     private void change(PoolRow pool, PoolEdit edit, long askedMicros) {
         var old = pool.getSettings();
+        draft.concerns(old.getName());
         var settings = merged(old, edit);
         int replicas = replicas(edit, pool.getWantedReplicas());
         var differences = new Differences();

@@ -84,6 +84,7 @@ final class ScheduleEditor {
                 .map(PoolRow::getSettings)
                 .orElseThrow(() -> Tally.refusal(
                         edits.getFirst().getLine(), "there is no pool " + pool + ". See `tidewell pools list`."));
+        draft.concerns(pool);
         Schedule was = old.getSchedule();
         Steps energy = changed(old, was.getEnergy(), ENERGY, edits);
         Schedule.Builder schedule = was.toBuilder()

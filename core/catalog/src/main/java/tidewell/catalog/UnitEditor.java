@@ -136,6 +136,10 @@ final class UnitEditor {
         }
         var row = draft.unit(whereabouts.pool, whereabouts.slot);
         var edited = edited(whereabouts.pool, row, moving ? arrival(edit) : edit);
+        // A move shows in the listings until its old pool has logged it.
+        if (!edited.hasTransfer()) {
+            draft.concerns(whereabouts.pool);
+        }
         if (edited.equals(row)) {
             tally.unchanged();
         } else {

@@ -74,7 +74,7 @@ class StartOfAllTest {
     void theLeaderSaysWhatItWaitsForAndStillLists() {
         restartWithoutNode3();
 
-        assertThat(cluster.node(cluster.leader()).catalog.doubt()).contains(new Doubt(List.of(3), MEMBERS));
+        assertThat(cluster.node(cluster.leader()).catalog.doubt()).contains(new Doubt(List.of(3), List.of(), MEMBERS));
         assertThat(cluster.ask(0, CatalogRequest.newBuilder().setSurvey(true)).getNodesList())
                 .hasSize(4);
     }
@@ -108,6 +108,50 @@ class StartOfAllTest {
             restart(List.of(member), List.of());
             cluster.run(5_000);
         }
+
+        assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
+    }
+
+    @Test
+    void nothingIsConfirmedOrSavedBeforeAPoolsLogThatAloneKnowsMoreIsHeard() {
+        List<Integer> all = List.of(0, 1, 2, 3);
+        List<Runnable> oldDisks = all.stream().map(cluster::copyDisk).toList();
+        cluster.insist(0, Edits.pools(8001));
+        cluster.logged.put("p0", cluster.directory().version());
+        cluster.leaderless.add("p0");
+        restart(all, oldDisks);
+        cluster.run(30_000);
+
+        assertThat(enrol().getProblem()).contains("a coordinator of [p0]", "vouch");
+        assertThat(cluster.ask(0, CatalogRequest.newBuilder().setSurvey(true).setOnlyIfCertain(true))
+                        .getStatus())
+                .isEqualTo(Status.UNAVAILABLE);
+
+        cluster.leaderless.clear();
+        assertThat(enrol().getProblem()).contains("log of p0", "restore");
+    }
+
+    @Test
+    void aChangeWaitsForThePoolsElections() {
+        cluster.leaderless.add("p0");
+        restart(List.of(0, 1, 2, 3), List.of());
+        cluster.run(5_000);
+        var outcome = cluster.node(0).catalog.submit(Edits.pools(8001).build());
+        cluster.run(3_000);
+        assertThat(outcome).isNotDone();
+
+        cluster.leaderless.clear();
+
+        cluster.await(outcome::isDone, 3_000);
+        assertThat(outcome.join().getStatus()).isEqualTo(Status.DONE);
+    }
+
+    @Test
+    void wordsForTheDisksEndTheWaitForAPoolToo() {
+        cluster.leaderless.add("p0");
+        restart(MEMBERS, List.of());
+
+        cluster.vouch(MEMBERS);
 
         assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
     }

@@ -49,6 +49,9 @@ final class Desk implements Logs, AutoCloseable {
     volatile boolean catalogIsUp = true;
     volatile Runnable beforeAnswer = () -> {};
 
+    /** The catalog has lost all slots after so many. */
+    volatile int slotsInCatalog = Integer.MAX_VALUE;
+
     /** Added to each unit's row. */
     volatile UnknownFieldSet onlyInCatalog = UnknownFieldSet.getDefaultInstance();
 
@@ -107,7 +110,8 @@ final class Desk implements Logs, AutoCloseable {
         }
         var tail = here(Replicas.POOL).orElseThrow().view().join().orElseThrow().tail();
         var pool = SavedPool.newBuilder().setSettings(tail.settings());
-        tail.units()
+        tail.units().stream()
+                .limit(slotsInCatalog)
                 .forEach(unit -> pool.addSlots(SavedSlot.newBuilder()
                         .setUnit(unit)
                         .setUnknownFields(onlyInCatalog)

@@ -119,6 +119,18 @@ class WholeBackupTest {
         expect(1, verify(), "units.csv lacks unit \"u10\"");
     }
 
+    /** The catalog has gone back to an old disk, and has yet to find out. */
+    @Test
+    void aFleetThatLacksUnitsOfTheRecordIsNotSaved() throws IOException {
+        backup = root.resolve("first");
+        desk.slotsInCatalog = 10;
+
+        expect(1, desk.run("backup", backup), "the catalog has lost units");
+
+        assertThat(backup.resolve("p01/units.csv")).content().contains("u19");
+        expect(0, verify(), "ok pool p01");
+    }
+
     @Test
     void aFirstBackupThatFailedDoesNotPass() throws IOException {
         backup = root.resolve("first");

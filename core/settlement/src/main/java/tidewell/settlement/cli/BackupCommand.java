@@ -45,7 +45,7 @@ public final class BackupCommand extends ClusterCommand {
     private final Attempts attempts = new Attempts();
     private final Set<String> createdMeanwhile = new HashSet<>();
 
-    /** The pools whose record on the cluster may be another than the backup's. */
+    /** The pools whose rows in the catalog may not fit the backup's record. */
     private final Set<String> unchecked = new HashSet<>();
 
     @Override
@@ -122,15 +122,13 @@ public final class BackupCommand extends ClusterCommand {
         unchecked.add(remote.name());
         backup.checkHistory(remote, checkpoint);
         unchecked.remove(remote.name());
-        if (fleet.isPresent()) {
-            backup.putFleet(
-                    poolIn(fleet.get(), remote.name())
-                            .orElseThrow(() -> new InputException("the catalog does not have it")),
-                    fleet.get().getSavedUs(),
-                    null);
+        Optional<SavedPool> inCatalog = fleet.map(all ->
+                poolIn(all, remote.name()).orElseThrow(() -> new InputException("the catalog does not have it")));
+        if (inCatalog.isPresent()) {
+            backup.putFleet(inCatalog.get(), fleet.orElseThrow().getSavedUs(), null);
         }
         SortedMap<String, Extent> logs = backup.copy(remote, checkpoint, progress("pool " + remote.name()));
-        if (fleet.isEmpty()) {
+        if (inCatalog.isEmpty() || !hasEverySlot(inCatalog.get(), before, logs)) {
             saveWithoutCatalog(remote, listed, logs, backup);
         }
         backup.noteRecord(remote.name(), logs);
@@ -143,6 +141,19 @@ public final class BackupCommand extends ClusterCommand {
                                         .mapToLong(ShardHead::getSegments)
                                         .sum() + " of its "
                                 + checkpoint.shards().size() + " shards");
+    }
+
+    private boolean hasEverySlot(SavedPool fleet, Backup before, SortedMap<String, Extent> logs) throws IOException {
+        try {
+            new Backup(before.folder(), before.entry().withRecord(logs)).checkSlots(fleet);
+            return true;
+        } catch (AuditFailure lacking) {
+            unchecked.add(before.pool());
+            attempts.fail(
+                    before.pool(),
+                    "the catalog has lost units that the record has. The pool's own roster is saved instead");
+            return false;
+        }
     }
 
     private void saveWithoutCatalog(

@@ -1,0 +1,107 @@
+package tidewell.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tidewell.catalog.wire.Founding;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.Poll;
+import tidewell.catalog.wire.PoolRow;
+
+/**
+ * Who must have a change before it is confirmed. Pools and nodes go on without the catalog, by what they last heard, so
+ * the catalog's own log is not enough.
+ *
+ * @param versionByPool the definition that each pool's log must have
+ * @param nodes those whose copies must reach {@code version}
+ */
+record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version, long patienceMillis) {
+    static final Uptake NONE = new Uptake(Map.of(), List.of(), 0, 0);
+
+    /** Longer than a failover. */
+    static final long PATIENCE_MILLIS = 6_000;
+
+    /** A large pool needs more, to fetch and log its units. */
+    private static final int SLOTS_PER_MILLI = 25;
+
+    static Uptake of(Draft draft) {
+        Directory next = draft.directory();
+        var versions = new TreeMap<String, Long>();
+        long slots = 0;
+        for (String name : draft.concerned()) {
+            PoolRow pool = next.poolRow(name).orElseThrow();
+            // One that has yet to be founded steers nothing.
+            if (pool.getFounding() == Founding.FOUNDED) {
+                versions.put(name, pool.getDefinitionVersion());
+                slots = Math.max(slots, pool.getSlots());
+            }
+        }
+        return new Uptake(versions, readers(draft), draft.version(), PATIENCE_MILLIS + slots / SLOTS_PER_MILLI);
+    }
+
+    /** Why the change must not even be stored: those who miss it would do what cannot be put right later. */
+    static Optional<String> obstacle(Draft draft, Census census) {
+        List<Integer> silent =
+                readers(draft).stream().filter(node -> !census.heard(node)).toList();
+        if (!silent.isEmpty()) {
+            return Optional.of("every node reads targets by offtake_positive and common_address, and nodes " + silent
+                    + " are silent. Nothing was changed. Start or remove them first.");
+        }
+        return draft.withNewOwners().stream()
+                .filter(name -> draft.base()
+                        .directory()
+                        .poolRow(name)
+                        .filter(pool -> pool.getFounding() == Founding.FOUNDED
+                                && census.coordinator(pool).isEmpty())
+                        .isPresent())
+                .findFirst()
+                .map(
+                        name -> "the catalog hears no coordinator of pool " + name
+                                + ", whose record would go on naming the former owners. Nothing was changed. Try again once it has one.");
+    }
+
+    /** All nodes, if the change alters which pool a target is for, or what its sign means. */
+    private static List<Integer> readers(Draft draft) {
+        Directory next = draft.directory();
+        boolean altered = draft.concerned().stream().anyMatch(name -> {
+            PoolRow before = draft.base().directory().poolRow(name).orElseThrow();
+            PoolRow after = next.poolRow(name).orElseThrow();
+            return before.getCommonAddress() != after.getCommonAddress()
+                    || before.getSettings().getOfftakePositive()
+                            != after.getSettings().getOfftakePositive();
+        });
+        return next.nodeRows().stream()
+                .filter(node -> altered && node.getState() != NodeRow.State.LEAVING)
+                .map(NodeRow::getId)
+                .toList();
+    }
+
+    boolean isNone() {
+        return versionByPool.isEmpty() && nodes.isEmpty();
+    }
+
+    /** Those who have not shown that they have it, in words. */
+    Optional<String> lacking(Directory directory, Census census) {
+        List<String> pools = versionByPool.entrySet().stream()
+                .filter(wanted -> !logged(directory.poolRow(wanted.getKey()).orElseThrow(), wanted.getValue(), census))
+                .map(Map.Entry::getKey)
+                .toList();
+        List<Integer> behind = nodes.stream()
+                .filter(node -> census.polls()
+                                .getOrDefault(node, Poll.getDefaultInstance())
+                                .getVersion()
+                        < version)
+                .toList();
+        return pools.isEmpty()
+                ? Optional.of("nodes " + behind).filter(_ -> !behind.isEmpty())
+                : Optional.of("pools " + pools);
+    }
+
+    /** What any replica has applied is committed. That of a pool speaks for its shards too. */
+    private static boolean logged(PoolRow pool, long version, Census census) {
+        return Directory.hosts(pool).stream()
+                .flatMap(node -> census.report(pool, node).stream())
+                .anyMatch(report -> report.getEnrolmentVersion() >= version);
+    }
+}

@@ -1,0 +1,126 @@
+package tidewell.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.Outcome.Status;
+import tidewell.catalog.wire.PoolEdit;
+import tidewell.catalog.wire.PoolEdits;
+import tidewell.catalog.wire.ScheduleEdit;
+import tidewell.catalog.wire.ScheduleEdits;
+import tidewell.catalog.wire.UnitEdit;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+
+/** A change is confirmed only once those who act on it have it. Node 3 is no member of the catalog. */
+class ConfirmedChangeTest {
+    private Cluster cluster;
+
+    @BeforeEach
+    void enrol(@TempDir Path root) {
+        cluster = new Cluster(root, 4, 1);
+        cluster.insist(0, Edits.pools(8000, 7000));
+        cluster.insist(0, Edits.fleet(4, 2));
+        cluster.run(3_000);
+    }
+
+    static Stream<CatalogRequest.Builder> changesOfP0() {
+        var award = ScheduleEdit.newBuilder()
+                .setPool("p0")
+                .setFromS(900)
+                .setUntilS(1_800)
+                .setUpW(1_000);
+        return Stream.of(
+                suspension("u0"),
+                Edits.pools(8001),
+                CatalogRequest.newBuilder()
+                        .setSchedule(ScheduleEdits.newBuilder().addEdits(award)));
+    }
+
+    static Stream<CatalogRequest.Builder> changesOfHowTargetsAreRead() {
+        var settings = PoolSettings.newBuilder().setName("p0");
+        return Stream.of(
+                        PoolEdit.newBuilder().setSettings(settings).setCommonAddress(9),
+                        PoolEdit.newBuilder()
+                                .setSettings(settings.setOfftakePositive(true))
+                                .addGiven(PoolSettings.OFFTAKE_POSITIVE_FIELD_NUMBER))
+                .map(edit -> CatalogRequest.newBuilder()
+                        .setPools(PoolEdits.newBuilder().addEdits(edit)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("changesOfP0")
+    void neitherAChangeNorItsRepeatIsConfirmedBeforeThePoolHasLoggedIt(CatalogRequest.Builder change) {
+        cluster.stalled.add("p0");
+
+        assertThat(cluster.ask(0, change).getProblem()).contains("is stored", "pools [p0]");
+        assertThat(cluster.ask(0, change).getStatus()).isEqualTo(Status.UNAVAILABLE);
+
+        cluster.stalled.clear();
+        assertThat(cluster.ask(0, change).getCountsMap()).containsOnlyKeys("unchanged");
+    }
+
+    @Test
+    void otherPoolsNewUnitsAndDryRunsDoNotWaitForIt() {
+        cluster.stalled.add("p0");
+
+        assertThat(List.of(
+                        suspension("u1"),
+                        Edits.units(Stream.of(Edits.unit("new", "p0"))),
+                        suspension("u0").setDryRun(true)))
+                .allMatch(change -> cluster.ask(0, change).getStatus() == Status.DONE);
+    }
+
+    /** It would count from now, and the pool would seal the time between under the former owner. */
+    @Test
+    void aSaleIsNotEvenStoredWhileNoCoordinatorIsHeard() {
+        var sale = Edits.units(Stream.of(UnitEdit.newBuilder().setName("u0").setOwner("Buyer")));
+        cluster.leaderless.add("p0");
+        cluster.run(1_000);
+        long version = cluster.directory().version();
+
+        assertThat(cluster.ask(0, sale).getProblem()).contains("no coordinator of pool p0");
+        assertThat(cluster.directory().version()).isEqualTo(version);
+
+        cluster.leaderless.clear();
+        assertThat(cluster.ask(0, sale).getStatus()).isEqualTo(Status.DONE);
+    }
+
+    @ParameterizedTest
+    @MethodSource("changesOfHowTargetsAreRead")
+    void everyNodeReadsTargetsTheNewWayOnceThatIsConfirmed(CatalogRequest.Builder change) {
+        cluster.cutOff = Set.of(3);
+        var outcome = cluster.node(0).catalog.submit(change.build());
+        cluster.run(1_500);
+        assertThat(outcome).isNotDone();
+
+        cluster.cutOff = Set.of();
+        cluster.await(outcome::isDone, 5_000);
+
+        assertThat(outcome.join().getStatus()).isEqualTo(Status.DONE);
+        assertThat(cluster.node(3).catalog.directory().version())
+                .isGreaterThanOrEqualTo(outcome.join().getVersion());
+    }
+
+    @ParameterizedTest
+    @MethodSource("changesOfHowTargetsAreRead")
+    void thatIsNotChangedWhileANodeIsSilent(CatalogRequest.Builder change) {
+        cluster.cutOff = Set.of(3);
+        cluster.run(3_000);
+
+        assertThat(cluster.ask(0, change).getProblem()).contains("nodes [3] are silent", "Nothing was changed");
+    }
+
+    private static CatalogRequest.Builder suspension(String unit) {
+        return Edits.units(Stream.of(UnitEdit.newBuilder().setName(unit).setStanding(Unit.Standing.SUSPENDED)));
+    }
+}

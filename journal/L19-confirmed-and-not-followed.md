@@ -1,0 +1,23 @@
+# L19: A confirmed change was not followed by a pool that was cut off
+
+Found by: a tester of the promises (the partition), and a tester of the connectors (the sign).
+
+**Showed.** On five real nodes, with a pool's majority on one side of a partition and the catalog's on the other. A sale, a suspension and a change of `offtake_positive` were all confirmed.
+The former owner was sealed into 19 of 39 later commands, the suspended unit got 28 loads, and targets were dispatched the opposite way.
+With no fault at all, a node outside the catalog read targets by the old sign for a quarter of a second after the confirmation.
+
+**Cause.** The catalog confirmed a change once its own log had it. Pools and nodes learn of it by polling, and go on without it.
+
+**Fix** (`Uptake`). A request that names an existing pool, or a unit that stays in one, is confirmed once a replica of that pool has applied the definition, with all its shards. So is its repeat, though that changes nothing.
+A change of sign or common address also waits for every node's copy. Otherwise the answer is 503, and says that the change is stored.
+
+Two changes are not even stored, since what is done without them cannot be put right: a sale while no coordinator of the pool is heard, and a change of sign or address while a node is silent.
+
+**Test.** `ConfirmedChangeTest`.
+
+**Not taken.** Refusing every change for a pool that is not heard: one pool that is down would block a table of all pools' awards, and a suspension is best stored at once. Stopping a pool that does not hear the catalog: dispatch must not need it.
+
+**Limits.** If a cut begins in the 2 s before such a change, it is stored and answered 503. The record then names the former owner until the pool has it, and a repeat does not wait for a node that has fallen silent.
+A leader of 0.4.0 confirms as before.
+
+**Cost.** These changes take one to two seconds longer. While a pool or one of its shards is down, changes that name it get 503.
