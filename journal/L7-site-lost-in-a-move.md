@@ -18,4 +18,8 @@ So the row now says when a newcomer waits, and one that 0.4.0 wrote means what i
 Until then a move is as exposed to a lost site as in 0.4.0, which it is under a coordinator of that release whatever the catalog says.
 Tests: `EveryJobEndsTest.aMoveToANodeOfTheReleaseBeforeEnds`, `MixedReleasesTest`.
 
-**Still open** in that window: `DeathDuringAJobTest.aPoolOutlivesThatSiteWhile...` shows it. Holding moves back until the upgrade is over would leave a dead node unmended, and 0.4.0 starts its own.
+**Jobs that would copy in that window are refused** (`MixedMoves`), if nodes name sites and some pool outlives one. Not while a node is down, since mending is worth the risk. Test: `DeathDuringAJobTest.jobsThatCopyAreRefused...`.
+Taking the job and holding its moves back was not built: `nodes restart` waits for every open job, so the upgrade could never end. Cost: such a cluster cannot be upgraded by replacing its nodes.
+
+**Still open:** a job that 0.4.0 took as the catalog's leader, one from before the upgrade, and one that is asked for while a node is down. `DeathDuringAJobTest.aPoolOutlivesThatSiteInAJob...` shows it.
+It cannot be closed wholly: while 0.4.0 leads the catalog and runs the pool's replicas and the newcomer, no code of this release has a part in the move.

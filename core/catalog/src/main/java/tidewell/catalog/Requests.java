@@ -37,6 +37,9 @@ final class Requests {
             case KIND_NOT_SET ->
                 throw new InputException("the catalog's leader does not know this request. Upgrade it.");
         }
+        if (request.hasNodes() || request.hasPools()) {
+            MixedMoves.refuse(draft, census);
+        }
         if (request.getDryRun()) {
             draft.discard();
         }
