@@ -16,6 +16,7 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | A9 | 8308, 8311, 8312 | 3 of 5,574 notices were not in the record. | [N15b](N15b-warnings-of-a-dropped-replica.md) |
 | C2 | 8304, 8312 | 6 of 66,883 revisions of shards were a few kW off their share. | [P2f](P2f-a-share-beyond-the-target.md) |
 | B9, C23 | 8303 | During an upgrade an older setpoint won, and a marked notice had no last word. | [I1c](I1c-order-through-an-old-station.md), [N14c](N14c-no-last-word-in-an-upgrade.md) |
+| C14 | 8501, 8505, 8510, 8512 | Answers took 3.5 to 4.3 s. | [N19c](N19c-behind-other-handshakes.md) |
 | E1 | 8312 | An orderly stop logged an error. | [I4c](I4c-error-at-a-stop.md) |
 | C7 | 8510 | A `restored` named a target of 244 kW, while power was the schedule's 100 kW. | [N12f](N12f-restored-of-a-target-that-ran-out.md) |
 | C8 | 8503 | During an upgrade, a `short` for an overtaken target that power held. | [N10k](N10k-short-of-the-release-before.md) |
@@ -27,6 +28,5 @@ None of these has a fix or a test.
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
 | C11 | `resize`, 8509 | No warning came for 4.7 s. | Three nodes were down, and a fourth was killed for a second. |
-| C14 | 8501, 8505, 8512 | Answers took about 4 s. | In the first two, the audit itself stalled for 4.7 and 1.7 s. |
 | D13 | `schedule`, real, 8310 | A schedule alone stood at 94 of 100 kW. | The setpoints swung on late meters, and the pool said `unconfirmed`. |
 | C19 | the lab | Two kills 4 s apart after a schedule's end strayed by 3.1% of what was sold. A jump 9 s after a split overshot by up to 7%. | Seen once or twice, near [P3](P3-stray-power.md) and P2. |

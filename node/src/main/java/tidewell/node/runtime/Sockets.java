@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
+import tidewell.web.Handshakes;
 import tidewell.web.Transport;
 import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;

@@ -1,4 +1,4 @@
-package tidewell.node.runtime;
+package tidewell.web;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -23,7 +23,7 @@ import tidewell.web.identity.Credentials;
  * just before its time ran out, and none would finish. A connection has one step waiting at most, so the port's limit
  * on connections bounds the queue.
  */
-final class Handshakes implements AutoCloseable {
+public final class Handshakes implements AutoCloseable {
     private static final long IDLE_THREAD_SECONDS = 10;
 
     private static final byte[] CLOUD = Credentials.CLOUD_PROTOCOL.getBytes(US_ASCII);
@@ -50,7 +50,7 @@ final class Handshakes implements AutoCloseable {
     private final AtomicLong stepsTaken = new AtomicLong();
     private final ThreadPoolExecutor threads;
 
-    Handshakes(String port, int threadCount) {
+    public Handshakes(String port, int threadCount) {
         threads = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -62,18 +62,28 @@ final class Handshakes implements AutoCloseable {
     }
 
     /** Takes the steps of one connection's handshake. The handler of TLS must be added to its pipeline afterwards. */
-    Executor of(Channel connection) {
-        var handshake = new Handshake(connection);
+    public Executor of(Channel connection) {
+        var handshake = new Handshake(connection, true);
         connection.pipeline().addLast(handshake);
         return handshake;
+    }
+
+    /**
+     * For a port whose newcomers are few enough to be taken in turn. Begun handshakes still go first: a client of TLS 1.3
+     * has sent its request by then, and counts the wait as that for its answer.
+     */
+    Executor inTurn(Channel connection) {
+        return new Handshake(connection, false);
     }
 
     /** Anyone may claim to be a cloud, which gains no more than being the newest does. */
     private final class Handshake extends ChannelInboundHandlerAdapter implements Executor {
         private final Channel connection;
+        private final boolean newestFirst;
         private volatile Rank rank = Rank.OTHER;
 
-        Handshake(Channel connection) {
+        Handshake(Channel connection, boolean newestFirst) {
+            this.newestFirst = newestFirst;
             this.connection = connection;
         }
 
@@ -92,7 +102,8 @@ final class Handshakes implements AutoCloseable {
         /** A first step that still waits when its connection closes is dropped. */
         @Override
         public void execute(Runnable work) {
-            var step = new Step(rank, stepsTaken.getAndIncrement(), work);
+            long number = stepsTaken.getAndIncrement();
+            var step = new Step(rank, newestFirst ? number : -number, work);
             rank = Rank.BEGUN;
             threads.execute(step);
             if (step.rank != Rank.BEGUN) {

@@ -1,4 +1,4 @@
-package tidewell.node.runtime;
+package tidewell.web;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,5 +37,24 @@ class HandshakesTest {
         }
 
         assertThat(done).containsExactly("begun", "cloud", "newest", "oldest");
+    }
+
+    @Test
+    void inTurnAClientThatHasSentItsRequestWaitsForNoNewcomer() throws Exception {
+        List<String> done = new CopyOnWriteArrayList<>();
+        var othersHaveCome = new CompletableFuture<Boolean>();
+        var newestDone = new CompletableFuture<Boolean>();
+        try (var handshakes = new Handshakes("test", 1)) {
+            Executor begun = handshakes.inTurn(new EmbeddedChannel());
+            begun.execute(othersHaveCome::join);
+            handshakes.inTurn(new EmbeddedChannel()).execute(() -> done.add("oldest"));
+            handshakes.inTurn(new EmbeddedChannel()).execute(() -> newestDone.complete(done.add("newest")));
+            begun.execute(() -> done.add("begun"));
+
+            othersHaveCome.complete(true);
+            newestDone.get(10, TimeUnit.SECONDS);
+        }
+
+        assertThat(done).containsExactly("begun", "oldest", "newest");
     }
 }
