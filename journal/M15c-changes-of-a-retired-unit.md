@@ -10,4 +10,6 @@ Found by: a tester of the core.
 
 **Test.** `OldListingTest.aRetirementKeepsWhatWasChangedOnTheWayOrWithIt`.
 
+**Rerun.** The owner and the rating are kept. The script also expects the pool of the move that was called off, where the unit comes back to that of its last slot. That stays, and the manual says so.
+
 **Cost.** One optional field in the catalog's rows.

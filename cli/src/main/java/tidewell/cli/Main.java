@@ -9,9 +9,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import tidewell.input.InputException;
+import tidewell.input.StandardOutput;
 import tidewell.input.Subcommand;
 import tidewell.node.oncall.Release;
-import tidewell.settlement.cli.StandardOutput;
 
 /** The {@code tidewell} command. It exits with 2 on bad input, and with 1 when a check fails. */
 @Command(

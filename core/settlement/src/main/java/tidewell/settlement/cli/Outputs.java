@@ -13,6 +13,7 @@ import tidewell.input.DraftFile;
 import tidewell.input.Durable;
 import tidewell.input.Folders;
 import tidewell.input.InputException;
+import tidewell.input.StandardOutput;
 import tidewell.settlement.proof.FileAudit.Source;
 
 /** Files and folders that appear whole or not at all, so that half an answer is never taken for the answer. */
@@ -27,7 +28,7 @@ final class Outputs {
     /** Without a file it goes to standard output. */
     static void file(@Nullable Path file, Source source) throws IOException {
         if (file == null) {
-            StandardOutput.write(source);
+            StandardOutput.write(source::writeTo);
             return;
         }
         if (Files.exists(file) && !Files.isRegularFile(file)) {

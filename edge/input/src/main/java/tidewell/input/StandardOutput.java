@@ -1,4 +1,4 @@
-package tidewell.settlement.cli;
+package tidewell.input;
 
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
@@ -8,12 +8,15 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import tidewell.settlement.proof.FileAudit.Source;
 
 /** Ends quietly when its reader has had enough, as {@code head} does. Any other failure is still an error. */
 public final class StandardOutput extends FilterOutputStream {
     private static final int FILE_TYPE_BITS = 0xF000;
     private static final int PIPE = 0x1000;
+
+    public interface Source {
+        void writeTo(OutputStream out) throws IOException;
+    }
 
     private boolean failed;
 
@@ -26,7 +29,7 @@ public final class StandardOutput extends FilterOutputStream {
         return System.out.checkError() && !isPipe();
     }
 
-    static void write(Source source) throws IOException {
+    public static void write(Source source) throws IOException {
         var standard = new StandardOutput();
         try {
             OutputStream buffered = new BufferedOutputStream(standard);
