@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tidewell.catalog.Handover;
 import tidewell.catalog.ShardTree;
@@ -35,7 +36,6 @@ final class Cluster {
 
     final VirtualTime time;
 
-    private final List<Unit> roster;
     private final Supplier<Planner> newPlanner;
     private final Recording recording;
     private final SplittableRandom random;
@@ -46,6 +46,7 @@ final class Cluster {
     private final int[] cuts;
     private final long[] lagMillis;
     private final long[][] lastArrivalMillis;
+    private List<Unit> roster;
     private ShardTree tree;
     private long version;
     private Layout layout = new Layout(0, List.of());
@@ -74,6 +75,12 @@ final class Cluster {
         PoolRow.Builder pool = tree.pool().toBuilder();
         pool.getSettingsBuilder().setSchedule(schedule);
         redefine(new ShardTree(pool.build()));
+    }
+
+    /** The fleet desk changes what is enrolled of the units. The batteries stay as they are. */
+    void amend(UnaryOperator<Unit> change) {
+        roster = roster.stream().map(change).toList();
+        redefine(tree);
     }
 
     void split() {

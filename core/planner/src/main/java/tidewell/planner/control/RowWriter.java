@@ -154,7 +154,8 @@ final class RowWriter {
         double excessWatts = Math.abs(setpointWatts) * unit.response.gain() - usableWatts;
         double bearableShare =
                 unit.commands.gapSeconds() > Holds.ROUND_SECONDS ? Tuning.RATIONED_EXCESS_SHARE : OVERCOMMITTED;
-        return excessWatts > bearableShare * unit.nameplateWatts && !table.is(unit.slot, UnitTable.EXAMINED)
+        double bearableWatts = unit.isOverrated() ? 1 : bearableShare * unit.nameplateWatts;
+        return excessWatts > bearableWatts && !table.is(unit.slot, UnitTable.EXAMINED)
                 ? Double.NEGATIVE_INFINITY
                 : Holds.renewBySeconds(unit.link, holdEndSeconds);
     }

@@ -25,15 +25,21 @@ public final class Charge {
 
     private static final int NO_READING = -1;
 
-    private final float dischargeWatts;
-    private final float chargeWatts;
-    private final float joulesPerPct;
+    private float dischargeWatts;
+    private float chargeWatts;
+    private float joulesPerPct;
+
+    // The highest ratings that it has had. A lower one bounds what is asked, and cuts no setpoint that is in force.
+    private float mostDischargeWatts;
+    private float mostChargeWatts;
 
     // Until a unit says more, it is neither empty nor full.
     private double pct = 50;
     private float marginPct = 40;
     private float dischargeLimitWatts;
     private float chargeLimitWatts;
+    private boolean statedDischarge;
+    private boolean statedCharge;
 
     private float baselineWatts;
     private int backupPct;
@@ -41,11 +47,17 @@ public final class Charge {
     private int lastReading = NO_READING;
 
     Charge(double dischargeWatts, double chargeWatts, double capacityWattHours) {
+        rate(dischargeWatts, chargeWatts, capacityWattHours);
+    }
+
+    void rate(double dischargeWatts, double chargeWatts, double capacityWattHours) {
         this.dischargeWatts = (float) dischargeWatts;
         this.chargeWatts = (float) chargeWatts;
         joulesPerPct = (float) Math.max(1, capacityWattHours * 36);
-        dischargeLimitWatts = this.dischargeWatts / 2;
-        chargeLimitWatts = this.chargeWatts / 2;
+        mostDischargeWatts = Math.max(mostDischargeWatts, this.dischargeWatts);
+        mostChargeWatts = Math.max(mostChargeWatts, this.chargeWatts);
+        dischargeLimitWatts = statedDischarge ? dischargeLimitWatts : mostDischargeWatts / 2;
+        chargeLimitWatts = statedCharge ? chargeLimitWatts : mostChargeWatts / 2;
     }
 
     void reported(Report report, double deliveredWatts, double sinceLastSeconds) {
@@ -60,10 +72,13 @@ public final class Charge {
             return;
         }
         if (report.hasDischargeLimitW()) {
-            dischargeLimitWatts = Math.min(dischargeWatts, (float) Integer.toUnsignedLong(report.getDischargeLimitW()));
+            statedDischarge = true;
+            dischargeLimitWatts =
+                    Math.min(mostDischargeWatts, (float) Integer.toUnsignedLong(report.getDischargeLimitW()));
         }
         if (report.hasChargeLimitW()) {
-            chargeLimitWatts = Math.min(chargeWatts, (float) Integer.toUnsignedLong(report.getChargeLimitW()));
+            statedCharge = true;
+            chargeLimitWatts = Math.min(mostChargeWatts, (float) Integer.toUnsignedLong(report.getChargeLimitW()));
         }
         if (report.hasChargePct() && report.getChargePct() >= 0 && report.getChargePct() <= 100) {
             read(report.getChargePct());
@@ -115,10 +130,11 @@ public final class Charge {
 
     /** The most that may be asked: the limit, the taper where the limit is old, and what the energy can sustain. */
     public double usableWatts(int sign) {
-        double watts = sign > 0 ? dischargeLimitWatts : chargeLimitWatts;
+        double ratedWatts = sign > 0 ? dischargeWatts : chargeWatts;
+        double watts = Math.min(ratedWatts, sign > 0 ? dischargeLimitWatts : chargeLimitWatts);
         if (isStale()) {
             double leftPct = (sign > 0 ? pct : 100 - pct) - marginPct;
-            watts = Math.min(watts, (sign > 0 ? dischargeWatts : chargeWatts) * Math.max(0, leftPct) / TAPER_PCT);
+            watts = Math.min(watts, ratedWatts * Math.max(0, leftPct) / TAPER_PCT);
         }
         if (sign > 0 && backupPct > 0) {
             watts = Math.min(watts, joules(sign) / SUSTAIN_SECONDS);

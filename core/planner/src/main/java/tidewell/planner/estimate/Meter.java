@@ -29,12 +29,12 @@ public final class Meter {
         WRONG
     }
 
-    private final float nameplateWatts;
+    private float nameplateWatts;
 
     /** Spreads the retests of units that failed together. */
     private final float phase;
 
-    private final Kind kind;
+    private Kind kind;
 
     private Health health = Health.SOUND;
     private double plainSinceSeconds = Double.POSITIVE_INFINITY;
@@ -54,6 +54,11 @@ public final class Meter {
         this.kind = kind;
         this.nameplateWatts = (float) nameplateWatts;
         this.phase = (float) phase;
+    }
+
+    void amend(double nameplateWatts, Kind kind) {
+        this.kind = kind;
+        this.nameplateWatts = (float) nameplateWatts;
     }
 
     void froze() {

@@ -44,8 +44,8 @@ public final class Response {
     /** A settled reading that is off by more than this share of nameplate shows a fault, and not a step. */
     private static final double MOST_ROUNDING_SHARE = 0.04;
 
-    private final Kind kind;
-    private final float nameplateWatts;
+    private Kind kind;
+    private float nameplateWatts;
     private final float[] covariance = new float[TERMS * TERMS];
 
     // The kind's shift as it was last followed, and its version.
@@ -95,7 +95,14 @@ public final class Response {
         startFromKind();
     }
 
-    private void startFromKind() {
+    /** Keeps what the unit itself has shown. */
+    void amend(double nameplateWatts, Kind kind) {
+        this.kind = kind;
+        this.nameplateWatts = (float) nameplateWatts;
+        caughtUpWithKind();
+    }
+
+    void startFromKind() {
         Shape mean = kind.response.mean();
         deadSeconds = (float) mean.deadSeconds();
         tauSeconds = (float) mean.tauSeconds();

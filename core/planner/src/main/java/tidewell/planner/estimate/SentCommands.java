@@ -37,8 +37,8 @@ public final class SentCommands {
 
     private static final int LONGEST_GAP_MILLIS = 900_000;
 
-    private final float dischargeWatts;
-    private final float chargeWatts;
+    private float dischargeWatts;
+    private float chargeWatts;
     private double[] rows = new double[3 * FIELDS];
 
     /** Apart from the rows, since a double cannot tell neighbouring revisions of a high epoch apart. */
@@ -60,9 +60,18 @@ public final class SentCommands {
     private double gapEndsSeconds = Double.NEGATIVE_INFINITY;
 
     SentCommands(double dischargeWatts, double chargeWatts, double gapSeconds) {
+        rate(dischargeWatts, chargeWatts);
+        gap(gapSeconds);
+    }
+
+    void rate(double dischargeWatts, double chargeWatts) {
         this.dischargeWatts = (float) dischargeWatts;
         this.chargeWatts = (float) chargeWatts;
-        this.gapSeconds = (float) gapSeconds;
+    }
+
+    /** What is enrolled. Reports may show a longer one. */
+    void gap(double seconds) {
+        gapSeconds = (float) seconds;
     }
 
     /** Says whether the command is expected to be applied. */

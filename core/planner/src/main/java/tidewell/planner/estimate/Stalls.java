@@ -34,10 +34,10 @@ final class Stalls {
         REVERSING
     }
 
-    private final Kind kind;
-    private final Threshold.Bounds minimum;
-    private final Threshold.Bounds rest;
-    private final Threshold.Bounds wake;
+    private Kind kind;
+    private Threshold.Bounds minimum;
+    private Threshold.Bounds rest;
+    private Threshold.Bounds wake;
 
     // Their values, which every report needs, and the version of the kind's that they rest on.
     private float minWatts;
@@ -68,6 +68,17 @@ final class Stalls {
     private double busySeconds = Double.NEGATIVE_INFINITY;
 
     Stalls(Kind kind) {
+        learnWith(kind);
+    }
+
+    /** The thresholds are learned anew with another kind. A pause that has begun goes on. */
+    void join(Kind other) {
+        learnWith(other);
+        version = other.stallsVersion();
+        takeValues();
+    }
+
+    private void learnWith(Kind kind) {
         this.kind = kind;
         minimum = kind.minWatts.new Bounds();
         rest = kind.restSeconds.new Bounds();
