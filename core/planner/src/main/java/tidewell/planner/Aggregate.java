@@ -25,6 +25,7 @@ public record Aggregate(
      * @param doubtedWatts what any of them state beyond that, but are not asked for: above a ceiling, or behind a suspect
      *     meter or charge
      * @param ratedWatts what all could deliver at their nameplates, whatever they state
+     * @param reachableWatts how much of the available power they can get to within a deadline. It alone may be negative
      */
     public record Side(
             long usableWatts,
@@ -32,7 +33,8 @@ public record Aggregate(
             long availableWatts,
             long absentWatts,
             long doubtedWatts,
-            long ratedWatts) {
-        public static final Side NONE = new Side(0, 0, 0, 0, 0, 0);
+            long ratedWatts,
+            long reachableWatts) {
+        public static final Side NONE = new Side(0, 0, 0, 0, 0, 0, 0);
     }
 }

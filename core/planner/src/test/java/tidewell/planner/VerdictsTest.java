@@ -15,7 +15,7 @@ class VerdictsTest {
     void aProofThatBeginsAfterTheDeadlineRulesNothingOut(int ticks) {
         var verdicts = new Verdicts();
         verdicts.aim(Pools.defaults("north", 100_000), 1, new Aim(40_000, 0), 0);
-        var ample = new Aggregate.Side(100_000, 100_000, 100_000, 0, 0, 100_000);
+        var ample = new Aggregate.Side(100_000, 100_000, 100_000, 0, 0, 100_000, 100_000);
         var sums = new Aggregate(ample, ample, 0, List.of(20_000L), 0, 0);
 
         Outlook outlook = verdicts.outlook(1, 8_000, true, Proof.atRest(6_000, ticks), sums);

@@ -39,7 +39,8 @@ public final class Aggregates {
                 .setAvailableW(side.availableWatts())
                 .setAbsentW(side.absentWatts())
                 .setDoubtedW(side.doubtedWatts())
-                .setRatedW(side.ratedWatts());
+                .setRatedW(side.ratedWatts())
+                .setReachableW(side.reachableWatts());
     }
 
     /** See {@code Sums.lingering_w}. */
@@ -68,7 +69,8 @@ public final class Aggregates {
                 side.getAvailableW(),
                 side.getAbsentW(),
                 side.getDoubtedW(),
-                ratedWatts(side));
+                ratedWatts(side),
+                side.hasReachableW() ? side.getReachableW() : side.getAvailableW());
     }
 
     /** A shard that is not yet heard does not say, and nor does one of 0.4.0. */
@@ -108,7 +110,8 @@ public final class Aggregates {
                 one.availableWatts() + other.availableWatts(),
                 one.absentWatts() + other.absentWatts(),
                 one.doubtedWatts() + other.doubtedWatts(),
-                one.ratedWatts() + other.ratedWatts());
+                one.ratedWatts() + other.ratedWatts(),
+                one.reachableWatts() + other.reachableWatts());
     }
 
     private static long at(List<Long> forecast, int step) {

@@ -319,8 +319,10 @@ final class ShardView {
                 .mapToObj(step -> runDownWatts(nowMillis + step * Aggregate.FORECAST_STEP_MILLIS))
                 .toList();
         return new Aggregate(
-                new Aggregate.Side(0, 0, Math.max(0, heldWatts), utmostWatts(1), 0, Aggregates.ratedWatts(side(1))),
-                new Aggregate.Side(0, 0, Math.max(0, -heldWatts), utmostWatts(-1), 0, Aggregates.ratedWatts(side(-1))),
+                new Aggregate.Side(
+                        0, 0, Math.max(0, heldWatts), utmostWatts(1), 0, Aggregates.ratedWatts(side(1)), heldWatts),
+                new Aggregate.Side(
+                        0, 0, Math.max(0, -heldWatts), utmostWatts(-1), 0, Aggregates.ratedWatts(side(-1)), -heldWatts),
                 heldWatts,
                 forecast,
                 0,

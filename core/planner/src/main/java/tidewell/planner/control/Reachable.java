@@ -1,0 +1,71 @@
+package tidewell.planner.control;
+
+import tidewell.planner.estimate.Response;
+
+/** How far the steerable units' power can get within a time, if each were asked for all as soon as it may be. */
+final class Reachable {
+    private final UnitTable table;
+    private final Leeway leeway;
+
+    private double surveySeconds = Double.NaN;
+    private double withinSeconds;
+    private double upWatts;
+    private double downWatts;
+
+    Reachable(UnitTable table) {
+        this.table = table;
+        leeway = new Leeway(table);
+    }
+
+    void outdate() {
+        surveySeconds = Double.NaN;
+    }
+
+    /** In the direction of the sign. It reads every unit, but only once for a survey. */
+    double watts(int sign, Tier[] tiers, double nowSeconds, double seconds) {
+        if (nowSeconds != surveySeconds || seconds != withinSeconds) {
+            surveySeconds = nowSeconds;
+            withinSeconds = seconds;
+            upWatts = downWatts = 0;
+            for (Tier tier : tiers) {
+                for (int row = 0; row < tier.count; row++) {
+                    add(tier.slots[row]);
+                }
+            }
+        }
+        return sign > 0 ? upWatts : downWatts;
+    }
+
+    private void add(int slot) {
+        upWatts += furthestWatts(slot, 1);
+        downWatts -= furthestWatts(slot, -1);
+    }
+
+    /** A rationed unit that has to wait can still be stopped at once. */
+    private double furthestWatts(int slot, int sign) {
+        double watts = table.value(slot, UnitTable.METERED_WATTS);
+        double goalWatts = table.value(slot, UnitTable.GOAL_WATTS);
+        if (!leeway.isReady(slot, sign)) {
+            return sign * Math.max(0, sign * watts);
+        }
+        double movingSeconds = withinSeconds - CommitTime.USUAL_SECONDS - table.value(slot, UnitTable.DELAY_SECONDS);
+        if (sign * (goalWatts + table.value(slot, UnitTable.BASELINE_WATTS)) < 0) {
+            movingSeconds -= table.value(slot, UnitTable.REST_SECONDS);
+        }
+        double waitSeconds =
+                Math.clamp(table.seconds(slot, UnitTable.CHANGE_FROM) - surveySeconds, 0, Math.max(0, movingSeconds));
+        double waitedWatts = moved(slot, watts, sign * Math.max(0, sign * goalWatts), waitSeconds);
+        return moved(slot, waitedWatts, sign * leeway.usableWatts(slot, sign), movingSeconds - waitSeconds);
+    }
+
+    private double moved(int slot, double watts, double goalWatts, double seconds) {
+        return seconds <= 0
+                ? watts
+                : Response.approach(
+                        watts,
+                        goalWatts,
+                        seconds,
+                        table.value(slot, UnitTable.TAU_SECONDS),
+                        table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND));
+    }
+}
