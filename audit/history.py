@@ -339,6 +339,7 @@ class Revision(NamedTuple):
     shard: int
     scheduled_kw: float = 0
     carried_on: bool = False
+    if_heard_kw: float = 0
 
 
 class Row(NamedTuple):

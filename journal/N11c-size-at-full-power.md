@@ -13,6 +13,7 @@ In the lab, a target just beyond 120 real units was told with a seventh of its l
 | --- | --- |
 | ideal units | 84 to 103% in 16 runs |
 | real units | 81 to 101% in 32 runs |
+| real units, at a deadline of 8 s | 100 to 143% in 16 runs |
 
 **Tests.** `ShortSizeTest.andOfABriefTargetFarBeyondAllUnitsAfterAReversal`, and the one after it. The audit's run was not repeated.
 

@@ -1,12 +1,18 @@
-# P1c: An allocation leaves out orders of silent units (open)
+# P1c: A revision left out orders of silent units
 
-**Showed.** The audit's `3p` found `allocated_kw` and `held_kw` together over a band below what units were told, in 43 of 2,116 revisions (seed 8405).
-All 43 lie in the first 75 s, in which that run withheld the reports of some units and lost three coordinators. None lies in its calm. Of them, 20 pass if a unit whose reports were withheld may count as zero. The other 23 were not traced one by one.
+Found by: the audit, seed 8405.
 
-**Cause.** A silent unit counts with what it is presumed to follow. It may also have heard a later command, or have been asked for more in case it hears.
-In the lab, with the reports of 40% of a tight pool lost and its commands arriving, the sum is up to 11 bands too low. With no fault but the real fleet's own dropouts, 2 revisions in 48 runs were off, by 1.4 bands at most.
+**Showed.** The audit's `3p` found `allocated_kw` and `held_kw` together over a band below what units were told, in 43 of 2,116 revisions, while it withheld the reports of some units.
+In the lab, with the reports of 40% of a tight pool lost and its commands arriving, the sum was up to 11 bands too low.
 
-**Why it is open.** A unit that is silent and hears sends the same reports as one that is cut off, which is none. So no figure is the sum in force in both cases.
-Counting all that was told would take it off `short_kw`, and a pool with dead units would show no shortfall in its record. That was judged the worse error, and was not tried. A further column could state both.
+**Cause.** A silent unit counts with what it is presumed to follow. It may also have heard a later command, or have been asked for more in case it hears. No figure had that.
 
-**Test.** `AllocatedPowerTest.andWhatSilentUnitsWereAskedForInCaseTheyHear`, expected to fail.
+**Why `held_kw` cannot have it.** It is what silent units are expected to deliver. One that hears sends the same reports as one that is cut off, which is none, so no one figure is true of both.
+Counting all that was told would take it off `short_kw`, and a pool with dead units would show no shortfall in its record.
+
+**Fix.** A revision states it apart, as `if_heard_kw`. Allocated and held power are in force if no silent unit hears, and with that figure if all do.
+It is in the log, in an epoch's JSON, and in `revisions.csv` from export format 6 on. A pool with shards has it in each shard's rows.
+
+**Tests.** `AllocatedPowerTest`: the three figures sum to what units were told, and units that are cut off still leave the record short. The audit's `3p` now adds the three.
+
+**Cost.** A few bytes in a revision while units are silent, and one more pass over those units.

@@ -148,7 +148,7 @@ PROMISES = [
     Promise("3n", "Dropping repeats loses no warning",
             verdicts.dropping_repeats_loses_no_warning, _changed("verdicts", epoch=1, repeat=1)),
     Promise("3o", "No operator_silent is false", notices.silence_is_true, _changed("verdicts", kind="operator_silent")),
-    Promise("3p", "An allocation, with what is held, is what units were told, within the band",
+    Promise("3p", "An allocation, with the orders of silent units, is what units were told, within the band",
             settlement.allocations_are_what_units_were_told, _changed("revisions", allocated_kw=1e6)),
     Promise("3q", "An alarm is not followed by a mere wait for meters, while power stays off its target",
             power.alarms_are_not_taken_back, _every_second_is_marked),

@@ -125,7 +125,8 @@ def allocations_are_what_units_were_told(history: History) -> Cases:
             spans_w = [_span_w(each, revision.proposed) for each in told.values()]
             band = band_kw(history, pool, revision.target_kw)
             low_kw, high_kw = (sum(pick(each) for each in spans_w) / 1000 for pick in (min, max))
-            yield (low_kw - band <= revision.allocated_kw + revision.held_kw <= high_kw + band,
+            stated_kw = revision.allocated_kw + revision.held_kw + revision.if_heard_kw
+            yield (low_kw - band <= stated_kw <= high_kw + band,
                    (revision, "units were told", low_kw, "to", high_kw))
 
 

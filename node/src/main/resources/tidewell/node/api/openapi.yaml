@@ -1349,6 +1349,7 @@ components:
         allocated_kw: {type: number}
         held_kw: {type: number}
         short_kw: {type: number}
+        if_heard_kw: {type: number, description: "What silent units were told beyond held_kw. It is in force only if they hear."}
     LoggedNotice:
       type: object
       required: [kind, kw, cause, node, raised]

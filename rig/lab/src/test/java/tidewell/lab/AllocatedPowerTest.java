@@ -9,12 +9,13 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
-import tidewell.testkit.ExpectedToFail;
 
-/** A revision's allocated power, with what is held, is what units were told, within the band. */
+/** A revision's allocated power, with the orders of silent units, is what units were told, within the band. */
 class AllocatedPowerTest {
     private static final long LONGEST_FENCE_MICROS = 3_000_000;
 
@@ -34,11 +35,40 @@ class AllocatedPowerTest {
     }
 
     @Test
-    @ExpectedToFail("P1c")
     void andWhatSilentUnitsWereAskedForInCaseTheyHear() {
         String keys = "seed: 8, nameplate_ratio: 1.3, "
                 + "events: [{at_s: 33.18, do: silence, direction: up, units: {share: 0.4}, for_s: 12}]";
         assertThat(worstErrorInBands(keys)).isLessThanOrEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "hardware: real, events: [{at_s: 33.18, do: silence, direction: up, units: {share: 0.4}, for_s: 12}]",
+                "events: [{at_s: 33.18, do: silence, direction: up, units: {share: 1}, for_s: 8}]",
+                "events: [{at_s: 33.18, do: silence, direction: up, units: {share: 0.4}, for_s: 12}, {at_s: 36, do: kill, node: 0, for_s: 1}]"
+            })
+    void whateverElseHappensMeanwhile(String keys) {
+        assertThat(worstErrorInBands("seed: 3, nameplate_ratio: 1.3, " + keys)).isLessThanOrEqualTo(1);
+    }
+
+    /** They send what those that hear send, which is nothing. So their orders must not pass for placed power. */
+    @Test
+    void unitsThatAreCutOffStillLeaveTheRecordShort() {
+        Hearing run = Hearing.of(
+                        "seed: 8, units: 500, duration_s: 50, nameplate_ratio: 1.3, "
+                                + "events: [{at_s: 33.18, do: silence, units: {share: 0.4}, for_s: 15}]",
+                        _ -> 0.9)
+                .run();
+
+        double lackWatts =
+                1e3 * (run.targetKw(22) - run.kw(45_000, 46_000).max().orElseThrow());
+        assertThat(lackWatts).isGreaterThan(3e3 * run.bandKw(22));
+        assertThat(run.recording.revisions.stream()
+                        .filter(revision -> revision.atMillis() > 45_000 && revision.atMillis() < 46_000)
+                        .map(revision -> (double) revision.allocation().getShortW()))
+                .isNotEmpty()
+                .allMatch(shortWatts -> shortWatts > lackWatts / 2);
     }
 
     private double worstErrorInBands(String keys) {
@@ -82,7 +112,7 @@ class AllocatedPowerTest {
             lowWatts += span.getMin();
             highWatts += span.getMax();
         }
-        long statedWatts = allocation.getAllocatedW() + allocation.getHeldW();
+        long statedWatts = allocation.getAllocatedW() + allocation.getHeldW() + allocation.getIfHeardW();
         return Math.abs(statedWatts - Math.clamp(statedWatts, lowWatts, highWatts));
     }
 

@@ -75,7 +75,8 @@ public final class CsvExport {
                 out,
                 "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,token,due_us,outdated"
                         + (edition.includes(Edition.THIRD) ? ",shard" : "")
-                        + (edition.includes(Edition.FOURTH) ? ",scheduled_kw,carried_on" : ""));
+                        + (edition.includes(Edition.FOURTH) ? ",scheduled_kw,carried_on" : "")
+                        + (edition.includes(Edition.SIXTH) ? ",if_heard_kw" : ""));
         scan.revisions(logged -> {
             Revision revision = logged.revision();
             Allocation allocation = revision.getAllocation();
@@ -92,6 +93,9 @@ public final class CsvExport {
             }
             if (edition.includes(Edition.FOURTH)) {
                 table.number(kilo(allocation.getScheduledW())).text(Boolean.toString(allocation.getKeptMs() > 0));
+            }
+            if (edition.includes(Edition.SIXTH)) {
+                table.number(kilo(allocation.getIfHeardW()));
             }
             table.endRow();
         });

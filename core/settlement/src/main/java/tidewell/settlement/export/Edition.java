@@ -12,9 +12,11 @@ public enum Edition {
     /** Adds the columns {@code scheduled_kw} and {@code carried_on}. */
     FOURTH,
     /** Has every notice that was raised in its period, and the column {@code awaiting_meters}. */
-    FIFTH;
+    FIFTH,
+    /** Adds the column {@code if_heard_kw}. */
+    SIXTH;
 
-    public static final Edition CURRENT = FIFTH;
+    public static final Edition CURRENT = SIXTH;
 
     /** Whether it has what that one added. */
     boolean includes(Edition other) {

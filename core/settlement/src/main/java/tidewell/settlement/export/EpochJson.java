@@ -89,6 +89,7 @@ public final class EpochJson {
                 .writeNumberProperty("allocated_kw", kilo(allocation.getAllocatedW()))
                 .writeNumberProperty("held_kw", kilo(allocation.getHeldW()))
                 .writeNumberProperty("short_kw", kilo(allocation.getShortW()))
+                .writeNumberProperty("if_heard_kw", kilo(allocation.getIfHeardW()))
                 .writeEndObject();
     }
 
