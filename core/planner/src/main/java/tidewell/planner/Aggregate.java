@@ -22,7 +22,7 @@ public record Aggregate(
      *     empty together
      * @param availableWatts usable power, and what the others deliver while their holds last
      * @param absentWatts what the others could deliver, if they were within reach
-     * @param doubtedWatts what any of them state beyond that, but are not asked for: above a ceiling, or behind a suspect
+     * @param doubtedWatts what any of them state beyond that, but are not asked for: above a ceiling or a low gain, or behind a suspect
      *     meter or charge
      * @param ratedWatts what all could deliver at their nameplates, whatever they state
      * @param reachableWatts how much of the available power they can get to within a deadline. It alone may be negative

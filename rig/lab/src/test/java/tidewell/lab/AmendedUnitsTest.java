@@ -75,10 +75,21 @@ class AmendedUnitsTest {
     /** To save a rationed unit's changes, a setpoint may otherwise stay a quarter of its nameplate beyond its limit. */
     @Test
     void noSetpointIsRenewedBeyondALoweredRating() {
+        assertThat(highestShareOfTheFormerRating(85)).isBetween(0.8, 0.88);
+    }
+
+    /** A weak unit, or one that is taken for weak, is otherwise asked for more to make up for that. */
+    @Test
+    void norIsOneSentBeyondARatingThatStays() {
+        assertThat(highestShareOfTheFormerRating(100)).isBetween(0.95, 1.01);
+    }
+
+    /** The pool is at its limit. Setpoints count from the baseline. */
+    private static double highestShareOfTheFormerRating(int ratingPct) {
         Hearing run = amended(
-                "nameplate_ratio: 0.7, weak_share: 0, columns: {command_gap_ms: 5000}",
+                "nameplate_ratio: 0.7, columns: {command_gap_ms: 5000}",
                 unit -> unit.toBuilder()
-                        .setDischargeW(unit.getDischargeW() * 85 / 100)
+                        .setDischargeW(unit.getDischargeW() * ratingPct / 100)
                         .build());
         Map<Integer, Integer> lowestBaselineWatts = new HashMap<>();
         run.trial.sockets.firmware = reports -> {
@@ -96,6 +107,6 @@ class AmendedUnitsTest {
                         .mapToDouble(row ->
                                 (double) (sent.getWatts(row) + lowestBaselineWatts.getOrDefault(sent.getSlots(row), 0))
                                         / roster.get(sent.getSlots(row)).getDischargeW()));
-        assertThat(shares.max().orElseThrow()).isBetween(0.8, 0.88);
+        return shares.max().orElseThrow();
     }
 }

@@ -98,6 +98,8 @@ final class RowWriter {
         double downWatts = unit.usableWatts(-1);
         table.put(unit.slot, UnitTable.UP_WATTS, upWatts);
         table.put(unit.slot, UnitTable.DOWN_WATTS, downWatts);
+        table.put(unit.slot, UnitTable.UP_DOUBTED_WATTS, unit.doubtedWatts(1));
+        table.put(unit.slot, UnitTable.DOWN_DOUBTED_WATTS, unit.doubtedWatts(-1));
         table.put(unit.slot, UnitTable.UP_PREFERRED_WATTS, preferredWatts(upWatts, unit.charge.joules(1)));
         table.put(unit.slot, UnitTable.DOWN_PREFERRED_WATTS, preferredWatts(downWatts, unit.charge.joules(-1)));
         table.put(unit.slot, UnitTable.NAMEPLATE_WATTS, unit.nameplateWatts);
@@ -118,7 +120,6 @@ final class RowWriter {
         int flags = (link.isDeaf() ? UnitTable.DEAF : 0)
                 | (link.isClosed() ? UnitTable.CLOSED : 0)
                 | (unit.hasFallenShort() ? UnitTable.FELL_SHORT : 0)
-                | (unit.isDoubted() ? UnitTable.DOUBTED : 0)
                 | (unit.isWorthTrying(link.reportSeconds()) ? UnitTable.UNTRIED : 0)
                 | examFlag(unit, setpointWatts);
         int held = unit.commands.lastAppliedBefore(

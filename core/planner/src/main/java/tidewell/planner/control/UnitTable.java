@@ -68,24 +68,26 @@ public final class UnitTable {
     /** How much more than {@link #METERED_WATTS} its energy counter shows. */
     static final int COUNTED_OFF_WATTS = 25;
 
-    private static final int VALUES = 26;
+    /** What it states beyond what may be asked of it. */
+    static final int UP_DOUBTED_WATTS = 26;
+
+    static final int DOWN_DOUBTED_WATTS = 27;
+
+    private static final int VALUES = 28;
 
     public static final int DEAF = 1;
     static final int CLOSED = 2;
 
-    /** It states more power than may be asked of it. */
-    static final int DOUBTED = 4;
-
     /** It is idle, and a small load would show whether its like sleep. */
-    static final int UNTRIED = 8;
+    static final int UNTRIED = 4;
 
-    static final int FELL_SHORT = 16;
+    static final int FELL_SHORT = 8;
 
     /** It needs a load that shows whether it follows at all. */
-    static final int UNEXAMINED = 32;
+    static final int UNEXAMINED = 16;
 
     /** It has that load, which is left as it is. */
-    static final int EXAMINED = 64;
+    static final int EXAMINED = 32;
 
     private static final int LAG_SHIFT = 7;
     private static final int TAU_SHIFT = 10;

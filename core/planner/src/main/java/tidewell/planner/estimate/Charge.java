@@ -123,6 +123,11 @@ public final class Charge {
         return Math.max(0, sign > 0 ? dischargeLimitWatts - baselineWatts : chargeLimitWatts + baselineWatts);
     }
 
+    /** The same by its ratings. */
+    double ratedWatts(int sign) {
+        return Math.max(0, (sign > 0 ? dischargeWatts : chargeWatts) - sign * baselineWatts);
+    }
+
     /** Whether this power is within {@link #limitWatts} either way. */
     boolean allows(double watts) {
         return watts <= limitWatts(1) && -watts <= limitWatts(-1);
