@@ -127,6 +127,11 @@ public final class Proof {
         return startMillis + (ticks() - 1L) * TICK_MILLIS;
     }
 
+    /** A deadline can be far longer than a proof. */
+    boolean reachesBackTo(long millis) {
+        return startMillis <= millis;
+    }
+
     /** What is left if no response may stand in for a reading that is still to come. */
     public Proof byMetersAlone() {
         double[] least = new double[ticks()];
@@ -204,11 +209,11 @@ public final class Proof {
         return new Extremes(highWatts, lowWatts);
     }
 
-    /** The highest and lowest that power may have been in a span of time. It is anything, if the span's end is not covered. */
+    /** The highest and lowest that power may have been in a span of time. It is anything, if the span is not covered. */
     Extremes possible(long fromMillis, long toMillis) {
-        long first = Math.max(0, Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS));
+        long first = Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS);
         long last = Math.floorDiv(toMillis - startMillis, TICK_MILLIS);
-        if (first > last || last >= ticks()) {
+        if (first < 0 || first > last || last >= ticks()) {
             return new Extremes(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
         }
         double highWatts = Double.NEGATIVE_INFINITY;

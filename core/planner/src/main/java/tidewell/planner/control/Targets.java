@@ -6,7 +6,15 @@ import java.util.Optional;
 
 /** The recent targets, and the corridor that they make. */
 public final class Targets {
-    private static final int MAX_REMEMBERED = 128;
+    /** So many are always kept. Older ones are while their verdict may be open, up to twice what the settings allow. */
+    private static final int REMEMBERED = 128;
+
+    private static final int MAX_REMEMBERED = 4_096;
+    private static final double LATEST_VERDICT_SECONDS = 16;
+
+    /** Power that goes unobserved for longer may have been to a target and back. */
+    private static final double LONGEST_UNSEEN_SECONDS = 1.5;
+
     private static final long AT_REST = -1;
 
     /** The next step of the target is foretold from this many earlier ones. */
@@ -22,6 +30,8 @@ public final class Targets {
         // The pool's power since this was due, by the best guess. It steers and sizes, but proves nothing.
         private double highWatts = Double.NEGATIVE_INFINITY;
         private double lowWatts = Double.POSITIVE_INFINITY;
+        private double seenSeconds;
+        private boolean missed;
 
         public Target(long epoch, double watts, double bandWatts, double dueSeconds, double deadlineSeconds) {
             this.epoch = epoch;
@@ -29,6 +39,12 @@ public final class Targets {
             this.bandWatts = bandWatts;
             this.dueSeconds = dueSeconds;
             this.deadlineSeconds = deadlineSeconds;
+            seenSeconds = dueSeconds;
+        }
+
+        /** Whether power has been observed without a break since it was due. */
+        public boolean wasSeenThroughout() {
+            return !missed && highWatts >= lowWatts;
         }
 
         /** How far power has stayed from it, if it has to go in the direction of the sign. It is 0 if none was seen. */
@@ -55,7 +71,10 @@ public final class Targets {
         if (targets.isEmpty()) {
             // Before its first target a pool is at rest, so the way up from there is inside the corridor.
             targets.add(new Target(AT_REST, 0, 0, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY));
-        } else if (targets.size() == MAX_REMEMBERED) {
+        }
+        while (targets.size() >= MAX_REMEMBERED
+                || (targets.size() >= REMEMBERED
+                        && targets.get(1).deadlineSeconds + LATEST_VERDICT_SECONDS < target.dueSeconds)) {
             targets.removeFirst();
         }
         targets.add(target);
@@ -171,6 +190,8 @@ public final class Targets {
         for (Target target : open(nowSeconds)) {
             target.highWatts = Math.max(target.highWatts, watts);
             target.lowWatts = Math.min(target.lowWatts, watts);
+            target.missed |= nowSeconds > target.seenSeconds + LONGEST_UNSEEN_SECONDS;
+            target.seenSeconds = Math.max(target.seenSeconds, nowSeconds);
         }
     }
 

@@ -1,0 +1,50 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.log.Notice;
+
+/** A deadline can be far longer than the 16 s that a proof reaches back. */
+class LongDeadlineTest {
+    /** Power touches each peak of the signal too briefly for a proof, and is far from it by its deadline. */
+    private static Hearing ofPeaks(String keys) {
+        return Hearing.of(
+                        "seed: 1, units: 100, " + keys, seconds -> seconds < 20 ? (seconds % 6 < 2 ? 0.6 : 0.45) : -0.5)
+                .run();
+    }
+
+    /** That the setpoints of a jump do not sum is told at once, and is no verdict. */
+    private static List<Hearing.Told> warningsOfReachedTargets(Hearing run) {
+        return run.told.stream()
+                .filter(told -> told.isWarning()
+                        && run.score().verdicts().get(told.target()).reached())
+                .filter(told ->
+                        told.is(Notice.Kind.SHORT) || told.atMillis() > run.pool.dueMillis(told.target()) + 1_000)
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aTargetThatPowerHasLeftForLaterOnesIsNotShort(int shards) {
+        Hearing run = ofPeaks("hardware: real, duration_s: 60, deadline_s: 40, shards: " + shards);
+
+        assertThat(warningsOfReachedTargets(run)).isNotEmpty().allSatisfy(told -> {
+            assertThat(told.is(Notice.Kind.SHORT)).isFalse();
+            assertThat(Math.abs((double) told.notice().getWatts()) / 1e3).isLessThan(3 * run.bandKw(told.target()));
+        });
+        assertThat(run.silentMisses()).isEmpty();
+    }
+
+    @Test
+    void aTargetIsStillKnownAfterHundredsOfLaterOnes() {
+        Hearing run = ofPeaks("hardware: real, period_s: 0.5, duration_s: 80, deadline_s: 75");
+
+        assertThat(warningsOfReachedTargets(run))
+                .isNotEmpty()
+                .noneMatch(told -> told.notice().getWatts() == 0);
+    }
+}
