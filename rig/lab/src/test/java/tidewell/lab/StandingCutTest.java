@@ -1,0 +1,39 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.planner.Planner;
+import tidewell.protocol.log.Notice;
+
+class StandingCutTest {
+    /** One target of five times the award stands for a minute. Late meters leave the followed part in doubt. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ideal", "real"})
+    void doubtsOfTheFollowedPartDoNotSilenceWhatIsCut(String hardware) {
+        PoolCase whole = Hearing.withTargets(
+                Hearing.pool("seed: 1, units: 150, duration_s: 10, hardware: " + hardware), _ -> 0.8);
+        PoolCase pool = Hearing.withTargets(whole, whole.targets().subList(0, 2));
+        var settings = pool.settings().toBuilder()
+                .setSoldW(pool.pool().soldWatts() / 6)
+                .setLimitToAward(true)
+                .setKeepTargetMs(600_000)
+                .build();
+        Hearing run = new Hearing(pool, settings, Planner::create);
+        run.trial.runPastTheLastTarget(60_000);
+
+        assertThat(run.told).anyMatch(told -> told.is(Notice.Kind.UNCONFIRMED) && told.atMillis() > 10_000);
+        List<Long> toldMillis = run.told.stream()
+                .filter(told -> told.isWarning() && (double) told.notice().getWatts() / 1e3 > run.targetKw(1) / 2)
+                .map(Hearing.Told::atMillis)
+                .toList();
+        for (long fromMillis = 2_000; fromMillis <= 56_000; fromMillis += 500) {
+            long sinceMillis = fromMillis;
+            assertThat(toldMillis)
+                    .as("from %d ms", sinceMillis)
+                    .anyMatch(millis -> millis >= sinceMillis && millis < sinceMillis + 4_000);
+        }
+    }
+}
