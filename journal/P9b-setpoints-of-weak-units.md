@@ -1,4 +1,4 @@
-# P9b: A weak unit got a setpoint beyond its rating
+# P9b: A weak unit got a setpoint beyond its rating (partly open)
 
 Found by: the author of the fix of P1e.
 
@@ -6,9 +6,13 @@ Found by: the author of the fix of P1e.
 
 **Cause.** A setpoint is the wanted power over the unit's learned gain, and only the wanted power was held to the rating. A slow unit can be taken for weak.
 
-**Fix.** A unit's usable power is at most what it gives at a setpoint of its rating, and 1.1% more, which is how well a sound unit's gain is known.
-The rest of what it states still counts against a `short`.
+**Fix.** A unit that states a limit above its rating gets no setpoint beyond that rating. So no unit's power can pass it. The rest of what it states still counts against a `short`.
 
-**Test.** `AmendedUnitsTest.norIsOneSentBeyondARatingThatStays`, and the test before it.
+**Test.** `AmendedUnitsTest.noSetpointIsRenewedBeyondALoweredRating`.
 
-**Cost.** A unit with a gain of 0.9 has 9% less usable power. A tenth of the simulated fleet is such, so a pool at its limit has about 1% less.
+**Still open.** A unit whose own limit is no higher than its rating is sent more than that, as before (`norIsOneSentBeyondARatingThatStays`, expected to fail).
+
+**Tried, and undone.** Holding every unit's setpoint to its rating, and 1.1% more. That takes 9% off each weak unit, and tight pools need it: one missed two targets in a short silence that it rides out now,
+and another was off its target for 3.9 s after a trip (`LossTest`).
+
+**Cost.** A weak unit that states more than its rating has that much less usable power.

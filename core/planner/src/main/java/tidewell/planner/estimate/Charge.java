@@ -73,12 +73,11 @@ public final class Charge {
         }
         if (report.hasDischargeLimitW()) {
             statedDischarge = true;
-            dischargeLimitWatts =
-                    Math.min(mostDischargeWatts, (float) Integer.toUnsignedLong(report.getDischargeLimitW()));
+            dischargeLimitWatts = (float) Integer.toUnsignedLong(report.getDischargeLimitW());
         }
         if (report.hasChargeLimitW()) {
             statedCharge = true;
-            chargeLimitWatts = Math.min(mostChargeWatts, (float) Integer.toUnsignedLong(report.getChargeLimitW()));
+            chargeLimitWatts = (float) Integer.toUnsignedLong(report.getChargeLimitW());
         }
         if (report.hasChargePct() && report.getChargePct() >= 0 && report.getChargePct() <= 100) {
             read(report.getChargePct());
@@ -120,12 +119,20 @@ public final class Charge {
 
     /** The most that the inverter is believed to allow, as an offset from the baseline in the direction of the sign. */
     double limitWatts(int sign) {
-        return Math.max(0, sign > 0 ? dischargeLimitWatts - baselineWatts : chargeLimitWatts + baselineWatts);
+        return Math.max(
+                0,
+                sign > 0
+                        ? Math.min(dischargeLimitWatts, mostDischargeWatts) - baselineWatts
+                        : Math.min(chargeLimitWatts, mostChargeWatts) + baselineWatts);
     }
 
     /** The same by its ratings. */
     double ratedWatts(int sign) {
         return Math.max(0, (sign > 0 ? dischargeWatts : chargeWatts) - sign * baselineWatts);
+    }
+
+    boolean allowsMoreThanRated(int sign) {
+        return sign > 0 ? dischargeLimitWatts > dischargeWatts : chargeLimitWatts > chargeWatts;
     }
 
     /** Whether this power is within {@link #limitWatts} either way. */
