@@ -3,18 +3,23 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Notice;
 
 class StandingCutTest {
     /** One target of five times the award stands for a minute. Late meters leave the followed part in doubt. */
-    @ParameterizedTest
-    @ValueSource(strings = {"ideal", "real"})
-    void doubtsOfTheFollowedPartDoNotSilenceWhatIsCut(String hardware) {
-        PoolCase whole = Hearing.withTargets(
-                Hearing.pool("seed: 1, units: 150, duration_s: 10, hardware: " + hardware), _ -> 0.8);
+    @Test
+    void doubtsOfTheFollowedPartDoNotSilenceWhatIsCut() {
+        long doubts = 0;
+        for (String keys : List.of("seed: 1", "seed: 2", "seed: 1, hardware: real", "seed: 2, hardware: real")) {
+            doubts += doubtsWhileTheCutIsToldInEachDeadline(keys);
+        }
+        assertThat(doubts).isGreaterThan(5);
+    }
+
+    private static long doubtsWhileTheCutIsToldInEachDeadline(String keys) {
+        PoolCase whole = Hearing.withTargets(Hearing.pool("units: 150, duration_s: 10, " + keys), _ -> 0.8);
         PoolCase pool = Hearing.withTargets(whole, whole.targets().subList(0, 2));
         var settings = pool.settings().toBuilder()
                 .setSoldW(pool.pool().soldWatts() / 6)
@@ -24,7 +29,6 @@ class StandingCutTest {
         Hearing run = new Hearing(pool, settings, Planner::create);
         run.trial.runPastTheLastTarget(60_000);
 
-        assertThat(run.told).anyMatch(told -> told.is(Notice.Kind.UNCONFIRMED) && told.atMillis() > 10_000);
         List<Long> toldMillis = run.told.stream()
                 .filter(told -> told.isWarning() && (double) told.notice().getWatts() / 1e3 > run.targetKw(1) / 2)
                 .map(Hearing.Told::atMillis)
@@ -35,5 +39,8 @@ class StandingCutTest {
                     .as("from %d ms", sinceMillis)
                     .anyMatch(millis -> millis >= sinceMillis && millis < sinceMillis + 4_000);
         }
+        return run.told.stream()
+                .filter(told -> told.is(Notice.Kind.UNCONFIRMED) && told.atMillis() > 10_000)
+                .count();
     }
 }
