@@ -4,7 +4,7 @@
 
 **Cause.** "Beyond all units" trusted the shards' sums. A new leader counts only the units that it has heard, and units that are being handed over are in no sum.
 
-**Fix.** Both count as a break of the coordinator's own: it says `unconfirmed` for the next 15 s.
+**Fix.** Both count as a break of the coordinator's own: it says `unconfirmed` for the next 15 s. [N10j](N10j-no-short-after-a-shards-failover.md) narrows the first to a leader that has had a break.
 
 **Test.** The last two of `NoShortIsFalseTest`.
 

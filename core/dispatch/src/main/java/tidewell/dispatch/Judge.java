@@ -16,9 +16,6 @@ final class Judge {
     /** By then the slowest unit has reported, a link that came back is trusted again, and every hold has run out. */
     private static final int RECOVERING_MILLIS = 15_000;
 
-    /** A replica that stands still for this long has missed a report of each unit. Twice the gap of a resting one's ticks. */
-    private static final int STANDSTILL_MILLIS = 800;
-
     private final TargetInForce target;
     private final PoolPlanner planner;
     private final Dating dating;
@@ -26,9 +23,9 @@ final class Judge {
     private final Watch watch;
     private final LapseWatch lapses;
     private final Tardiness tardiness = new Tardiness();
-    private long tickedMillis;
+    private final Breaks breaks;
     private long wokeMillis = Long.MIN_VALUE;
-    /** When this replica last started, stood still, was cut off or was behind, or its shards did not know all units. */
+    /** This replica's last break, or when its shards last did not know all units. */
     private long breakMillis;
 
     Judge(
@@ -37,12 +34,14 @@ final class Judge {
             PoolPlanner planner,
             TargetInForce target,
             Notices notices,
-            Dating dating) {
+            Dating dating,
+            Breaks breaks) {
+        this.breaks = breaks;
         this.planner = planner;
         this.dating = dating;
         this.notices = notices;
         this.target = target;
-        breakMillis = tickedMillis = world.nowMillis();
+        breakMillis = world.nowMillis();
         watch = new Watch(state, planner, target, notices, dating);
         lapses = new LapseWatch(world, state, planner, target, notices, watch);
     }
@@ -61,15 +60,13 @@ final class Judge {
      * @param current false while the newest target in this replica's log is not the one in force
      */
     void tick(long nowMillis, long plannedMillis, Role place, boolean current) {
-        if (nowMillis - tickedMillis >= STANDSTILL_MILLIS) {
+        if (breaks.hasStoodStill(nowMillis)) {
             wokeMillis = nowMillis;
             notices.astray(true);
         }
-        if (place == Role.CUT_OFF || !current || nowMillis - tickedMillis >= STANDSTILL_MILLIS) {
-            breakMillis = nowMillis;
-        }
+        breaks.tick(nowMillis, place != Role.CUT_OFF && current);
+        breakMillis = Math.max(breakMillis, breaks.lastMillis(nowMillis));
         breakMillis = Math.max(breakMillis, planner.shards().unaccountedMillis(nowMillis));
-        tickedMillis = nowMillis;
         // Before a pool's first epoch there is nothing to miss.
         boolean recovering = nowMillis < breakMillis + RECOVERING_MILLIS && target.anyDueBy(breakMillis);
         Role role = place == Role.COORDINATOR && recovering ? Role.RECOVERING : place;
@@ -95,8 +92,7 @@ final class Judge {
         if (summary.hasVerdicts()) {
             lapses.coordinated(verdicts.getAtRest(), nowMillis);
             // What waited while this replica stood still may be older than an alarm that it has yet to read.
-            boolean old = nowMillis - tickedMillis >= STANDSTILL_MILLIS
-                    || nowMillis < wokeMillis + LapseWatch.CATCHING_UP_MILLIS;
+            boolean old = breaks.hasStoodStill(nowMillis) || nowMillis < wokeMillis + LapseWatch.CATCHING_UP_MILLIS;
             notices.astray(verdicts.getAstray() || old);
         }
         watch.heard(verdicts);

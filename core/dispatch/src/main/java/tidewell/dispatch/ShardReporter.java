@@ -62,6 +62,7 @@ final class ShardReporter {
     private final Planner planner;
     private final Supplier<ShardStatus> status;
     private final BooleanSupplier awaitsRevision;
+    private final Breaks breaks;
     private final SharesInForce shares;
     private final RunDown runDown = new RunDown();
     private final Deque<Start> starts = new ArrayDeque<>();
@@ -80,7 +81,9 @@ final class ShardReporter {
     private long closedBelow;
     private long closedEndMillis;
 
-    ShardReporter(Parts parts, Planner planner, Supplier<ShardStatus> status, BooleanSupplier awaitsRevision) {
+    ShardReporter(
+            Parts parts, Planner planner, Supplier<ShardStatus> status, BooleanSupplier awaitsRevision, Breaks breaks) {
+        this.breaks = breaks;
         this.awaitsRevision = awaitsRevision;
         this.parts = parts;
         this.world = parts.world();
@@ -212,6 +215,7 @@ final class ShardReporter {
                 .setAfterEpoch(parts.state().afterEpoch())
                 .setAwaitsRevision(awaitsRevision.getAsBoolean())
                 .setRetiredInEpoch(parts.state().retirements().newestEpoch())
+                .setUnbrokenMs(clock.getClockMs() - breaks.lastMillis(clock.getClockMs()))
                 .setSteering(shares.at(clock.getClockMs()))
                 .setClosedBelow(closedBelow)
                 .setOpenMs(

@@ -66,9 +66,8 @@ class StaysUsefulTest {
         }
     }
 
-    /** The shard's group loses its coordinator too, so for 15 s nobody vouches for all units. */
+    /** A shard loses its leader too, and the new one has heard its units all along. */
     @Test
-    @ExpectedToFail("N10j")
     void soIsOneOfShardsWhoseCoordinatorDiesWithTheDerate() {
         assertThat(warningsAfterADerateWithAFailover())
                 .anyMatch(told -> told.is(Notice.Kind.SHORT) && told.atMillis() <= 30_000);

@@ -158,7 +158,7 @@ public final class ShardTable {
                 .reduce(Aggregates.NOTHING, Aggregates::sum);
     }
 
-    /** When units were last between two logs, or got a leader that may not have heard them. No sum counts such units. */
+    /** When units were last between two logs, or their leader may not have heard them. No sum counts such units. */
     public long unaccountedMillis(long nowMillis) {
         boolean moving = settings.getShardsList().stream()
                 .anyMatch(shard -> shard.getStage() != Shard.Stage.WAITING && shard.getStage() != Shard.Stage.OWNING);
@@ -166,7 +166,7 @@ public final class ShardTable {
                 ? nowMillis
                 : Math.min(
                         nowMillis,
-                        listed().mapToLong(ShardView::ledSinceMillis).max().orElse(Long.MIN_VALUE));
+                        listed().mapToLong(ShardView::breakMillis).max().orElse(Long.MIN_VALUE));
     }
 
     long lostShards(long nowMillis) {

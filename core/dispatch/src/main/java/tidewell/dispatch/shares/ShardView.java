@@ -56,7 +56,7 @@ final class ShardView {
     private PeerClock clock = new PeerClock();
     private ShardNews newest = ShardNews.getDefaultInstance();
     private int leader;
-    private long ledSinceMillis = Long.MAX_VALUE;
+    private long breakMillis = Long.MAX_VALUE;
     private long heardMillis = NEVER;
     private Sums sums = Sums.getDefaultInstance();
     private long summedMillis = NEVER;
@@ -88,7 +88,7 @@ final class ShardView {
             return;
         }
         if (!sameLeader) {
-            ledSinceMillis = nowMillis;
+            breakMillis = nowMillis;
             clock = new PeerClock();
             sums = sums.toBuilder().clearProof().build();
         }
@@ -100,6 +100,9 @@ final class ShardView {
         leader = node;
         // News that was held up shows only that the shard was well when it was sent.
         heardMillis = clock.latestMillis(sentMillis);
+        if (news.hasUnbrokenMs()) {
+            breakMillis = heardMillis - news.getUnbrokenMs();
+        }
         if (news.hasSums()) {
             take(news.getSums());
         }
@@ -191,9 +194,9 @@ final class ShardView {
         return leader;
     }
 
-    /** When its leader's process was first heard. In the far future if none has been. */
-    long ledSinceMillis() {
-        return ledSinceMillis;
+    /** When its leader last may have missed reports. In the far future if none has been heard. */
+    long breakMillis() {
+        return breakMillis;
     }
 
     long term() {
