@@ -9,6 +9,8 @@ The docs left this to the operator ("while no replica is heard"), who would have
 
 **Test.** `LookoutTest`, and on real nodes `ClusterTest.aNodeWithoutThePoolWarnsWhenNoReplicaIsLeft`.
 
-**Limit.** The 3 s count from the last replica's loss, and not from its last warning. A node cannot know that a listener has lost a replica which runs.
+**Found later.** The 3 s counted from the last replica's loss, and not from its last warning: [N3h](N3h-gap-until-the-lookout.md).
+
+**Limit.** A node cannot know that a listener has lost a replica which runs.
 
 **Cost.** Two small calls a second to each node that has a pool which this one lacks. A pool that never had a target is warned of too.

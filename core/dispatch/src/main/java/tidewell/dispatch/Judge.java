@@ -51,6 +51,11 @@ final class Judge {
         lapses.resumed();
     }
 
+    /** See {@link LapseWatch#assuredUntilMillis}. */
+    long assuredUntilMillis() {
+        return lapses.assuredUntilMillis();
+    }
+
     Watch watch() {
         return watch;
     }

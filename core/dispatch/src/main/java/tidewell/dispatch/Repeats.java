@@ -24,9 +24,9 @@ public final class Repeats {
 
     private Repeats() {}
 
-    /** For an alarm under an epoch that cannot be dated. */
-    public static int undated(Clock clock) {
-        return at(clock, OptionalLong.empty(), false);
+    /** For a node's own alarm under epoch 0. No replica marks a notice of that epoch, so the numbers of marked ones are free. */
+    public static int ofLookout(Clock clock) {
+        return at(clock, OptionalLong.empty(), true);
     }
 
     /** @param dueMillis the epoch's. Empty if it is not known, or if the epoch may yet go to another target */

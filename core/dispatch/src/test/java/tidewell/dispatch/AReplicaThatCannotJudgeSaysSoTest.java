@@ -3,7 +3,9 @@ package tidewell.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.planner.Outlook;
@@ -13,6 +15,44 @@ import tidewell.protocol.log.Notice;
 class AReplicaThatCannotJudgeSaysSoTest {
     private final Bench bench =
             new Bench(Bench.POOL.toBuilder().setKeepTargetMs(60_000).build());
+
+    /** Its node's lookout steps in by that time. A warning that a restarted one has yet to give must not put it off. */
+    @Test
+    void itSaysByWhenItOwesItsNextWord() {
+        var pool = new Bench(Bench.POOL.toBuilder().setKeepTargetMs(120_000).build());
+        var untilMillis = new AtomicLong();
+        pool.node(1).replica.whenAssured(untilMillis::set);
+        pool.answer(0, 1, 50_000);
+        pool.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(9_000, "derated"));
+        for (int look = 0; look < 200; look++) {
+            pool.run(100);
+            assertThat(untilMillis.get() - pool.node(1).nowMillis()).isBetween(200L, 4_000L);
+        }
+
+        pool.nodes.forEach(node -> node.cutOff = true);
+        Bench.Node restarted = pool.restart(1);
+        restarted.cutOff = true;
+        restarted.replica.whenAssured(untilMillis::set);
+        restarted.caughtUp = false;
+        pool.run(1_000);
+        assertThat(untilMillis.get()).isLessThan(restarted.nowMillis());
+    }
+
+    @Test
+    void itsAlarmForEpochZeroNeverHasTheKeyOfALookouts() {
+        var pool = new Bench();
+        pool.node(1).caughtUp = false;
+        pool.node(1).cutOff = true;
+        var lookouts = new HashSet<Integer>();
+        for (int look = 0; look < 200; look++) {
+            pool.run(100);
+            lookouts.add(Repeats.ofLookout(pool.node(2)));
+        }
+
+        assertThat(pool.node(1).notices)
+                .isNotEmpty()
+                .allMatch(notice -> notice.getEpoch() == 0 && !lookouts.contains(notice.getRepeat()));
+    }
 
     @Test
     void whileTwoWaitForTheThird() {

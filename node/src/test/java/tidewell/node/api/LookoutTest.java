@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,9 @@ import tidewell.testkit.VirtualTime;
 /** The pool's replicas are on nodes 0 to 2, a round trip of a second away. */
 class LookoutTest {
     private static final List<Integer> REPLICAS = List.of(0, 1, 2);
+    /** While they are at work, they warn this often. */
+    private static final long REPEAT_MILLIS = 3_650;
+
     private static final Placement POOL = new Placement(
             Pools.defaults("north", 100_000),
             new Layout(
@@ -31,7 +35,11 @@ class LookoutTest {
     private final VirtualTime time = new VirtualTime(0);
     private final Set<Integer> up = new HashSet<>(REPLICAS);
     private final List<Notice> told = new ArrayList<>();
+    private final Set<Integer> ofReleaseBefore = new HashSet<>();
     private boolean runsHere;
+    private boolean atWork;
+    private int wayMillis = 1;
+    private long assuredHereUntilMillis;
 
     @Test
     void aNodeWithoutAReplicaWarnsInEachDeadlineWhileNoneAnswers() {
@@ -72,6 +80,87 @@ class LookoutTest {
         assertThat(told).isEmpty();
     }
 
+    /** Their nodes answer throughout, as they do while a replica is stuck or starts again. */
+    @Test
+    void itStepsInByTheDeadlineWheneverTheReplicasStop() {
+        lookFrom(4);
+        for (int round = 0; round < 50; round++) {
+            atWork = true;
+            time.pass(3 * REPEAT_MILLIS - time.nowMillis() % REPEAT_MILLIS + round * 73L);
+            assertThat(told).isEmpty();
+
+            atWork = false;
+            time.pass(4_000 - time.nowMillis() % REPEAT_MILLIS);
+            assertThat(told).as("round %d", round).isNotEmpty();
+            told.clear();
+        }
+    }
+
+    @Test
+    void butNotForReplicasThatAreOnlyFarAway() {
+        wayMillis = 500;
+        atWork = true;
+        lookFrom(4);
+        time.pass(120_000);
+        assertThat(told).isEmpty();
+    }
+
+    /** Its links have been closed meanwhile. */
+    @Test
+    void norJustAfterItsOwnPause() {
+        atWork = true;
+        lookFrom(4);
+        time.pass(REPEAT_MILLIS - 40);
+        time.skip(4_000);
+        up.clear();
+        time.pass(1_000);
+        up.addAll(REPLICAS);
+        time.pass(10_000);
+        assertThat(told).isEmpty();
+    }
+
+    /** One that has just started knows only an old proof. */
+    @Test
+    void norWhenItsOwnReplicaKnowsLessThanTheOthers() {
+        atWork = true;
+        runsHere = true;
+        wayMillis = 200;
+        assuredHereUntilMillis = REPEAT_MILLIS + 1_000;
+        lookFrom(0);
+        time.pass(20_000);
+        assertThat(told).isEmpty();
+    }
+
+    private Map<String, Long> assuredHere(List<String> pools) {
+        long leftMillis = assuredHereUntilMillis - time.nowMillis();
+        return leftMillis > 0 ? Map.of(pools.getFirst(), leftMillis) : Map.of();
+    }
+
+    @Test
+    void norWhileOneOfTheReleaseBeforeMayBeAtWork() {
+        ofReleaseBefore.add(2);
+        atWork = true;
+        lookFrom(4);
+        time.pass(10_000);
+        atWork = false;
+        time.pass(10_000);
+        assertThat(told).isEmpty();
+    }
+
+    private CompletableFuture<Map<String, Long>> assured(int node, List<String> pools) {
+        var answer = new CompletableFuture<Map<String, Long>>();
+        if (up.contains(node) && !ofReleaseBefore.contains(node)) {
+            time.schedule(
+                    () -> {
+                        Map<String, Long> left =
+                                atWork ? Map.of(pools.getFirst(), 4_000 - time.nowMillis() % REPEAT_MILLIS) : Map.of();
+                        time.schedule(() -> answer.complete(left), wayMillis);
+                    },
+                    wayMillis);
+        }
+        return answer;
+    }
+
     private void assertThatItWarnsInEachDeadline() {
         for (int deadline = 0; deadline < 10; deadline++) {
             int before = told.size();
@@ -83,7 +172,8 @@ class LookoutTest {
     }
 
     private void lookFrom(int self) {
-        var view = new Lookout.View(self, () -> List.of(POOL), _ -> runsHere, this::ping);
+        var view = new Lookout.View(
+                self, () -> List.of(POOL), _ -> runsHere, this::ping, this::assuredHere, this::assured);
         new Lookout(view, time, (_, notice) -> told.add(notice)).keepLooking(time);
     }
 
