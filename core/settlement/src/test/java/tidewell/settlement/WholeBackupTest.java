@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,7 @@ import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.web.Json;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A backup that was restorable stays so, and {@code verify} passes only what is whole. */
 class WholeBackupTest {
@@ -106,6 +108,27 @@ class WholeBackupTest {
         Files.move(root.resolve("away"), backup.resolve("p01"));
         Files.delete(backup.resolve("_backup.json"));
         expect(1, verify(), "_backup.json is missing");
+    }
+
+    @Test
+    void aListThatIsAlteredFailsThoughAllThatItNamesIsThere() throws IOException {
+        Path file = backup.resolve("_backup.json");
+        var list = (ObjectNode) Json.MAPPER.readTree(file);
+        List<Consumer<ObjectNode>> changes = List.of(
+                json -> json.putObject("pools"),
+                json -> json.withObject("/pools/p01").putObject("logs"),
+                json -> json.withArray("/revoked").add("1f"),
+                json -> json.put("updating", true),
+                json -> json.remove("checksum"));
+        for (Consumer<ObjectNode> change : changes) {
+            ObjectNode altered = list.deepCopy();
+            change.accept(altered);
+            Files.writeString(file, altered.toString());
+            expect(1, verify(), "_backup.json is altered");
+        }
+
+        Files.writeString(file, list.toString());
+        expect(0, verify(), "ok pool p01");
     }
 
     @Test

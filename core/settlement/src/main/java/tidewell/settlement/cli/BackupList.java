@@ -14,9 +14,12 @@ import tidewell.input.Durable;
 import tidewell.input.Names;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.Extent;
+import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.web.Json;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * Says what a backup is. It is replaced by one rename, once all that it names is on the disk, and nothing that a
@@ -31,6 +34,7 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
     static final String FILE = "_backup.json";
 
     private static final int FORMAT = 1;
+    private static final String CHECKSUM = "checksum";
     private static final String FLEET = "fleet-";
 
     /**
@@ -89,18 +93,26 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
             return Optional.empty();
         }
         try {
-            BackupList list = Json.MAPPER.readValue(Files.readAllBytes(file), BackupList.class);
-            if (list != null
-                    && list.format == FORMAT
-                    && list.pools != null
-                    && list.revoked != null
-                    && list.pools.entrySet().stream().allMatch(BackupList::isWellFormed)) {
-                return Optional.of(list);
+            if (Json.MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode json
+                    && StringNode.valueOf(checksum(json)).equals(json.remove(CHECKSUM))) {
+                BackupList list = Json.MAPPER.treeToValue(json, BackupList.class);
+                if (list.format == FORMAT
+                        && list.pools != null
+                        && list.revoked != null
+                        && list.pools.entrySet().stream().allMatch(BackupList::isWellFormed)) {
+                    return Optional.of(list);
+                }
             }
         } catch (JacksonException problem) {
             throw new AuditFailure(FILE + " is altered: " + problem.getOriginalMessage());
         }
         throw new AuditFailure(FILE + " is altered, or of a newer version than this program");
+    }
+
+    /** Of all its other fields, in their order and with no space between them. */
+    private static String checksum(ObjectNode json) {
+        return Hash.of(Json.MAPPER.writeValueAsBytes(json.deepCopy().without(CHECKSUM)))
+                .toString();
     }
 
     private static boolean isWellFormed(Map.Entry<String, Entry> pool) {
@@ -114,9 +126,11 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
     }
 
     void write(Path root) throws IOException {
+        ObjectNode json = Json.MAPPER.valueToTree(this);
+        json.put(CHECKSUM, checksum(json));
         Durable.write(
                 root.resolve(FILE + ".part"),
-                Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this),
+                Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(json),
                 root.resolve(FILE));
     }
 
