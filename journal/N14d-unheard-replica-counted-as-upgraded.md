@@ -10,4 +10,4 @@ Found by: a tester of the fix of N14c, by reading.
 
 **Test.** `LateVerdictTest.norByAProcessThatHasNeverHeardThatReplica`.
 
-**Cost.** A replica that starts while a peer is down marks nothing, and refuses overtaken targets, until that peer is back or has left the log. So late meters raise alarms for that time.
+**Cost.** A replica that starts while a peer is down marks nothing, and refuses overtaken targets, until that peer is back or has left the log [and is known to be upgraded](M4b-down-and-taken-for-upgraded.md). So late meters raise alarms for that time.

@@ -22,6 +22,7 @@ import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
+import tidewell.replication.Lineup;
 
 /** The nodes and pools at one version of the catalog: all of it but the units. Immutable. */
 public final class Directory {
@@ -217,12 +218,22 @@ public final class Directory {
     }
 
     Placement placement(PoolRow pool) {
+        Lineup lineup = Lineups.of(pool);
         return new Placement(
                 pool.getSettings(),
                 layout(pool),
                 pool.getFoundersList(),
-                Lineups.of(pool),
-                pool.getFounding() == Founding.HALTED ? pool.getFoundersList() : pool.getDepartedFoundersList());
+                lineup,
+                pool.getFounding() == Founding.HALTED ? pool.getFoundersList() : pool.getDepartedFoundersList(),
+                lineup.members().stream()
+                        .filter(id ->
+                                nodeRow(id).filter(row -> !isUpgraded(row)).isPresent())
+                        .toList());
+    }
+
+    /** A node that has never been heard may run 0.4.0, if the cluster ever did. */
+    boolean isUpgraded(NodeRow node) {
+        return node.getStagesMoves() || (!origin().admitsEarlierReleases() && !node.getKnowsShards());
     }
 
     private Layout layout(PoolRow group) {

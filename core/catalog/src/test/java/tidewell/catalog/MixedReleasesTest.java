@@ -52,6 +52,21 @@ class MixedReleasesTest {
         assertThat(Mover.copyTo(3, blank.with(rows.build())).getWaits()).isFalse();
     }
 
+    @Test
+    void aPlacementNamesTheReplicasThatMayRunTheReleaseBefore() {
+        var rows = Delta.newBuilder().setVersion(9);
+        for (int id = 0; id < 4; id++) {
+            rows.addNodesBuilder().setId(id).setStagesMoves(id < 2);
+        }
+        PoolRow pool = PoolRow.newBuilder().addAllReplicas(List.of(0, 1, 2)).build();
+
+        assertThat(Directory.founding(List.of())
+                        .with(rows.build())
+                        .placement(pool)
+                        .notUpgraded())
+                .containsExactly(2);
+    }
+
     private static void load(Map<Integer, Poll> polls) {
         var nodes = IntStream.range(0, 3)
                 .mapToObj(id -> new NodeAddress(id, "host" + id, 1, 2, 3))

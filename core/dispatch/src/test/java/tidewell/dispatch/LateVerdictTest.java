@@ -101,6 +101,19 @@ class LateVerdictTest {
     }
 
     @Test
+    void norWhileThatReplicaIsDownAndHasLeftTheLog() {
+        bench.nodes.forEach(node -> node.replica.notUpgraded(List.of(2)));
+        bench.node(2).cutOff = true;
+        bench.members = List.of(0, 1);
+        bench.run(1_000);
+        say(AWAITING);
+        bench.answer(0, 1, 50_000);
+        bench.run(4_000);
+
+        assertThat(bench.node(0).notices).isNotEmpty().noneMatch(Notice::getAwaitingMeters);
+    }
+
+    @Test
     void aLateMetDoesNotEndALapseFromAfterItsDeadline() {
         awaitMeters();
         bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(9_000, "derated"));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.settlement.segment.Segment;
@@ -39,6 +40,25 @@ class NewestFormatTest {
 
         assertThat(contents.getFormat()).isEqualTo(Segment.FORMAT);
         assertThat(contents.getEarlierTermsList()).isEmpty();
+    }
+
+    @Test
+    void norWhileThatReplicaIsDownAndHasLeftTheLog() throws IOException {
+        var books = new Books(root, Books.POOL, "Ash");
+        books.replicas.cutOff.add(2);
+        books.replicas.members.removeLast();
+        books.replicas.ledger(0).notUpgraded(List.of(2));
+
+        assertThat(sealed(changeSettingsBetweenTwoTargets(books)).getFormat()).isEqualTo(Segment.FORMAT);
+    }
+
+    @Test
+    void anUpgradedReplicaThatHasLeftTheLogIsNotWaitedFor() throws IOException {
+        var books = new Books(root, Books.POOL, "Ash");
+        books.replicas.cutOff.add(2);
+        books.replicas.members.removeLast();
+
+        assertThat(sealed(changeSettingsBetweenTwoTargets(books)).getFormat()).isEqualTo(Segment.NEWEST_FORMAT);
     }
 
     @Test

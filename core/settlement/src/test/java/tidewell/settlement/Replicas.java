@@ -45,6 +45,9 @@ final class Replicas {
     private int disks;
 
     final VirtualTime time = new VirtualTime(START_MICROS);
+    /** Those that the log has now. */
+    final List<Integer> members = new ArrayList<>(List.of(0, 1, 2));
+
     final Set<Integer> cutOff = new HashSet<>();
     double lossShare;
     long delayMillis;
@@ -186,7 +189,7 @@ final class Replicas {
                 (to, message) -> send(node, to, message),
                 time,
                 () -> memoryIsShort));
-        time.execute(() -> ledger.start(new SteadyLog(node, List.of(0, 1, 2), _ -> {
+        time.execute(() -> ledger.start(new SteadyLog(node, members, _ -> {
             throw new AssertionError("a ledger proposes only through the coordinator");
         })));
         return ledger;
