@@ -87,6 +87,11 @@ final class ReplicaClocks {
                 .map(known -> new Reading(known.processId(), known.ours().earliestMillis(ourMillis)));
     }
 
+    synchronized boolean hasRestartedSince(int node, Reading reading) {
+        Known known = knownByNode.get(node);
+        return known != null && known.processId() != reading.processId();
+    }
+
     /** Empty for a reading of an earlier process. */
     OptionalLong ageMillis(Reading ours) {
         return ours.processId() == processId

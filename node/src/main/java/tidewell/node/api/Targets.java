@@ -3,6 +3,7 @@ package tidewell.node.api;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -172,8 +173,8 @@ public final class Targets {
         // All replicas share one patience, however many are asked in turn.
         Duration patience = left(FORWARD_PATIENCE, waitedMillis);
         var undated = new Forwarded(pool, offer.olderBy(waitedMillis + LONGEST_WAY_MILLIS), clock.wallMicros());
-        return clocks.onClockOf(node, arrivedMillis - offer.ageMillis())
-                .map(due -> calls.ask(
+        Optional<ReplicaClocks.Reading> dueThere = clocks.onClockOf(node, arrivedMillis - offer.ageMillis());
+        return dueThere.map(due -> calls.ask(
                         node,
                         DATED,
                         new Dated(
@@ -187,7 +188,13 @@ public final class Targets {
                         patience))
                 .orElseGet(() -> calls.ask(node, FORWARD, undated, patience))
                 .thenApply(Reply::toAnswer)
-                .exceptionally(_ -> new Answer.Unknown("node " + node + " was sent the target and has not answered"));
+                .exceptionally(_ -> new Answer.Unknown("node " + node + " was sent the target and has not answered"))
+                // A node that has restarted refuses a time of its former process, and has just sent a new reading.
+                .thenCompose(answer -> answer instanceof Answer.Refused
+                                && dueThere.filter(due -> clocks.hasRestartedSince(node, due))
+                                        .isPresent()
+                        ? forward(node, pool, offer, arrivedMillis)
+                        : CompletableFuture.completedFuture(answer));
     }
 
     private static Answer unavailable(String reason) {

@@ -36,6 +36,10 @@ import tidewell.testkit.VirtualTime;
 @Timeout(90)
 class CutOffWithoutAReplicaTest {
     private static final List<Integer> REPLICAS = List.of(3, 0, 2);
+
+    /** What node 3 says of a target that it has read and dated. */
+    private static final String TAKEN = "node 3 does not host the pool";
+
     private static final Message LAST = new Message(Part.CALL, "last", ByteString.EMPTY);
 
     private final VirtualTime time = new VirtualTime(0);
@@ -101,16 +105,36 @@ class CutOffWithoutAReplicaTest {
 
     @Test
     void aReplicaThatWasNeverDialledGetsTheTargetOnceItAnswers() throws Exception {
+        linkBothWays();
+        startTheReplicasProcess();
+
+        Eventually.holds("it answers", () -> offer().toString().contains(TAKEN));
+    }
+
+    @Test
+    void aReplicaThatHasRestartedSinceTheLastTargetGetsTheNext() throws Exception {
+        linkBothWays();
+        startTheReplicasProcess();
+        StallWatch stalls = new StallWatch(time);
+        stalls.keepWatch(time);
+        var targets = new Targets(pools, new Calls(peers), time, stalls, _ -> {});
+        Eventually.holds("it answers", () -> offer(targets).toString().contains(TAKEN));
+        time.pass(40_000);
+
+        startTheReplicasProcess();
+
+        assertThat(offer(targets).toString()).doesNotContain("restarted");
+    }
+
+    private void linkBothWays() throws IOException {
         locateTheReplica();
         replica.locate(1, bound(peers));
-        var notices = new NoticeBoard(time, (_, _) -> {});
-        try (var none = new HostedPools(new Premises(3, folder, time, replica, archive, notices, tally), _ -> {})) {
-            var _ = new Targets(none, new Calls(replica), time, new StallWatch(time), _ -> {});
-            peers.serve();
-            replica.serve();
+        peers.serve();
+        replica.serve();
+    }
 
-            Eventually.holds("it answers", () -> offer().toString().contains("node 3 does not host the pool"));
-        }
+    private void startTheReplicasProcess() {
+        var _ = new Targets(pools, new Calls(replica), time, new StallWatch(time), _ -> {});
     }
 
     private void locateTheReplica() throws IOException {
@@ -130,7 +154,10 @@ class CutOffWithoutAReplicaTest {
     }
 
     private Answer offer() throws InterruptedException {
-        var targets = new Targets(pools, new Calls(peers), time, new StallWatch(time), _ -> {});
+        return offer(new Targets(pools, new Calls(peers), time, new StallWatch(time), _ -> {}));
+    }
+
+    private static Answer offer(Targets targets) throws InterruptedException {
         var layout = new Layout(1, List.of(new Layout.Holder(3, "127.0.0.1:1")));
         var placement = new Placement(Pools.defaults("a", 100_000), layout, REPLICAS, REPLICAS, List.of());
         return targets.offer(placement, new Offer(1, 50_000, 0), 0);
