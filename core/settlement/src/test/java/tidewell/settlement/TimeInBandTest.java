@@ -6,12 +6,30 @@ import static org.assertj.core.api.Assertions.within;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.protocol.log.Setpoints;
 
 class TimeInBandTest {
     @TempDir
     Path root;
 
     /** Asked for 8 kW, a unit gives 6 and 10 by turns, for half a second each. Every second's mean is on target. */
+    /** No unit has counters, and none is late: the fence is wide for 6 s all the same, as after a stall. */
+    @Test
+    void aFenceThatIsWideWhileCommandsArePromptMovesNoPower() {
+        var books = new Books(root, Books.POOL, "Ash");
+        for (int epoch = 1; epoch <= 30; epoch++) {
+            var setpoints = Setpoints.newBuilder().addSlots(0).addWatts(9_000).addHoldMs(4_000);
+            books.revise(Books.epoch(epoch, epoch * 2_000L)
+                    .setTargetW(9_000)
+                    .setFenceMs(epoch >= 10 && epoch < 13 ? 3_000 : 1_500)
+                    .setSetpoints(setpoints));
+            books.report(0, epoch, 9_000, 2_000);
+        }
+        books.revise(Books.epoch(31, 62_000));
+
+        assertThat(books.sum(Document.STATEMENT, "shortfall_kwh")).isZero();
+    }
+
     @Test
     void powerThatSwingsThroughTheBandIsNotInIt() {
         var books = new Books(root, Books.POOL, "Ash");
