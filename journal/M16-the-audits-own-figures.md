@@ -14,6 +14,6 @@ A change may count from any moment between its request and its answer. The limit
 
 **Tests.** `audit/checks/test_statements.py`.
 
-**Judged again.** Those three runs are within the limits. Of 28 pools, `shortfall_kwh` is beyond 0.5% in two, where it was in eight. One is 8506, whose history lacks the times of requests. For the other, and what is left of PJM's error, see [M7b](M7b-time-in-band.md).
+**Judged again.** Those three runs are within the limits. Of 28 pools, `shortfall_kwh` is beyond 0.5% in two, where it was in eight. One is 8506, whose history lacks the times of requests. The other was [M1e](M1e-wide-fence-prompt-commands.md). For what is left of PJM's error, see [M7b](M7b-time-in-band.md).
 
 **Cost.** None.

@@ -22,4 +22,10 @@ None is within 2% throughout, and the finer models take several times the work f
 
 **Cost.** A pool's statement takes 14 MB more memory. Issued days get a correction.
 
-**`shortfall_kwh` and PJM's scores** rest on the same curve. The 4.4% that the audit found was [its own error](M16-the-audits-own-figures.md), and 0.7% is left in one of its pools. `StatedTimeInBandTest.soIsTheEnergyThatLackedToTheCorridor` is expected to fail.
+**Where it goes wrong.** The band of a small target is 0.3% of what was sold, which is less than the units' meters err. Ticks with a corridor narrower than 2% of what was sold are 22% of the time, and 55% of those misjudged.
+Without them the worst of nine seeds is still 4.3% off. Smoothing over 0.3 to 1.5 s, with or without a shift of 0.1 s, leaves the worst at 4.2% or more.
+
+**`shortfall_kwh` is right.** The 4.4% that the audit found was [its own error](M16-the-audits-own-figures.md), and one pool's 0.7% was [M1e](M1e-wide-fence-prompt-commands.md). The test that was expected to fail had counted overshoot as a lack too.
+With the statement's own definition, `StatedTimeInBandTest.theEnergyThatLackedToTheCorridorIsTrue` has nine pools within 0.15% of the requested energy.
+
+**PJM's scores** rest on one second in ten of the same curve, so one modelled sample in a spike can move them by 0.1 (audit 8303, and 0.05 in 8509).

@@ -28,8 +28,11 @@ In virtual time, over four seeds on ideal and real hardware, four trips of a thi
 - *Which way a link is slow.* Echoes show only the sum of both delays. In 8405 a unit of 50 kW got every command 1.3 s late, and was placed that much too early, so it seemed to pull with the pool where it pulled against it.
   With lost falls, that paid 3.5% too much of 2.4 kWh downward. Such an error moves both directions alike, and no owner's energy. The middle of the round trip would halve the worst case, and wrong every unit whose reports are the slow part. A wall clock on site would tell, and the protocol asks for none.
 
+**Tried for late commands.** Twenty-six pools of the audit were stated again with each command at its true arrival, which is the most that a wall clock on site could give. The mean error of a direction stayed at 0.25%, and 4 of 48 were beyond 0.5%, not 6.
+Half of the way, which is the most that the middle of a round trip could give, left 3. Neither was built: each needs a new field in every record, and most of the error is trips and the model. Taking a quarter second after each trip off the pool, where it pulled against the rest, made 7.
+
 **Open, and not impossible.**
-- A unit's last fall is modelled if no record follows within ten minutes: up to 19 Wh off for one unit. Only a record can carry it, and none may stand without a command.
+- A unit's last fall is modelled if no record follows within ten minutes: up to 19 Wh off for one unit. Only a record can carry it, and none may stand without a command. After a wind-down it is 0.1 to 0.4 Wh on average. It would take a new kind of row, or a command of zero from a pool at rest.
 - Power within a record is modelled: see [M7b](M7b-time-in-band.md). The finer model that was tried there gave +0.5, -0.1, -0.4 and -0.3% for this run, and made another pool worse.
 - Agents without notes or counters keep their errors.
 

@@ -46,8 +46,7 @@ class StatedTimeInBandTest {
     }
 
     @Test
-    @ExpectedToFail("M7b")
-    void soIsTheEnergyThatLackedToTheCorridor() throws IOException {
+    void theEnergyThatLackedToTheCorridorIsTrue() throws IOException {
         for (int seed = 4; seed <= 12; seed++) {
             Run run = run(seed, root.resolve("seed" + seed));
             double requestedKwh = run.stated("requested_up_kwh") + run.stated("requested_down_kwh");
@@ -55,11 +54,16 @@ class StatedTimeInBandTest {
             assertThat(run.stated("shortfall_kwh"))
                     .as("seed %d, of %.2f kWh", seed, requestedKwh)
                     .isCloseTo(
-                            run.offWatts.stream().reduce(0.0, Double::sum) / 10 / 3.6e6, within(0.005 * requestedKwh));
+                            run.offWatts.stream()
+                                            .mapToDouble(watts -> Math.max(0, watts))
+                                            .sum()
+                                    / 10
+                                    / 3.6e6,
+                            within(0.005 * requestedKwh));
         }
     }
 
-    /** @param offWatts how far true power was outside the corridor, in each tenth of a second */
+    /** @param offWatts how far true power was outside the corridor, in each tenth of a second. It is positive where it lacked */
     private record Run(Chain chain, List<Double> offWatts) {
         double stated(String column) throws IOException {
             return ArchiveFigures.statedSum(chain, column);
@@ -97,6 +101,8 @@ class StatedTimeInBandTest {
                 .flatMapToDouble(target ->
                         DoubleStream.of(-1, 1).map(side -> (double) target + side * Pools.bandWatts(settings, target)))
                 .summaryStatistics();
-        return Math.abs(watts - Math.clamp(watts, edges.getMin(), edges.getMax()));
+        double edgeWatts = Math.clamp(watts, edges.getMin(), edges.getMax());
+        boolean lacks = edges.getMin() > 0 ? watts < edgeWatts : edges.getMax() < 0 && watts > edgeWatts;
+        return (lacks ? 1 : -1) * Math.abs(edgeWatts - watts);
     }
 }
