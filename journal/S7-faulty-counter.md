@@ -4,7 +4,7 @@
 
 **Cause.** A record was the counter's difference, unchecked.
 
-**Fix.** `EnergyTally`, and `Tally` in the example, follow the counter while it is credible. Where it moves faster than the unit can, stands still for over 1 Wh of readings, or cannot be read, they sum the power readings, cut to between zero and the setpoint, and log it. A counter that catches up is not counted twice. For ten minutes after it stood still, each of its steps must agree with the readings: without that, a counter in tens of watt-hours had its step up replaced by the readings, and its step back believed.
+**Fix.** `EnergyTally`, and `Tally` in the example, follow the counter while it is credible. Where it moves faster than the unit can, stands still for over 1 Wh of readings, or cannot be read, they sum the power readings, cut to between zero and a recent setpoint, and log it. A counter that catches up is not counted twice. For ten minutes after it stood still, each of its steps must agree with the readings: without that, a counter in tens of watt-hours had its step up replaced by the readings, and its step back believed.
 
 **Test.** `FaultyCounterTest` and `examples/agent/test_agent.py`.
 

@@ -6,11 +6,20 @@
 
 **Fix.** While the readings stand in and show power, a difference of less than the counter's smallest step is left alone. Such a counter is now within 1%.
 
-**Test.** `CoarseCounterTest`.
+A counter that was 2 s late still lost up to 6% at reversals. `CounterLag` now learns the delay that best explains the counter's steps, and the counter corrects only what that delay and its digit do not explain.
+A battery that takes a second to follow lost up to 10%, since a reading counted only up to the setpoint in force. It now counts up to those of the last 5 s.
 
-**Tried.** Leaving it alone at rest too: the sum was then two digits off.
+| error of both directions together, six seeds, counter of 1 Wh | before | now |
+| --- | --- | --- |
+| counter 2 or 5 s late | -5.4 to +0.2% | 0 to +0.2% |
+| 2 s late, battery with a lag (a perfect counter: -2.0 to -0.7%) | -10.1 to -5.2% | -3.1 to -1.6% |
+| counter 2 s late, readings 1 s late | -12.8 to -7.5% | -7.5 to -4.1% |
+| counter 2 s late, readings 5% high | -3.2 to +1.1% | +3.7 to +5.5% |
+| counter 2 s late, readings 5% low | -7.2 to -4.0% | -4.3 to -2.5% |
 
-**Open.** A counter that is seconds late still moves energy across a reversal, where it cancels: up to 6% of both directions. One with steps of 10 Wh is up to 4% off. Either record is marked `doubtful_counters`.
-Ending that means believing the readings over the counter, and they may be what is wrong. `itsLatenessTakesNone` is expected to fail. The SunSpec agent and the simulator have no such counter.
+**Tests.** `CoarseCounterTest`, and `test_agent.py`.
 
-**Cost.** None.
+**Open.** The readings now give the shape, so their errors show in both directions, though up less down is right. A counter with steps of 10 Wh is up to 4% off over ten minutes, mostly by its first step, which is believed.
+Such records are marked `doubtful_counters`. `norDoLateReadingsBesideIt` and `norDoStepsOfTenWattHours` are expected to fail. The SunSpec agent has no counter, and the simulator a fine one.
+
+**Cost.** A kilobyte for an agent whose counter has stood still. If counter and reading freeze together, a setpoint that was replaced is claimed for 5 s more.

@@ -16,6 +16,8 @@ So `MeterProbe` asks the battery for a little less whenever the value stands sti
 | Marking every record `bridged` | A statement would model all their falls, a quiet register would prove nothing, and a frozen one would still be paid. |
 | The inverter's own energy counter, or its voltage, as a sign of life | The counter is optional, and has the sun in it. A voltage can move beside a frozen power. |
 
+Nor does the agent sum the readings a second time where that total stands still, which had claimed power that no setpoint explains (`TrueDeliveryTest.norIsOneFarBeyondTheSetpoint`).
+
 **A bug of this fix.** On a fine and quiet register the nudges looked like noise, and the pool then called it `meter_stuck` between two of them. For such units it now waits 5 s (`RegisterTest.aQuietMeterThatIsNudged*`).
 
 **Left.** A freeze is claimed until it is known: for 12 s with the default `--settle-ms`, and up to 17 s on a slow register. An agent or a node of 0.4.0 has the old fault.

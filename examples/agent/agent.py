@@ -79,13 +79,38 @@ class Absent(Battery):
         return pb.Report(withdrawn=True)
 
 
+class CounterLag:
+    """Learns how far an energy counter is behind the power readings: by the delay that best explains its steps."""
+
+    TICK_MS, LAGS = 250, 41
+
+    def __init__(self) -> None:
+        self.tick, self.total_j = 0, 0.0
+        self.totals = [0.0] * self.LAGS  # of the readings at the last ticks, newest first
+        self.at_last_step, self.misses = self.totals[:], self.totals[:]  # by lag
+
+    def read(self, joules: float, now_ms: int) -> None:
+        ticks, self.tick = now_ms // self.TICK_MS - self.tick, now_ms // self.TICK_MS
+        self.total_j += joules
+        newer = [self.total_j - joules * back / ticks for back in range(min(ticks, self.LAGS))]
+        self.totals = (newer + self.totals)[:self.LAGS]
+
+    def lead_after(self, moved_j: float) -> float:
+        """Takes a step of the counter, and gives what the readings have shown and a counter so late has yet to."""
+        totals = [self.total_j, *self.totals[1:]]
+        self.misses = [0.99 * miss + (moved_j - total + before) ** 2
+                       for miss, total, before in zip(self.misses, totals, self.at_last_step)]
+        self.at_last_step = totals
+        return self.total_j - totals[self.misses.index(min(self.misses))]
+
+
 class Tally:
     """A running total of delivery. It follows the energy counter, and the power readings wherever that counter resets,
-    jumps, stands still or cannot be read. A reading counts only from zero to the setpoint, since it may be wrong too.
+    jumps, stands still or cannot be read. A reading counts only from zero to a recent setpoint: it may be wrong too.
     """
 
     STEP_J = 3_600  # the last digit of a usual counter
-    LATEST_COUNTER_S = 10
+    LATEST_COUNTER_S, FADING_MS = 10, 5_000
 
     def __init__(self) -> None:
         self.setpoint_w = self.steered_span_w = self.rated_span_w = self.watts = 0
@@ -94,11 +119,16 @@ class Tally:
         self.read_j, self.bridging = 0.0, False  # what the readings have shown since, and whether that counts
         self.readings_used = False
         self.ahead_j = 0.0  # what the total has, and a counter that is only late may still show
-        self.digit_j: float = self.STEP_J  # the smallest step that the counter has made
+        self.digit_j: float = 10 * self.STEP_J  # the smallest step that the counter has made
+        self.lag = CounterLag()
+        self.fading: list[tuple[int, int]] = []  # setpoints that were replaced, and until when each may show
 
     def sum(self, now_ms: int) -> None:
-        watts = sorted((0, self.watts, self.setpoint_w))[1]
-        self.read_j, self.summed_ms = self.read_j + watts * (now_ms - self.summed_ms) / 1000, now_ms
+        self.fading = [each for each in self.fading if now_ms < each[1]]
+        asked_w = [0, self.setpoint_w, *(watts for watts, _ in self.fading)]
+        new_j = max(min(asked_w), min(self.watts, max(asked_w))) * (now_ms - self.summed_ms) / 1000
+        self.read_j, self.summed_ms = self.read_j + new_j, now_ms
+        self.lag.read(new_j, now_ms)
 
     def metered(self, readings: pb.Report, now_ms: int) -> None:
         self.sum(now_ms)
@@ -127,8 +157,10 @@ class Tally:
         if suspect and abs(new_j - self.read_j) > self.STEP_J + 0.1 * abs(self.read_j):
             new_j, self.readings_used = self.read_j, True
         self.digit_j = min(self.digit_j, abs(moved_j))
-        if suspect and self.read_j and abs(self.ahead_j + self.read_j - moved_j) < self.digit_j:
-            new_j = self.read_j  # following a coarse counter's rounding would add energy in both directions
+        off_j = self.ahead_j + self.read_j - moved_j - self.lag.lead_after(moved_j)
+        if suspect and (self.read_j or abs(off_j) <= self.digit_j):
+            # Following a counter's rounding or its lateness would move energy between the directions.
+            new_j = self.read_j - math.copysign(min(max(0, abs(off_j) - self.digit_j), 0.1 * abs(self.read_j)), off_j)
         self.joules += new_j
         most_j = self.steered_span_w / 2 * self.LATEST_COUNTER_S
         self.ahead_j = max(-most_j, min(self.ahead_j + new_j - moved_j, most_j))
@@ -141,6 +173,7 @@ class Tally:
         return not math.isnan(moved_j)
 
     def change_to(self, setpoint_w: int, now_ms: int) -> None:
+        self.fading.append((self.setpoint_w, now_ms + self.FADING_MS))
         self.setpoint_w, self.steered_span_w = setpoint_w, max(self.steered_span_w, 2 * abs(setpoint_w))
         if now_ms - self.counted_ms > 1_000:  # an older count would move energy from one record to the next
             self.count = math.nan

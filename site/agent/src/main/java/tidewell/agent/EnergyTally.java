@@ -1,8 +1,10 @@
 package tidewell.agent;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A running total of delivery. It follows the energy counter, and the power readings wherever that counter resets,
- * jumps, stands still or cannot be read. A reading counts only from zero to the setpoint, since it may be wrong too.
+ * jumps, stands still or cannot be read. A reading counts only from zero to a recent setpoint, since it may be wrong too.
  */
 final class EnergyTally {
     /** One watt-hour, the last digit of a usual counter. */
@@ -17,9 +19,29 @@ final class EnergyTally {
     /** A counter that stood still may only be coarse, and its next step is then no more to be believed. */
     private static final int SUSPECT_MILLIS = 600_000;
 
-    private static final int LATEST_COUNTER_SECONDS = 10;
+    /** For so long a setpoint that was replaced may still show. */
+    private static final int FADING_MILLIS = 5_000;
+
+    /** The furthest setpoint of one direction that has lately been replaced. It has no sign. */
+    private static final class Fading {
+        private double watts;
+        private long untilMillis = Long.MIN_VALUE;
+
+        double watts(long nowMillis) {
+            return nowMillis < untilMillis ? watts : 0;
+        }
+
+        void add(double replacedWatts, long nowMillis) {
+            if (replacedWatts >= watts(nowMillis)) {
+                watts = replacedWatts;
+                untilMillis = nowMillis + FADING_MILLIS;
+            }
+        }
+    }
 
     private final Warnings warnings = new Warnings();
+    private final Fading fadingUp = new Fading();
+    private final Fading fadingDown = new Fading();
     private int setpointWatts;
     private double steeredSpanWatts;
     private double ratedSpanWatts;
@@ -42,13 +64,18 @@ final class EnergyTally {
     private double aheadJoules;
 
     /** The smallest step that the counter has made. */
-    private double digitJoules = STEP_JOULES;
+    private double digitJoules = 10 * STEP_JOULES;
+
+    /** From when the counter first stood still. */
+    private @Nullable CounterLag lag;
 
     private boolean bridging;
     private boolean readingsUsed;
 
     void steered(int nextWatts, long nowMillis) {
         sum(nowMillis);
+        fadingUp.add(setpointWatts, nowMillis);
+        fadingDown.add(-(double) setpointWatts, nowMillis);
         setpointWatts = nextWatts;
         steeredSpanWatts = Math.max(steeredSpanWatts, 2 * Math.abs((double) nextWatts));
     }
@@ -81,6 +108,7 @@ final class EnergyTally {
         } else if (Math.abs(readJoules) > STEP_JOULES) {
             bridging = true;
             suspectUntilMillis = nowMillis + SUSPECT_MILLIS;
+            lag = lag == null ? new CounterLag(readJoules, movedMillis, nowMillis) : lag;
             warnings.failed("follow the energy counter", "it stands still, so the power readings are used");
         }
         countedMillis = nowMillis;
@@ -114,13 +142,16 @@ final class EnergyTally {
             newJoules = readJoules;
             readingsUsed = true;
         }
-        // Following a coarse counter's rounding would add energy in both directions.
+        // Following a counter's rounding or its lateness would move energy between the directions.
         digitJoules = Math.min(digitJoules, Math.abs(movedJoules));
-        if (suspect && readJoules != 0 && Math.abs(aheadJoules + readJoules - movedJoules) < digitJoules) {
-            newJoules = readJoules;
+        double offJoules = aheadJoules + readJoules - movedJoules - (lag == null ? 0 : lag.leadAfter(movedJoules));
+        if (suspect && (readJoules != 0 || Math.abs(offJoules) <= digitJoules)) {
+            double mostJoules = AGREEMENT * Math.abs(readJoules);
+            double beyondJoules = offJoules - Math.clamp(offJoules, -digitJoules, digitJoules);
+            newJoules = readJoules - Math.clamp(beyondJoules, -mostJoules, mostJoules);
         }
         joules += newJoules;
-        double mostAheadJoules = steeredSpanWatts / 2 * LATEST_COUNTER_SECONDS;
+        double mostAheadJoules = steeredSpanWatts / 2 * CounterLag.LONGEST_SECONDS;
         aheadJoules = Math.clamp(aheadJoules + newJoules - movedJoules, -mostAheadJoules, mostAheadJoules);
     }
 
@@ -135,9 +166,12 @@ final class EnergyTally {
 
     private void sum(long nowMillis) {
         long millis = Math.min(nowMillis, wattsMillis + Agent.MAX_PERIOD_MILLIS) - summedMillis;
-        if (millis > 0) {
-            readJoules +=
-                    Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * (millis / 1_000.0);
+        double lowestWatts = Math.min(setpointWatts, -fadingDown.watts(nowMillis));
+        double highestWatts = Math.max(setpointWatts, fadingUp.watts(nowMillis));
+        double newJoules = Math.max(lowestWatts, Math.min(watts, highestWatts)) * (Math.max(0, millis) / 1_000.0);
+        readJoules += newJoules;
+        if (lag != null) {
+            lag.read(newJoules, nowMillis);
         }
         summedMillis = nowMillis;
     }

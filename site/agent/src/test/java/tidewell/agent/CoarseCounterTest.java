@@ -14,7 +14,10 @@ import tidewell.testkit.ExpectedToFail;
 
 /** An owner is paid for each direction, so a right sum is not enough. The counter has whole watt-hours, once a second. */
 class CoarseCounterTest implements Inverter {
-    private int watts;
+    private final List<Double> wattsByStep = new ArrayList<>();
+    private int readingsLateSteps;
+    private int aimWatts;
+    private double watts;
     private double shownJoules;
 
     @Test
@@ -24,16 +27,54 @@ class CoarseCounterTest implements Inverter {
         }
     }
 
-    /** It moves energy across a reversal, where that cancels. */
+    /** Following it would move energy across a reversal, where that cancels. */
     @Test
-    @ExpectedToFail("S7c")
     void itsLatenessTakesNone() {
         for (int seed = 0; seed < 6; seed++) {
             expectBothDirections(seed, 2_000);
         }
     }
 
+    /** The battery takes a second to follow, so it gives some of each setpoint under the next. */
+    @Test
+    void norDoesABatterysOwnLag() {
+        for (int seed = 0; seed < 6; seed++) {
+            assertThat(run(seed, 2_000, 3_600, 0.12).recordedJoules())
+                    .isCloseTo(run(seed, 0, 1, 0.12).recordedJoules(), withinPercentage(1.5));
+        }
+    }
+
+    /** Its first step may come after any part of a step, and is believed. */
+    @Test
+    @ExpectedToFail("S7c")
+    void norDoStepsOfTenWattHours() {
+        for (int seed = 0; seed < 6; seed++) {
+            Run run = run(seed, 2_000, 36_000, 1);
+            assertThat(run.recordedJoules()).isCloseTo(run.grossJoules(), withinPercentage(1));
+        }
+    }
+
+    /** Readings that are a second late are recorded a second late, and a record's mean cancels that at a reversal. */
+    @Test
+    @ExpectedToFail("S7c")
+    void norDoLateReadingsBesideIt() {
+        readingsLateSteps = 10;
+        for (int seed = 0; seed < 6; seed++) {
+            expectBothDirections(seed, 2_000);
+        }
+    }
+
+    private record Run(double recordedJoules, double grossJoules) {}
+
     private void expectBothDirections(int seed, int lateMillis) {
+        Run run = run(seed, lateMillis, 3_600, 1);
+        assertThat(run.recordedJoules()).isCloseTo(run.grossJoules(), withinPercentage(1));
+    }
+
+    /** @param followedShare how much of the way to its setpoint the battery goes in each step */
+    private Run run(int seed, int lateMillis, int digitJoules, double followedShare) {
+        wattsByStep.clear();
+        watts = 0;
         var journal = new MemoryJournal(1_000);
         var agent = new Agent(1, this, journal);
         var random = new Random(seed);
@@ -41,8 +82,9 @@ class CoarseCounterTest implements Inverter {
         double grossJoules = 0;
         int setpointWatts = 0;
         for (int nowMillis = 0; nowMillis < 640_000; nowMillis += 100) {
-            if (nowMillis % 1_000 == 0) {
-                shownJoules = Math.floor(joulesByStep.get(Math.max(0, nowMillis - lateMillis) / 100) / 3_600) * 3_600;
+            if (nowMillis % 1_000 == 0 || digitJoules == 1) {
+                shownJoules = Math.floor(joulesByStep.get(Math.max(0, nowMillis - lateMillis) / 100) / digitJoules)
+                        * digitJoules;
             }
             agent.expire(nowMillis);
             if (nowMillis % 2_000 == 0 && nowMillis <= 620_000) {
@@ -56,6 +98,8 @@ class CoarseCounterTest implements Inverter {
                         .setHoldMs(10_000);
                 agent.handle(1, Stamp.of(nowMillis + 1, 0), command.build(), nowMillis);
             }
+            watts += (aimWatts - watts) * followedShare;
+            wattsByStep.add(watts);
             agent.look(nowMillis);
             if (nowMillis % Agent.REPORT_PERIOD_MILLIS == 0 && agent.takeTurn(nowMillis)) {
                 agent.report(0, nowMillis);
@@ -64,15 +108,16 @@ class CoarseCounterTest implements Inverter {
             grossJoules += Math.abs(watts) / 10.0;
         }
 
-        assertThat(journal.records().stream()
+        return new Run(
+                journal.records().stream()
                         .mapToDouble(record -> Math.abs(record.getDeliveredW()) * (record.getInForceMs() / 1_000.0))
-                        .sum())
-                .isCloseTo(grossJoules, withinPercentage(1));
+                        .sum(),
+                grossJoules);
     }
 
     @Override
     public void steer(int setpointWatts) {
-        watts = setpointWatts;
+        aimWatts = setpointWatts;
     }
 
     @Override
@@ -82,6 +127,7 @@ class CoarseCounterTest implements Inverter {
 
     @Override
     public void read(Report.Builder report) {
-        report.setDeliveredW(watts).setDischargeLimitW(5_000).setChargeLimitW(5_000);
+        double shownWatts = wattsByStep.get(Math.max(0, wattsByStep.size() - 1 - readingsLateSteps));
+        report.setDeliveredW((int) shownWatts).setDischargeLimitW(5_000).setChargeLimitW(5_000);
     }
 }

@@ -61,6 +61,16 @@ class TrueDeliveryTest {
     }
 
     @Test
+    void norIsOneFarBeyondTheSetpoint() {
+        var bench = Bench.ready(device);
+        device.meter = watts -> 2 * watts;
+        bench.keep(2_000, 12_000);
+
+        assertThat(bench.report.getDeliveredW()).isEqualTo(4_300);
+        assertThat(bench.recordedJoules()).isZero();
+    }
+
+    @Test
     void anInverterThatLeavesRemoteControlDeliversNothingAndGetsANewBaseline() {
         var bench = Bench.ready(device);
         bench.keep(2_000, 6_000);
