@@ -16,4 +16,7 @@ A change may count from any moment between its request and its answer. The limit
 
 **Judged again.** Those three runs are within the limits. Of 28 pools, `shortfall_kwh` is beyond 0.5% in two, where it was in eight. One is 8506, whose history lacks the times of requests. The other was [M1e](M1e-wide-fence-prompt-commands.md). For what is left of PJM's error, see [M7b](M7b-time-in-band.md).
 
-**Cost.** None.
+**Two more faults of the audit**, from a tester of the promises. A fault from another thread could meet a unit's sampling and end the run, so units are now changed under a lock.
+And `restated` could read a statement before a minute's availability was logged and again after, so it begins 10 s into a minute.
+
+**Cost.** The mode `backups` waits up to a minute.

@@ -155,6 +155,8 @@ def restate(run: Run) -> None:
     with run.targets(run.history.pools):
         time.sleep(STEERING_S)
     run.await_rest()
+    # Until the seal, each minute's end adds its availability, so both must fall into one minute.
+    time.sleep((10 - now()) % 60)
     unsealed = tables(run.nodes.any())
     expect("once sealed", tables(run.nodes.any(), "&seal=true"))
     for node, address in run.nodes.http.items():
