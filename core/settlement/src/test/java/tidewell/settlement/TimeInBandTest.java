@@ -12,7 +12,6 @@ class TimeInBandTest {
     @TempDir
     Path root;
 
-    /** Asked for 8 kW, a unit gives 6 and 10 by turns, for half a second each. Every second's mean is on target. */
     /** No unit has counters, and none is late: the fence is wide for 6 s all the same, as after a stall. */
     @Test
     void aFenceThatIsWideWhileCommandsArePromptMovesNoPower() {
@@ -30,6 +29,7 @@ class TimeInBandTest {
         assertThat(books.sum(Document.STATEMENT, "shortfall_kwh")).isZero();
     }
 
+    /** Asked for 8 kW, a unit gives 6 and 10 by turns, for half a second each. Every second's mean is on target. */
     @Test
     void powerThatSwingsThroughTheBandIsNotInIt() {
         var books = new Books(root, Books.POOL, "Ash");
