@@ -32,7 +32,7 @@ In virtual time, over four seeds on ideal and real hardware, four trips of a thi
 Half of the way, which is the most that the middle of a round trip could give, left 3. Neither was built: each needs a new field in every record, and most of the error is trips and the model. Taking a quarter second after each trip off the pool, where it pulled against the rest, made 7.
 
 **Open, and not impossible.**
-- A unit's last fall is modelled if no record follows within ten minutes: up to 19 Wh off for one unit. Only a record can carry it, and none may stand without a command. After a wind-down it is 0.1 to 0.4 Wh on average. It would take a new kind of row, or a command of zero from a pool at rest.
+- A unit's last fall is modelled if no record follows within ten minutes: up to 19 Wh off for one unit. Only a record can carry it, and none may stand without a command. After a wind-down it is 0.1 to 0.4 Wh on average. On 20,010 falls whose counters did come, the model was 0.21 Wh off on average, and 7% low. Scaling it by the unit's earlier falls left that mean, and made the worst 15 Wh for 11. A fix would take a new kind of row, or a command of zero from a pool at rest.
 - Power within a record is modelled: see [M7b](M7b-time-in-band.md). The finer model that was tried there gave +0.5, -0.1, -0.4 and -0.3% for this run, and made another pool worse.
 - Agents without notes or counters keep their errors.
 
