@@ -6,7 +6,7 @@ Found by: a tester of the operator's tools.
 
 **Cause.** The runbook left out that the damaged log must first be moved away. A seal wrote over any file of its number. A vouch took no leap.
 
-**Fix.** A seal first copies a different file of its number to `replaced/`. A vouch for a damaged log first has the catalog give its pool a leap. The runbook and the status name the missing step.
+**Fix.** A seal first moves a different file of its number, and those after it, to `replaced/`. A vouch for a damaged log first has the catalog give its pool a leap. The runbook and the status name the missing step.
 
 **Test.** `DamagedOnlyReplicaTest`.
 

@@ -54,10 +54,11 @@ final class RevocationPoll {
 
     private void keepAsking(Loop loop) {
         List<Integer> witnesses = calls.neighbours(nodes.get(), WITNESSES);
-        if (witnesses.stream().allMatch(node -> heard.contains(node) || calls.absent(node))) {
+        // Those that it knows of may all be gone, or be none, until the cluster finds it.
+        if (!heard.isEmpty() && witnesses.stream().allMatch(node -> heard.contains(node) || calls.absent(node))) {
             caughtUp.complete(true);
         }
-        boolean informed = caughtUp.isDone() && (witnesses.isEmpty() || !heard.isEmpty());
+        boolean informed = caughtUp.isDone() && !heard.isEmpty();
         loop.schedule(() -> keepAsking(loop), informed ? GAP_MILLIS : UNHEARD_GAP_MILLIS);
         witnesses.forEach(this::ask);
     }

@@ -7,46 +7,54 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 import tidewell.node.oncall.VouchCommand;
 import tidewell.settlement.cli.BackupCommand;
 import tidewell.settlement.cli.CheckpointCommand;
 import tidewell.settlement.cli.RestoreCommand;
+import tidewell.settlement.cli.VerifyCommand;
 
 /** The runbook's two remedies for a flipped byte in a pool's only log. It has sealed a segment since its backup. */
 @Timeout(120)
 class DamagedOnlyReplicaTest extends BackupFixture {
     private final List<byte[]> sealed = new ArrayList<>();
     private Path data;
+    private String log;
     private long lastEpoch;
 
-    @BeforeEach
-    void damage() throws Exception {
+    private void damage(String log) throws Exception {
+        this.log = log;
         data = NodeConfig.read(cluster.config(0)).data();
-        apply("pools", "pool,sold_kw\na,100\n");
+        apply("pools", "pool,sold_kw,shards\na,100," + (log.equals("a") ? 1 : 2) + "\n");
         apply("units", UNITS + units("a", 0, 6));
         target("a");
         succeed(new BackupCommand(), backup());
-        for (int more = 0; more < 20; more++) {
+        for (int more = 1; more <= 20; more++) {
             lastEpoch = target("a");
+            if (more % 4 == 0) {
+                seal();
+            }
         }
-        seal();
         cluster.stop(0);
-        for (Path segment : filesIn("archive/a", ".segment")) {
+        for (Path segment : filesIn("archive/" + log, ".segment")) {
             sealed.add(Files.readAllBytes(segment));
         }
-        Path log = filesIn("pools/a", ".log").getFirst();
-        byte[] bytes = Files.readAllBytes(log);
+        Path file = filesIn("pools/" + log, ".log").getFirst();
+        byte[] bytes = Files.readAllBytes(file);
         bytes[bytes.length / 2] ^= -1;
-        Files.write(log, bytes);
+        Files.write(file, bytes);
         cluster.start(0);
         Eventually.holds("it says so", () -> read("/v1/status").contains("found damage in"));
     }
 
-    @Test
-    void afterAVouchEpochsLeapAndNoSealedSegmentIsWrittenOver() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "a~1"})
+    void afterAVouchEpochsLeapAndNoSealedSegmentIsWrittenOver(String damaged) throws Exception {
+        damage(damaged);
         Eventually.holds(
                 "it is vouched for", () -> run(new VouchCommand(), 0).text().contains("no longer waits"));
 
@@ -57,6 +65,7 @@ class DamagedOnlyReplicaTest extends BackupFixture {
 
     @Test
     void withItsLogMovedAwayItIsRestored() throws Exception {
+        damage("a");
         cluster.stop(0);
         Files.move(data.resolve("pools/a"), folder.resolve("damaged"));
         cluster.start(0);
@@ -74,11 +83,15 @@ class DamagedOnlyReplicaTest extends BackupFixture {
 
     private void assertAllThatWasSealedIsKept() throws IOException {
         var kept = new ArrayList<byte[]>();
-        for (Path file : filesIn("archive/a", ".segment")) {
+        for (Path file : filesIn("archive/" + log, ".segment")) {
             kept.add(Files.readAllBytes(file));
         }
         assertThat(sealed).hasSizeGreaterThan(1);
         assertThat(kept).containsAll(sealed);
+        succeed(new BackupCommand(), folder.resolve("second"));
+        assertThat(new CommandLine(new VerifyCommand())
+                        .execute(data.resolve("archive").toString()))
+                .isZero();
     }
 
     private List<Path> filesIn(String part, String ending) throws IOException {

@@ -16,6 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.input.Folders;
+import tidewell.node.peer.Calls;
+import tidewell.node.peer.Peers;
+import tidewell.node.runtime.ProcessClock;
+import tidewell.node.runtime.SerialLoop;
+import tidewell.node.runtime.Sockets;
+import tidewell.node.runtime.Tally;
 import tidewell.testkit.ExpectedToFail;
 import tidewell.web.NodeClient;
 import tidewell.web.identity.Authority;
@@ -74,6 +80,21 @@ class SharedRevocationTest {
             Thread.sleep(20);
         }
         assertTurnedAway();
+    }
+
+    /** As the founder of a cluster that has grown since, whose config names no other node. */
+    @Test
+    void aNodeThatKnowsOfNoPeerYetWaitsToBeFound(@TempDir Path data) throws Exception {
+        var loop = new SerialLoop("test");
+        try (var sockets = new Sockets("peer", 1, null);
+                var watch = new CredentialsWatch(viewer, new RevokedSerials(data), List.of())) {
+            var calls = new Calls(new Peers("test", 0, sockets, new ProcessClock(), new Tally()));
+            long startNanos = System.nanoTime();
+            new RevocationPoll(watch, calls, () -> List.of(0)).catchUp(loop);
+            assertThat(System.nanoTime() - startNanos).isGreaterThan(1_900_000_000L);
+        } finally {
+            loop.stop(() -> {});
+        }
     }
 
     @Test

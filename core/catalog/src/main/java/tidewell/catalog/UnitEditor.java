@@ -2,8 +2,11 @@ package tidewell.catalog;
 
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.FoundUnit;
@@ -49,6 +52,7 @@ final class UnitEditor {
     private final Tally tally;
     private final UnitEdits request;
     private final Map<String, Whereabouts> named = new HashMap<>();
+    private final Set<String> arrived = new HashSet<>();
     private final Spellings units = new Spellings();
     private final Spellings makers = new Spellings();
     private final Spellings owners = new Spellings();
@@ -60,6 +64,7 @@ final class UnitEditor {
     }
 
     void apply() {
+        noteArrivals();
         edits().filter(edit -> !edit.getSuperseded()).forEach(this::note);
         // One pass over the fleet for each request, so that no index of names has to be kept.
         draft.base().units().filter(found -> !found.getRow().getSuperseded()).forEach(this::locate);
@@ -68,8 +73,30 @@ final class UnitEditor {
         warnOfSockets();
     }
 
+    /** A listing is read in pages, so it can have a unit on its way and also in its new slot. */
+    private void noteArrivals() {
+        Set<String> moving =
+                edits().filter(UnitEditor::isMoving).map(UnitEdit::getName).collect(Collectors.toSet());
+        if (!moving.isEmpty()) {
+            arrived.addAll(edits().filter(edit -> moving.contains(edit.getName())
+                            && !isMoving(edit)
+                            && !edit.getSuperseded()
+                            && edit.hasSuperseded())
+                    .map(UnitEdit::getName)
+                    .toList());
+        }
+    }
+
+    private static boolean isMoving(UnitEdit edit) {
+        return edit.hasMovingTo() && edit.getStanding() == Standing.RETIRED;
+    }
+
     private Stream<UnitEdit> edits() {
-        return request.getEditsList().stream().map(bytes -> Codec.decode(UnitEdit.parser(), bytes));
+        return request.getEditsList().stream()
+                .map(bytes -> Codec.decode(UnitEdit.parser(), bytes))
+                .map(edit -> isMoving(edit) && arrived.contains(edit.getName())
+                        ? edit.toBuilder().setSuperseded(true).build()
+                        : edit);
     }
 
     private void note(UnitEdit edit) {
@@ -82,6 +109,7 @@ final class UnitEditor {
         if (!restores(edit)) {
             makers.requested(edit.getMaker(), edit.getLine());
             owners.requested(edit.getOwner(), edit.getLine());
+            owners.requested(edit.getFormerOwner(), edit.getLine());
         }
     }
 
@@ -105,6 +133,7 @@ final class UnitEditor {
         boolean serves = unit.getStanding() != Standing.RETIRED;
         units.enrolled(unit.getName(), serves);
         makers.enrolled(unit.getMaker(), serves && (whereabouts == null || !whereabouts.givesMaker));
+        owners.enrolled(ownerNow(unit), serves && Owners.isChanging(unit, request.getAskedUs()));
         owners.enrolled(unit.getOwner(), serves && (whereabouts == null || !whereabouts.givesOwner));
     }
 
@@ -126,7 +155,7 @@ final class UnitEditor {
             return;
         }
         var whereabouts = Objects.requireNonNull(named.get(edit.getName()));
-        boolean moving = edit.hasMovingTo() && edit.getStanding() == Standing.RETIRED;
+        boolean moving = isMoving(edit);
         if (whereabouts.pool == null) {
             enrol(edit);
             if (moving) {
@@ -327,7 +356,7 @@ final class UnitEditor {
         }
         if (same && !edit.hasOwnerFromUs()) {
             // An export of 0.4.0 names the owner to come, and no time.
-            if (edit.hasSuperseded()) {
+            if (edit.hasSuperseded() && !edit.getTellsTimes()) {
                 return unit;
             }
             throw refusal(
@@ -340,9 +369,8 @@ final class UnitEditor {
                     edit,
                     "has an owner_from that has passed, and the record is never rewritten. Leave it out to change the owner now, and settle the time between from the statements.");
         }
-        boolean otherSeller = planned
-                && edit.hasFormerOwner()
-                && !edit.getFormerOwner().equals(Owners.at(unit.getOwner(), unit.getFormerOwnersList(), nowMicros));
+        boolean otherSeller =
+                planned && edit.hasFormerOwner() && !edit.getFormerOwner().equals(ownerNow(unit));
         Unit sellers = otherSeller ? Owners.handOver(unit, edit.getFormerOwner(), nowMicros, nowMicros) : unit;
         Unit sold = Owners.handOver(sellers, edit.getOwner(), edit.getOwnerFromUs(), nowMicros);
         if (sold.getFormerOwnersList().stream()
@@ -354,6 +382,10 @@ final class UnitEditor {
                     "has a change of owner still to come. Wait for that, or replace it with one at the same time or earlier.");
         }
         return sold;
+    }
+
+    private String ownerNow(Unit unit) {
+        return Owners.at(unit.getOwner(), unit.getFormerOwnersList(), request.getAskedUs());
     }
 
     private static String ownerFrom(Unit unit) {
@@ -382,7 +414,7 @@ final class UnitEditor {
         tally.changed(fate, () -> "change " + unit.getName() + ": " + differences(old, unit));
     }
 
-    private static Differences differences(Unit old, Unit unit) {
+    private Differences differences(Unit old, Unit unit) {
         return new Differences()
                 .note("standing", Words.of(old.getStanding()), Words.of(unit.getStanding()))
                 .note("maker", old.getMaker(), unit.getMaker())
@@ -393,6 +425,10 @@ final class UnitEditor {
                 .note("meter_lag_ms", old.getMeterLagMs(), unit.getMeterLagMs())
                 .note("command_gap_ms", old.getCommandGapMs(), unit.getCommandGapMs())
                 .note("owner", old.getOwner(), unit.getOwner())
+                .note(
+                        "former_owner",
+                        ownerNow(old),
+                        ownerNow(Owners.isChanging(unit, request.getAskedUs()) ? unit : old))
                 .note("owner_from", ownerFrom(old), ownerFrom(unit));
     }
 

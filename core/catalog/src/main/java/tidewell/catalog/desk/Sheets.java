@@ -170,6 +170,7 @@ final class Sheets {
                 "standing",
                 column -> Standing.valueOf(row.choice(column, Word.class).name()),
                 edit::setStanding);
+        edit.setTellsTimes(row.columns().contains("owner_from"));
         given(row, "moving_to", row::name, edit::setMovingTo);
         given(row, "superseded", row::flag, edit::setSuperseded);
         return edit;

@@ -99,18 +99,11 @@ public final class UnitsCommand implements Subcommand {
     void list(@Mixin NodeOptions node, @Parameters(paramLabel = "POOL") @Nullable List<String> pools) {
         var table = new TableWriter(spec.commandLine().getOut(), UnitJson.COLUMNS);
         try (var client = node.client()) {
-            for (String pool : pools == null ? PoolsCommand.Listing.from(client).names() : pools) {
-                for (Integer slot = 0; slot != null; ) {
-                    var page = client.get(
-                            "/v1/pools/" + NodeClient.encode(pool) + "/units?from_slot=" + slot,
-                            UnitJson.Listing.class);
-                    for (var unit : page.units()) {
-                        unit.cells().forEach(table::text);
+            Slots.forEach(
+                    client, pools == null ? PoolsCommand.Listing.from(client).names() : pools, slot -> {
+                        slot.cells().forEach(table::text);
                         table.endRow();
-                    }
-                    slot = page.nextSlot();
-                }
-            }
+                    });
         }
         table.flush();
     }

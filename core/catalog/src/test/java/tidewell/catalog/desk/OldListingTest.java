@@ -3,7 +3,12 @@ package tidewell.catalog.desk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import tidewell.web.NodeClient;
 
 /** A listing that is applied again takes no unit out of service in a pool that it does not speak of. */
 class OldListingTest extends DeskFixture {
@@ -62,6 +67,38 @@ class OldListingTest extends DeskFixture {
         awaitArrival();
 
         assertThat(run("units", "list", "south")).contains("u1,south,m1,cloud,3,4,10,Bob,active,");
+    }
+
+    @Test
+    void aUnitThatArrivedBetweenTwoPagesHasOnePlace() throws IOException {
+        String both = MOVING + "u1,south,m1,cloud,5,5,10,Ada,active,0,,false,0,0,,\n";
+        run("units", "apply", listing(both));
+
+        assertThat(run("units", "list")).contains("Ada,retired,0,,true", "u1,south,m1,cloud,5,5,10,Ada,active,0,");
+        assertThat(run("units", "apply", listing(both))).isEqualTo("2 unchanged\n");
+    }
+
+    @Test
+    void oneThatArrivesInAPoolThatHasBeenReadIsListed() throws IOException {
+        run("units", "apply", listing("u1,south,m1,cloud,5,5,10,Ada,active,0,,false,0,0,,\n"));
+        run("units", "apply", listing("u2,north,m1,cloud,5,5,10,Ada,active,0,,false,0,0,,\n"));
+        var listed = new ArrayList<UnitJson>();
+        try (var client = new NodeClient(URI.create("http://127.0.0.1:" + server.port()), null)) {
+            Slots.forEach(client, List.of("north", "south"), slot -> {
+                if (listed.isEmpty()) {
+                    run("units", "move", "u1", "--to", "north");
+                    while (!run("units", "show", "u1").contains("true")) {
+                        LockSupport.parkNanos(20_000_000);
+                    }
+                }
+                listed.add(slot);
+            });
+        }
+
+        assertThat(listed)
+                .filteredOn(slot -> slot.unit().equals("u1") && !slot.superseded())
+                .extracting(UnitJson::pool)
+                .containsExactly("north");
     }
 
     /** As in a restore, where the fleet is the backup's and the listing today's. */

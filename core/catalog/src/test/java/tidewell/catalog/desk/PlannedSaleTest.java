@@ -47,6 +47,25 @@ class PlannedSaleTest extends DeskFixture {
         assertThat(run("units", "list")).endsWith(PLANNED);
     }
 
+    @Test
+    void todaysListingWithTheTimeEmptiedIsRefusedLikeAnyTable() throws IOException {
+        String emptied = run("units", "list").replace("Ada,2027-02-01T00:00:00Z", ",");
+        assertThat(run("units", "apply", file(emptied))).contains("refused", "2027-02-01T00:00:00Z");
+    }
+
+    @Test
+    void anotherSellerIsShownAndCheckedLikeAnyOwner() throws IOException {
+        String listed = run("units", "list");
+        run(
+                "units",
+                "apply",
+                file(listed.replace("u1", "u2").replace("Bob", "Ada").replace("2027-02-01T00:00:00Z", "")));
+
+        assertThat(run("units", "apply", file(listed.replace("Ada", "ADA")))).contains("refused", "letter case");
+        assertThat(run("units", "apply", "--dry-run", file(listed.replace("Ada", "Cy"))))
+                .contains("former_owner Ada -> Cy");
+    }
+
     private String change(String first, String second) {
         return run("units", "change", "u1", first, second);
     }

@@ -64,7 +64,8 @@ final class LedgerCalls {
         try {
             LedgerView view = view(ledger);
             return view.summary().toBuilder()
-                    .setRestored(!view.restoration().getLink().isEmpty())
+                    .setRestored(view.epochBase() > 0
+                            || !view.restoration().getLink().isEmpty())
                     .build();
         } catch (DamageException damage) {
             throw HttpException.unavailable(damage.getMessage() + ": try again");

@@ -104,7 +104,7 @@ final class Keeper {
         ByteString sealStep =
                 Bookkeeping.newBuilder().setSeal(built.seal()).build().toByteString();
         outcome = new Outcome(link, hash, sealStep, false);
-        folder.setAsideAnyOther(link.number(), built.file());
+        folder.setAsideAnyOther(link);
         folder.write(link.number(), built.file());
         // The log is trimmed on the strength of this file, so it must read back as what was hashed.
         folder.open(link.number()).checkHashes();

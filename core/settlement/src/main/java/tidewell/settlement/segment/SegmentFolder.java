@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -79,13 +78,30 @@ public record SegmentFolder(Path path) {
         write(fileName(number), bytes);
     }
 
-    /** A log that has lost its end seals a number again. The file that had it may be the only record of its time. */
-    public void setAsideAnyOther(long number, byte[] bytes) throws IOException {
-        if (Files.isRegularFile(file(number))) {
-            byte[] present = Files.readAllBytes(file(number));
-            if (!Arrays.equals(present, bytes)) {
-                new SegmentFolder(path.resolve("replaced"))
-                        .write(UUID.nameUUIDFromBytes(present) + "-" + fileName(number), present);
+    /**
+     * A log that has lost its end seals a number again. The file that had it, and those that follow on from that, may be the
+     * only record of their time.
+     */
+    public void setAsideAnyOther(Link link) throws IOException {
+        long number = link.number();
+        if (!Files.isRegularFile(file(number))) {
+            return;
+        }
+        long last;
+        try {
+            if (open(number).link().hash().equals(link.hash())) {
+                return;
+            }
+            last = highest();
+        } catch (DamageException unreadable) {
+            last = number;
+        }
+        var aside = new SegmentFolder(path.resolve("replaced"));
+        for (long each = last; each >= number; each--) {
+            if (Files.isRegularFile(file(each))) {
+                byte[] bytes = Files.readAllBytes(file(each));
+                aside.write(UUID.nameUUIDFromBytes(bytes) + "-" + fileName(each), bytes);
+                Files.delete(file(each));
             }
         }
     }
