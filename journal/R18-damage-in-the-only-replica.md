@@ -10,6 +10,8 @@ Found by: a tester of the operator's tools.
 
 **Test.** `DamagedOnlyReplicaTest`.
 
+**Failed.** The fix of [L19](L19-confirmed-and-not-followed.md) made the leap wait for the damaged log, and the test showed it. That request now waits for no pool.
+
 **Rerun.** After the vouch the pool delivered, and the sound segment was kept. The script's `restore`, which leaves out the runbook's new step, is still refused.
 
 **Cost.** That vouch needs the catalog's majority. One optional field in its requests, which a leader of 0.4.0 ignores. A target in the moment before the log has taken the leap can still get an old epoch.

@@ -22,13 +22,9 @@ import tidewell.settlement.cli.VerifyCommand;
 @Timeout(120)
 class DamagedOnlyReplicaTest extends BackupFixture {
     private final List<byte[]> sealed = new ArrayList<>();
-    private Path data;
-    private String log;
     private long lastEpoch;
 
     private void damage(String log) throws Exception {
-        this.log = log;
-        data = NodeConfig.read(cluster.config(0)).data();
         apply("pools", "pool,sold_kw,shards\na,100," + (log.equals("a") ? 1 : 2) + "\n");
         apply("units", UNITS + units("a", 0, 6));
         target("a");
@@ -60,28 +56,32 @@ class DamagedOnlyReplicaTest extends BackupFixture {
 
         Eventually.holds("epochs have leapt", () -> target("a") > lastEpoch + 1_000_000);
         seal();
-        assertAllThatWasSealedIsKept();
+        assertAllThatWasSealedIsKept(damaged);
     }
 
     @Test
     void withItsLogMovedAwayItIsRestored() throws Exception {
         damage("a");
         cluster.stop(0);
-        Files.move(data.resolve("pools/a"), folder.resolve("damaged"));
+        Files.move(data().resolve("pools/a"), folder.resolve("damaged"));
         cluster.start(0);
         Eventually.holds("it is lost", () -> read("/v1/status").contains("on none of its replicas"));
         succeed(new RestoreCommand(), backup());
 
         assertThat(target("a")).isGreaterThan(lastEpoch);
         seal();
-        assertAllThatWasSealedIsKept();
+        assertAllThatWasSealedIsKept("a");
+    }
+
+    private Path data() {
+        return NodeConfig.read(cluster.config(0)).data();
     }
 
     private void seal() {
         succeed(new CheckpointCommand(), "--pool=a", "--out=" + folder.resolve("checkpoint"));
     }
 
-    private void assertAllThatWasSealedIsKept() throws IOException {
+    private void assertAllThatWasSealedIsKept(String log) throws IOException {
         var kept = new ArrayList<byte[]>();
         for (Path file : filesIn("archive/" + log, ".segment")) {
             kept.add(Files.readAllBytes(file));
@@ -90,12 +90,12 @@ class DamagedOnlyReplicaTest extends BackupFixture {
         assertThat(kept).containsAll(sealed);
         succeed(new BackupCommand(), folder.resolve("second"));
         assertThat(new CommandLine(new VerifyCommand())
-                        .execute(data.resolve("archive").toString()))
+                        .execute(data().resolve("archive").toString()))
                 .isZero();
     }
 
     private List<Path> filesIn(String part, String ending) throws IOException {
-        try (var files = Files.walk(data.resolve(part))) {
+        try (var files = Files.walk(data().resolve(part))) {
             return files.filter(file -> file.toString().endsWith(ending))
                     .sorted()
                     .toList();

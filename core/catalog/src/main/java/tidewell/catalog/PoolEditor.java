@@ -60,7 +60,7 @@ final class PoolEditor {
             }
             directory
                     .poolRow(name)
-                    .ifPresentOrElse(pool -> change(pool, edit, request.getAskedUs()), () -> created.add(create(edit)));
+                    .ifPresentOrElse(pool -> change(pool, edit, request), () -> created.add(create(edit)));
         }
         if (spellings.size() > tidewell.input.PoolRow.MAX_POOLS) {
             throw Tally.refusal(0, "a cluster holds at most " + tidewell.input.PoolRow.MAX_POOLS + " pools.");
@@ -164,9 +164,13 @@ final class PoolEditor {
         }
     }
 
-    private void change(PoolRow pool, PoolEdit edit, long askedMicros) {
+    private void change(PoolRow pool, PoolEdit edit, PoolEdits request) {
         var old = pool.getSettings();
-        draft.concerns(old.getName());
+        long askedMicros = request.getAskedUs();
+        // A damaged log takes nothing until this is done.
+        if (!request.getLostEntries()) {
+            draft.concerns(old.getName());
+        }
         var settings = merged(old, edit);
         int replicas = replicas(edit, pool.getWantedReplicas());
         var differences = new Differences();
