@@ -10,6 +10,8 @@ Found by: a tester of the connectors
 
 **Test.** `HybridTest.itsLossesAreNoDeliveryAndNoChangeOfTheSun`.
 
-**Left.** One share stands for all powers and both directions. A unit that has made no such step since its agent started still assumes 2%.
+**A bug of this fix**, found by a tester of it: at night a share that was learned at another power overruled an exact AC meter, and paid up to 5.5% too little. It now counts only while the AC power exceeds the DC power (`atNightItsAcPowerCounts*`).
+
+**Left.** A sun that gives less than the losses is not seen, and counts as before. In the sun one share stands for all powers and both directions. A unit that has made no such step since its agent started still assumes 2%.
 
 **Cost.** None.

@@ -20,6 +20,9 @@ Nor does the agent sum the readings a second time where that total stands still,
 
 **A bug of this fix.** On a fine and quiet register the nudges looked like noise, and the pool then called it `meter_stuck` between two of them. For such units it now waits 5 s (`RegisterTest.aQuietMeterThatIsNudged*`).
 
+**Another**, found by a tester of this fix: a battery that got full or empty under a setpoint answered no nudge, was taken for frozen, and then took no setpoint that could have moved it.
+A reading near zero is now never frozen, and any other is tried again after five minutes, on a new baseline (`aBatteryThatHasRunEmptyStillCharges`, `aFrozenOneIsTriedAgain*`). A register that freezes near zero proves nothing, but its distance from the baseline is claimed until the pool takes its load off.
+
 **Left.** A freeze is claimed until it is known: for 12 s with the default `--settle-ms`, and up to 17 s on a slow register. An agent or a node of 0.4.0 has the old fault.
 
 **Cost.** The load of a frozen unit is taken off after 5 s at the soonest. A register whose steps are wider than the pool's band proves no steady target. Where a register has no noise, the battery gives 0.5% of its rating less for up to half of the time, and 4% less if the register is coarse. Each nudge is four writes, and can make the revert timer end up to a second after the hold.

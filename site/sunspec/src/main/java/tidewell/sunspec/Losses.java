@@ -12,8 +12,6 @@ final class Losses {
     private static final double MOST_SHARE = 0.09;
     /** A step that shows a share further beyond those had a change of the sun in it, or registers of different ages. */
     private static final double SLACK_SHARE = 0.02;
-    /** AC power that is this near to what is expected is the battery's alone. */
-    private static final double NIGHT_SHARE = 0.01;
 
     private static final double LEAST_STEP_OF_RATING = 0.05;
     /** Three seconds' worth. */
@@ -31,10 +29,16 @@ final class Losses {
     double batteryWatts(double acWatts, double dcWatts, double ratedWatts) {
         learn(new Pair(acWatts, dcWatts), ratedWatts);
         double size = Math.abs(dcWatts);
-        double expectedWatts = dcWatts - share * size;
-        return acWatts > expectedWatts + NIGHT_SHARE * size
-                ? expectedWatts
-                : Math.max(acWatts, dcWatts - MOST_SHARE * size);
+        return Math.clamp(acWatts, dcWatts - MOST_SHARE * size, dcWatts - (isSunny() ? share : LEAST_SHARE) * size);
+    }
+
+    /** Only the sun makes AC power exceed the battery's for long. Without it the AC meter knows better than any share. */
+    private boolean isSunny() {
+        return 2
+                        * readings.stream()
+                                .filter(each -> each.acWatts() > each.dcWatts())
+                                .count()
+                > readings.size();
     }
 
     double share() {

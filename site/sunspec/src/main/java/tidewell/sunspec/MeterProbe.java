@@ -17,6 +17,7 @@ final class MeterProbe {
 
     private double shownWatts = Double.NaN;
     private double deliveredWatts;
+    private double ratedWatts;
     private long stillMillis;
     private long seenMillis;
 
@@ -29,7 +30,9 @@ final class MeterProbe {
         if (totalWatts != shownWatts) {
             // The end of a nudge takes as long to show as its start did.
             stillMillis = isFrozen() ? 0 : -Math.clamp(stillMillis - QUIET_MILLIS, 0, patienceMillis);
-        } else if (claimedWatts != 0) {
+        } else if (stillMillis >= Delivery.MAX_BASELINE_AGE_MILLIS) {
+            stillMillis = 0;
+        } else if (claimedWatts != 0 || isFrozen()) {
             stillMillis += Math.min(nowMillis - seenMillis, Delivery.FRESH_MILLIS);
         }
         shownWatts = totalWatts;
@@ -37,18 +40,24 @@ final class MeterProbe {
         seenMillis = nowMillis;
     }
 
-    /** It stays so until the value changes. */
+    /** It stays so until the value changes, or for five minutes, since only a setpoint may be able to change it. */
     boolean isFrozen() {
-        return stillMillis >= QUIET_MILLIS + 2 * patienceMillis;
+        return stillMillis >= QUIET_MILLIS + 2 * patienceMillis && !isAtStandstill();
+    }
+
+    /** A battery that is full or empty rightly answers no nudge in that direction. */
+    private boolean isAtStandstill() {
+        return Math.abs(shownWatts) <= LARGE_SHARE * ratedWatts;
     }
 
     /** What to ask of the battery in place of this. Both include the baseline. */
     double nudged(double askedWatts, double ratedWatts) {
+        this.ratedWatts = ratedWatts;
         double way = Math.signum(deliveredWatts);
         if (stillMillis < QUIET_MILLIS || way == 0) {
             return askedWatts;
         }
-        return stillMillis < QUIET_MILLIS + patienceMillis
+        return stillMillis < QUIET_MILLIS + patienceMillis || isAtStandstill()
                 ? askedWatts - way * SMALL_SHARE * ratedWatts
                 : way * Math.min(way * askedWatts, way * shownWatts - LARGE_SHARE * ratedWatts);
     }

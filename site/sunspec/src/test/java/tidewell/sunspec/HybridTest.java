@@ -50,6 +50,18 @@ class HybridTest {
         assertThat(device.releases).isOne();
     }
 
+    @Test
+    void atNightItsAcPowerCountsWhateverLossWasLearned() {
+        device.addPorts(1);
+        device.lossShare = 0.07;
+        var bench = Bench.ready(device);
+        bench.keep(-2_000, 4_000);
+        device.lossShare = 0.03;
+        bench.keep(1_400, 2_000);
+
+        assertThat(bench.report.getDeliveredW()).isEqualTo(1_400);
+    }
+
     /** The battery makes up for the sun until the baseline is taken anew, and may even go the wrong way. */
     @ParameterizedTest
     @CsvSource({"714, 500, 1000", "714, 500, -1000", "802, 3500, 1000", "802, 3500, -1000"})

@@ -60,6 +60,31 @@ class StillRegisterTest {
         assertThat(device.trueJoules).isCloseTo(120.0 * Math.min(2_000, mostWatts - 400), withinPercentage(10));
     }
 
+    /** It reaches its reserve while it serves the house, and stands still. Only charging can move it. */
+    @Test
+    void aBatteryThatHasRunEmptyStillCharges() {
+        device.ownWatts = 1_500;
+        var bench = Bench.ready(device);
+        bench.keep(-1_200, 4_000);
+        device.mostWatts = 0;
+        bench.keep(-1_200, 20_000);
+        bench.pass(20_000);
+        bench.keep(-2_500, 2_000);
+
+        assertThat(device.batteryWatts).isEqualTo(-2_500);
+    }
+
+    @Test
+    void aFrozenOneIsTriedAgainAfterFiveMinutesOnANewBaseline() {
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 2_000);
+        device.meter = _ -> 2_300;
+        bench.keep(2_000, 330_000);
+
+        assertThat(device.steered()).isTrue();
+        assertThat(bench.recordedJoules()).isLessThanOrEqualTo(2_000 * 14);
+    }
+
     @Test
     void aNudgeLeavesTheTimerToEndTheHold() {
         var bench = Bench.ready(device);
