@@ -17,12 +17,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import tidewell.input.Subcommand;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
@@ -110,7 +114,15 @@ final class Desk implements Logs, AutoCloseable {
         }
         var tail = here(Replicas.POOL).orElseThrow().view().join().orElseThrow().tail();
         var pool = SavedPool.newBuilder().setSettings(tail.settings());
-        tail.units().stream()
+        var units = new TreeMap<Integer, Unit>();
+        Stream.concat(Stream.of(this), otherNodes.stream())
+                .flatMap(node -> node.groups.stream())
+                .map(group -> group.ledger(2).view().join().orElseThrow().tail())
+                .forEach(log -> log.units().forEach(unit -> {
+                    int slot = Shards.poolSlot(Shards.slotsOf(log.settings()), unit.getSlot());
+                    units.put(slot, unit.toBuilder().setSlot(slot).build());
+                }));
+        units.values().stream()
                 .limit(slotsInCatalog)
                 .forEach(unit -> pool.addSlots(SavedSlot.newBuilder()
                         .setUnit(unit)
