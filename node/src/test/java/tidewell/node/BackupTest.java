@@ -76,6 +76,42 @@ class BackupTest extends BackupFixture {
                 () -> cluster.get(0, "/v1/pools/b/roster.csv").body().contains("a-3,b,"));
     }
 
+    /** Or the shards would keep the records of the backup's last commands, and match none. */
+    @Test
+    void aSplitBeforeTheFirstTargetLeavesTheRestoredEpochsWithTheParent() throws Exception {
+        long epoch = target("b");
+        backUpLoseEverythingAndRestore();
+
+        apply("pools", "pool,shards\nb,2\n");
+
+        Eventually.holds("a shard has its units", () -> firstShardIs(Shard.Stage.OWNING));
+        assertThat(fleet().getPools(1).getSettings().getShards(0).getAfterEpoch())
+                .isGreaterThanOrEqualTo(epoch);
+    }
+
+    private boolean firstShardIs(Shard.Stage stage) throws IOException {
+        return fleet().getPools(1).getSettings().getShardsList().stream()
+                .limit(1)
+                .anyMatch(shard -> shard.getStage() == stage);
+    }
+
+    /** As when the node that took them loses its disk before a peer has fetched them. */
+    @Test
+    void aRestoreThatIsRunAgainBringsSegmentsThatNoReplicaHas() throws Exception {
+        backUpLoseEverythingAndRestore();
+        String rows = read("/v1/pools/a/revisions.csv?epoch=1");
+        cluster.stop(0);
+        Path segments = NodeConfig.read(cluster.config(0)).data().resolve("archive/a");
+        Folders.delete(segments);
+        cluster.start(0);
+
+        succeed(new RestoreCommand(), backup());
+
+        assertThat(segments.resolve("0000000001.segment"))
+                .hasSameBinaryContentAs(backup().resolve("a/0000000001.segment"));
+        assertThat(read("/v1/pools/a/revisions.csv?epoch=1")).isEqualTo(rows);
+    }
+
     @Test
     void aRestoreLeavesTheFleetOfAnIdleClusterAlone() throws Exception {
         apply("pools", "pool,sold_kw\nunused,100\n");

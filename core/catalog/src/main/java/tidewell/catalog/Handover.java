@@ -34,7 +34,7 @@ public final class Handover {
     /**
      * A shard at its next stage, once the log that it concerns has committed the one before.
      *
-     * @param epochs the newest epoch of the log with a number, if its leader has committed this tree
+     * @param epochs the newest epoch of the log with a number, if its leader has committed this tree and its record is not lost
      */
     public Optional<Shard> next(ShardTree tree, IntFunction<Optional<Long>> epochs, long nowMillis) {
         return takingOver(tree)
@@ -74,11 +74,16 @@ public final class Handover {
             }
             case RELEASED -> {
                 if (waitedMillis >= Transfers.QUIET_AFTER_MILLIS) {
-                    // A parent that has had no target since its own split still has its parent's epochs behind it.
+                    // A parent that has had no target since its own split, or since a restore, still has epochs behind
+                    // it.
                     next.setStage(Shard.Stage.CLOSED)
                             .setAfterEpoch(tree.shards().stream()
                                     .mapToLong(Shard::getAfterEpoch)
-                                    .reduce(epoch, Math::max));
+                                    .reduce(
+                                            Math.max(
+                                                    epoch,
+                                                    tree.pool().getSettings().getLeap()),
+                                            Math::max));
                 }
             }
             case CLOSED -> next.setStage(Shard.Stage.OWNING);

@@ -15,6 +15,7 @@ import tidewell.catalog.wire.ReplicaReport;
  * @param epoch the newest that it has applied
  * @param blank its log has no entry
  * @param disputesDefinition its log has taken a definition of another history
+ * @param lost its log has had a record, and waits for a restore
  */
 public record ReplicaView(
         String pool,
@@ -27,7 +28,8 @@ public record ReplicaView(
         int answering,
         long epoch,
         boolean blank,
-        boolean disputesDefinition) {
+        boolean disputesDefinition,
+        boolean lost) {
 
     ReplicaReport report() {
         return ReplicaReport.newBuilder()
@@ -42,6 +44,7 @@ public record ReplicaView(
                 .setEpoch(epoch)
                 .setBlank(blank)
                 .setDisputesDefinition(disputesDefinition)
+                .setLost(lost)
                 .build();
     }
 }

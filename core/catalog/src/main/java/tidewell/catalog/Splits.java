@@ -82,6 +82,7 @@ final class Splits {
                 .poolRow(Shards.group(pool, number))
                 .flatMap(census::coordinator)
                 .filter(leader -> leader.getEnrolmentVersion() >= tree.pool().getSplitVersion())
+                .filter(leader -> !leader.getLost())
                 .map(ReplicaReport::getEpoch);
         handoverByPool
                 .computeIfAbsent(pool, _ -> new Handover())

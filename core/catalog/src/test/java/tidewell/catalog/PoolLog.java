@@ -102,6 +102,7 @@ final class PoolLog implements StateMachine {
                 0,
                 0,
                 status.lastIndex() == 0,
+                false,
                 false);
     }
 

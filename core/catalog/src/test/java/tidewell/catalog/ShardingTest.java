@@ -99,6 +99,22 @@ class ShardingTest {
         assertThat(cluster.insist(0, pool(46)).getProblem()).contains("Ask for 45 or fewer");
     }
 
+    /** Only its log knows the last epoch in which it commanded the units. */
+    @Test
+    void aSplitWaitsForAParentThatIsLost() {
+        var cluster = cluster(3, 1, 100);
+        cluster.lost.add("p0");
+        cluster.insist(0, pool(2));
+        cluster.run(120_000);
+        assertThat(cluster.directory().pool("p0").orElseThrow().settings().getShardsList())
+                .extracting(Shard::getStage)
+                .hasSize(2)
+                .doesNotContain(Shard.Stage.CLOSED, Shard.Stage.OWNING);
+
+        cluster.lost.clear();
+        cluster.await(() -> owners(cluster) == 2, 120_000);
+    }
+
     @Test
     void theNodesOfASplitLogTakeTheirPartOfItsShards() {
         var cluster = cluster(6, 1, 30_000);

@@ -141,7 +141,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.pool().map(status -> status.figures().answering()).orElse(0),
                 seen.pool().map(PoolStatus::epoch).orElse(0L),
                 seen.log().lastIndex() == 0,
-                seen.disputesDefinition());
+                seen.disputesDefinition(),
+                seen.lost());
     }
 
     @Override

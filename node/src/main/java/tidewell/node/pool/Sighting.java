@@ -11,6 +11,7 @@ import tidewell.replication.ReplicaStatus;
  * @param pool empty until the log has defined the pool
  * @param whole it holds every sealed segment
  * @param disputesDefinition see {@code PoolReplica.disputesDefinition}
+ * @param lost its record waits for a restore
  */
 public record Sighting(
         Optional<PoolStatus> pool,
@@ -18,6 +19,7 @@ public record Sighting(
         List<Integer> members,
         boolean whole,
         boolean disputesDefinition,
+        boolean lost,
         long takenMillis) {
     /** A replica that has not been seen for this long is stuck. */
     public static final long STALE_MILLIS = 5_000;

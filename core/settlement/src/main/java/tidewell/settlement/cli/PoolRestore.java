@@ -25,7 +25,7 @@ import tidewell.settlement.proof.Extent;
 import tidewell.settlement.query.Times;
 import tools.jackson.databind.JsonNode;
 
-/** What a restore does for one pool. Only a log that is blank is written to. */
+/** What a restore does for one pool. Only a log that is blank is written to, or one that lacks segments of this same backup. */
 final class PoolRestore {
     private final RemotePool remote;
     private final Backup backup;
@@ -34,6 +34,9 @@ final class PoolRestore {
 
     /** The logs that must take no target before they have their records. */
     private final Set<Integer> waiting = new TreeSet<>();
+
+    /** The logs that an earlier run restored, but whose segments may have been lost before a peer had fetched them. */
+    private final Set<Integer> lacking = new TreeSet<>();
 
     private long leap;
 
@@ -96,6 +99,9 @@ final class PoolRestore {
                 waiting.add(number);
             } else if (!state.blank()) {
                 waiting.remove(number);
+                if (!state.whole() && state.restoredFrom().equals(extent(number).head())) {
+                    lacking.add(number);
+                }
             }
         });
         LogState own = states.firstEntry().getValue();
@@ -114,17 +120,17 @@ final class PoolRestore {
 
     /** The pool's own log comes last, since it takes targets from then on. Returns what to tell the user. */
     String upload(Function<String, DoubleConsumer> progress) throws IOException {
+        for (int number : lacking) {
+            send(number, progress);
+        }
         for (int number : waiting.stream().sorted(Comparator.reverseOrder()).toList()) {
             RemotePool log = log(number);
-            long segments = backup.entry().extent(log.name()).segments();
-            DoubleConsumer told = progress.apply(log.name());
-            for (long segment = 1; segment <= segments; segment++) {
-                byte[] file = Files.readAllBytes(backup.folderOf(log.name()).file(segment));
-                log.client()
-                        .call("PUT", log.path("segments/" + segment), "application/octet-stream", file, JsonNode.class);
-                told.accept((double) segment / segments);
-            }
-            log.client().post(log.path("segments/" + segments + "/restore?leap=" + leap), Map.of(), JsonNode.class);
+            send(number, progress);
+            log.client()
+                    .post(
+                            log.path("segments/" + extent(number).segments() + "/restore?leap=" + leap),
+                            Map.of(),
+                            JsonNode.class);
         }
         if (!waiting.isEmpty() && !waiting.contains(Shards.NONE)) {
             // The pool's own chain may vouch for segments that are lost, until it notes its shards again.
@@ -132,6 +138,21 @@ final class PoolRestore {
         }
         return "pool " + pool() + ": " + backup.entry().extent(pool()).segments() + " segments, "
                 + fleet.getSlotsCount() + " units";
+    }
+
+    private void send(int number, Function<String, DoubleConsumer> progress) throws IOException {
+        RemotePool log = log(number);
+        long segments = extent(number).segments();
+        DoubleConsumer told = progress.apply(log.name());
+        for (long segment = 1; segment <= segments; segment++) {
+            byte[] file = Files.readAllBytes(backup.folderOf(log.name()).file(segment));
+            log.client().call("PUT", log.path("segments/" + segment), "application/octet-stream", file, JsonNode.class);
+            told.accept((double) segment / segments);
+        }
+    }
+
+    private Extent extent(int number) {
+        return backup.entry().extent(Shards.group(pool(), number));
     }
 
     boolean isLost(SavedPool running) throws IOException {

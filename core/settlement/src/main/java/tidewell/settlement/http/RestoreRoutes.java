@@ -55,24 +55,37 @@ final class RestoreRoutes {
     }
 
     private Response state(Request request) throws InterruptedException {
-        LedgerView view = LedgerCalls.defined(ledger(request));
+        PoolLedger ledger = ledger(request);
+        LedgerView view = LedgerCalls.defined(ledger);
         String link = view.restoration().getLink();
         return Response.json(new LogState(
                 view.isBlank(),
                 view.isLost(),
-                link.isEmpty() ? "" : Link.parse(link).hash().toString()));
+                link.isEmpty() ? "" : Link.parse(link).hash().toString(),
+                ledger.whole()));
     }
 
     private Response upload(Request request) throws IOException, InterruptedException {
         long number = request.pathLong("number");
         LedgerView view = LedgerCalls.defined(ledger(request));
         byte[] bytes = request.body("application/octet-stream", MAX_SEGMENT_BYTES);
-        if (view.isBlank()) {
-            store(view.folder(), request.path("pool"), number, bytes);
-        } else if (!isRestored(view, number)) {
+        if (!view.isBlank() && !isRestored(view, number)) {
             throw hasRecord(view);
         }
+        if (view.isBlank() || lacks(view.folder(), number)) {
+            store(view.folder(), request.path("pool"), number, bytes);
+        }
         return Response.json(Map.of("stored", number));
+    }
+
+    /** The ledger checks what takes its place against the chain, as it does any file that it finds. */
+    private static boolean lacks(SegmentFolder folder, long number) throws IOException {
+        try {
+            folder.open(number).checkSums();
+            return false;
+        } catch (DamageException damage) {
+            return true;
+        }
     }
 
     /** One at a time, since a repeated upload may overtake the first. */
