@@ -21,7 +21,7 @@ Nor does the agent sum the readings a second time where that total stands still,
 **A bug of this fix.** On a fine and quiet register the nudges looked like noise, and the pool then called it `meter_stuck` between two of them. For such units it now waits 5 s (`RegisterTest.aQuietMeterThatIsNudged*`).
 
 **Another**, found by a tester of this fix: a battery that got full or empty under a setpoint answered no nudge, was taken for frozen, and then took no setpoint that could have moved it.
-A reading near zero is now never frozen, and any other is tried again after five minutes, on a new baseline (`aBatteryThatHasRunEmptyStillCharges`, `aFrozenOneIsTriedAgain*`). A register that freezes near zero proves nothing, but its distance from the baseline is claimed until the pool takes its load off.
+A reading near zero is now never frozen (`aBatteryThatHasRunEmptyStillCharges`). A register that froze just before a rest is [S8b](S8b-frozen-baseline.md). A register that freezes near zero proves nothing, but its distance from the baseline is claimed until the pool takes its load off.
 
 **Left.** A freeze is claimed until it is known: for 12 s with the default `--settle-ms`, and up to 17 s on a slow register. An agent or a node of 0.4.0 has the old fault.
 

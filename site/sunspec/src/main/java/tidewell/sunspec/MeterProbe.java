@@ -18,6 +18,7 @@ final class MeterProbe {
     private double shownWatts = Double.NaN;
     private double deliveredWatts;
     private double ratedWatts;
+    private boolean hasSetpointInIt;
     private long stillMillis;
     private long seenMillis;
 
@@ -26,13 +27,14 @@ final class MeterProbe {
     }
 
     /** @param claimedWatts what of the reading counts as delivery */
-    void see(double totalWatts, double claimedWatts, long nowMillis) {
+    void see(double totalWatts, double claimedWatts, boolean following, long nowMillis) {
+        hasSetpointInIt = following
+                ? Math.abs(claimedWatts) > LARGE_SHARE * ratedWatts
+                : hasSetpointInIt && totalWatts == shownWatts;
         if (totalWatts != shownWatts) {
             // The end of a nudge takes as long to show as its start did.
             stillMillis = isFrozen() ? 0 : -Math.clamp(stillMillis - QUIET_MILLIS, 0, patienceMillis);
-        } else if (stillMillis >= Delivery.MAX_BASELINE_AGE_MILLIS) {
-            stillMillis = 0;
-        } else if (claimedWatts != 0 || isFrozen()) {
+        } else if (claimedWatts != 0) {
             stillMillis += Math.min(nowMillis - seenMillis, Delivery.FRESH_MILLIS);
         }
         shownWatts = totalWatts;
@@ -40,7 +42,19 @@ final class MeterProbe {
         seenMillis = nowMillis;
     }
 
-    /** It stays so until the value changes, or for five minutes, since only a setpoint may be able to change it. */
+    /** The inverter has dropped its setpoint by itself, perhaps because its house wants as much. */
+    void abandoned() {
+        hasSetpointInIt = false;
+    }
+
+    /** A release has had time to show. A value that still has the setpoint in it has not answered that. */
+    void settled() {
+        if (hasSetpointInIt) {
+            stillMillis = Math.max(stillMillis, QUIET_MILLIS + 2 * patienceMillis);
+        }
+    }
+
+    /** It stays so until the value changes. */
     boolean isFrozen() {
         return stillMillis >= QUIET_MILLIS + 2 * patienceMillis && !isAtStandstill();
     }

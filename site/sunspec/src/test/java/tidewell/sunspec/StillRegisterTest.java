@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.testkit.ExpectedToFail;
 
 /** A power register that repeats itself may be quiet or frozen, and the records are made of it. */
 class StillRegisterTest {
@@ -74,15 +75,28 @@ class StillRegisterTest {
         assertThat(device.batteryWatts).isEqualTo(-2_500);
     }
 
-    @Test
-    void aFrozenOneIsTriedAgainAfterFiveMinutesOnANewBaseline() {
+    /** The battery goes on obeying, so a setpoint on top of the frozen value would double its power. */
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 330_000})
+    void aFrozenOneNeverBecomesTheBaseline(int steeredMillis) {
         var bench = Bench.ready(device);
         bench.keep(2_000, 2_000);
         device.meter = _ -> 2_300;
-        bench.keep(2_000, 330_000);
+        bench.keep(2_000, steeredMillis);
+        bench.keep(0, 16_000);
+        bench.keep(40, 2_000);
 
-        assertThat(device.steered()).isTrue();
-        assertThat(bench.recordedJoules()).isLessThanOrEqualTo(2_000 * 14);
+        assertThat(device.batteryWatts).isEqualTo(300);
+        assertThat(bench.report.hasDeliveredW()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("S8b")
+    void norDoesOneThatFrozeBeforeTheAgentStarted() {
+        device.meter = _ -> 2_300;
+        Bench.ready(device).keep(40, 20_000);
+
+        assertThat(device.batteryWatts).isBetween(300, 340);
     }
 
     @Test
