@@ -1078,7 +1078,7 @@ components:
       properties:
         pool: {type: string}
         epoch: {type: integer, format: int64}
-        seq: {type: integer, format: int64, description: "Absent only if the node no longer knows it."}
+        seq: {type: integer, format: int64, description: "Absent for epoch 0, in a notice about the schedule while no target is in force, and if the node no longer knows it."}
         kind: {enum: [short, unconfirmed, operator_silent, met, restored], description: "The last two only as verdicts."}
         repeat: {type: integer, description: "0 in a target's first verdict. It tells the epoch's later notices apart, and has gaps."}
         awaiting_meters: {type: boolean, description: "An unconfirmed that only waits for late readings. It is no alarm."}
