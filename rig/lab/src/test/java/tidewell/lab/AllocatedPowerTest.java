@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +31,9 @@ class AllocatedPowerTest {
         for (int seed : new int[] {8, 2}) {
             String keys = "seed: " + seed
                     + ", events: [{at_s: 33.18, do: delay, direction: down, units: {share: 0.6}, delay_s: 1.2, for_s: 60}]";
-            assertThat(worstErrorInBands(keys)).as(keys).isLessThanOrEqualTo(1);
+            assertThat(worstErrorInBands(keys, _ -> 0))
+                    .as("with no unit silent, and so with nothing stated apart: " + keys)
+                    .isLessThanOrEqualTo(1);
         }
     }
 
@@ -72,6 +75,10 @@ class AllocatedPowerTest {
     }
 
     private double worstErrorInBands(String keys) {
+        return worstErrorInBands(keys, Allocation::getIfHeardW);
+    }
+
+    private double worstErrorInBands(String keys, ToLongFunction<Allocation> apartWatts) {
         Hearing run = Hearing.of("units: 500, duration_s: 50, " + keys, _ -> 0.9);
         inForceMillis.clear();
         run.trial.sockets.firmware = reports -> {
@@ -97,13 +104,15 @@ class AllocatedPowerTest {
             }
             if (revision.commands() > 0) {
                 double bandWatts = Pools.bandWatts(run.settings, allocation.getTargetW());
-                worstBands = Math.max(worstBands, (double) errorWatts(allocation, told) / bandWatts);
+                worstBands = Math.max(
+                        worstBands,
+                        (double) errorWatts(allocation, apartWatts.applyAsLong(allocation), told) / bandWatts);
             }
         }
         return worstBands;
     }
 
-    private long errorWatts(Allocation allocation, Map<Integer, List<Command>> told) {
+    private long errorWatts(Allocation allocation, long apartWatts, Map<Integer, List<Command>> told) {
         long lowWatts = 0;
         long highWatts = 0;
         for (List<Command> commands : told.values()) {
@@ -112,7 +121,7 @@ class AllocatedPowerTest {
             lowWatts += span.getMin();
             highWatts += span.getMax();
         }
-        long statedWatts = allocation.getAllocatedW() + allocation.getHeldW() + allocation.getIfHeardW();
+        long statedWatts = allocation.getAllocatedW() + allocation.getHeldW() + apartWatts;
         return Math.abs(statedWatts - Math.clamp(statedWatts, lowWatts, highWatts));
     }
 

@@ -24,6 +24,7 @@ final class Bench {
     final MemoryJournal journal = new MemoryJournal(1_000);
     final DirectUnit unit;
     final List<String> complaints = new ArrayList<>();
+    private final List<Integer> batteryWattsByStep = new ArrayList<>();
     Report report = Report.getDefaultInstance();
     private long pollDueMillis;
     private long epoch;
@@ -53,6 +54,7 @@ final class Bench {
     void pass(long millis) {
         for (long passed = 0; passed < millis; passed += 20) {
             device.pass(20);
+            batteryWattsByStep.add(device.batteryWatts);
             unit.tick();
             if (device.nowMillis % Agent.LOOK_PERIOD_MILLIS == 0 && device.nowMillis >= pollDueMillis) {
                 try {
@@ -85,6 +87,11 @@ final class Bench {
             command(watts, 4_000);
             pass(2_000);
         }
+    }
+
+    /** What the battery gave in each step of so long a time until now. */
+    List<Integer> latestBatteryWatts(int millis) {
+        return batteryWattsByStep.subList(batteryWattsByStep.size() - millis / 20, batteryWattsByStep.size());
     }
 
     double recordedJoules() {

@@ -33,6 +33,10 @@ class HybridTest {
         bench.keep(watts, 60_000);
         assertThat(List.of(watts, watts - Integer.signum(watts) * Bench.NUDGE_WATTS))
                 .anySatisfy(asked -> assertThat(device.batteryWatts).isCloseTo(300 + asked, within(10)));
+        assertThat(bench.latestBatteryWatts(4_000))
+                .filteredOn(given -> Math.abs(given - 300 - watts) <= 10)
+                .as("steps without a nudge")
+                .hasSizeGreaterThanOrEqualTo(100);
 
         bench.pass(12_000);
         assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(2));

@@ -82,6 +82,7 @@ class TrueDeliveryTest {
 
         bench.keep(2_000, 20_000);
         assertThat(device.batteryWatts).isIn(4_300, 4_300 - Bench.NUDGE_WATTS);
+        assertThat(bench.latestBatteryWatts(4_000)).containsOnly(4_300, 4_300 - Bench.NUDGE_WATTS);
         assertRecordsAreTrue(bench);
     }
 
@@ -146,6 +147,7 @@ class TrueDeliveryTest {
         assertThat(bench.report.getDeliveredW()).isIn(1_000, 1_000 - Bench.NUDGE_WATTS);
         assertThat(bench.report.getBaselineW()).isEqualTo(300);
         assertThat(device.batteryWatts).isIn(1_300, 1_300 - Bench.NUDGE_WATTS);
+        assertThat(bench.latestBatteryWatts(16_000)).containsOnly(1_300, 1_300 - Bench.NUDGE_WATTS);
     }
 
     @Test
