@@ -3,7 +3,8 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 
 from ..history import SAMPLE_S, Attempt, History, Notice
-from .cases import CUTS, KILLS, WARNINGS, Cases, faults, grouped, own_stall, replicas, said_at, without_repeats
+from .cases import (CUTS, KILLS, WARNINGS, Cases, faults, grouped, kept_until, own_stall, replicas, said_at,
+                    without_repeats)
 from .notices import DEADLINE_S, SPREAD_S, band_kw, can_be_warned, powers_kw, reached, samples_of, targets
 from .power import CARRIED_ON, as_followed, outside_corridor, targets_by_pool
 
@@ -94,12 +95,21 @@ def waiting_for_meters_ends(history: History) -> Cases:
                    (target, verdicts, faults(history, target.due, end), own_stall(history, target.due, end)))
 
 
+def _run_out(history: History, taken: list[Attempt]) -> Iterator[Attempt]:
+    """The epochs that began after their target had run out or been dropped. A target of zero is still a target."""
+    last = taken[0]
+    for each in taken:
+        if each.reason != CARRIED_ON:
+            last = each
+        elif each.due > kept_until(history, last) or last.target_kw and not each.target_kw:
+            yield each
+
+
 def epochs_are_those_of_their_seq(history: History) -> Cases:
     """Only a node that has been kept from the log may warn under an epoch that goes to another target."""
     seqs = {(each.pool, each.epoch): each.seq for each in history.revisions}
-    run_out = {(pool, each.epoch) for pool, asked in targets_by_pool(history).items()
-               for each, followed in zip(asked, as_followed(history, asked))
-               if each.reason == CARRIED_ON and (followed != each or not each.target_kw)}
+    run_out = {(each.pool, each.epoch) for taken in targets_by_pool(history).values()
+               for each in _run_out(history, taken)}
     for verdict in history.verdicts:
         of_the_schedule = verdict.seq is None and verdict.repeat > 1 and (verdict.pool, verdict.epoch) in run_out
         if verdict.epoch and not of_the_schedule:
