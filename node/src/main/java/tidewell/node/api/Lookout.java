@@ -171,7 +171,10 @@ public final class Lookout {
         }
         post.sinceAssured = untilMillis == null ? post.sinceAssured + 1 : 0;
         post.silent = heard ? 0 : post.silent + 1;
-        post.untilRepeat--;
+        // The deadline may have been lowered since.
+        int deadlineLooks = pool.settings().getDeadlineMs() / LOOK_EVERY_MILLIS;
+        post.left = Math.min(post.left, deadlineLooks);
+        post.untilRepeat = Math.min(post.untilRepeat, deadlineLooks) - 1;
     }
 
     private void ask(int node, List<String> pools) {

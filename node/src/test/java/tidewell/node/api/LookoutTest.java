@@ -36,6 +36,7 @@ class LookoutTest {
     private final Set<Integer> up = new HashSet<>(REPLICAS);
     private final List<Notice> told = new ArrayList<>();
     private final Set<Integer> ofReleaseBefore = new HashSet<>();
+    private Placement pool = POOL;
     private boolean runsHere;
     private boolean atWork;
     private int wayMillis = 1;
@@ -94,6 +95,24 @@ class LookoutTest {
             assertThat(told).as("round %d", round).isNotEmpty();
             told.clear();
         }
+    }
+
+    @Test
+    void alsoAfterTheDeadlineWasLowered() {
+        var slow = POOL.settings().toBuilder().setDeadlineMs(900_000).build();
+        pool = new Placement(slow, POOL.layout(), REPLICAS, REPLICAS, List.of());
+        up.clear();
+        lookFrom(4);
+        time.pass(5_000);
+        up.addAll(REPLICAS);
+        assuredHereUntilMillis = 900_000;
+        time.pass(5_000);
+
+        pool = POOL;
+        assuredHereUntilMillis = 0;
+        told.clear();
+        time.pass(100);
+        assertThatItWarnsInEachDeadline();
     }
 
     @Test
@@ -173,7 +192,7 @@ class LookoutTest {
 
     private void lookFrom(int self) {
         var view = new Lookout.View(
-                self, () -> List.of(POOL), _ -> runsHere, this::ping, this::assuredHere, this::assured);
+                self, () -> List.of(pool), _ -> runsHere, this::ping, this::assuredHere, this::assured);
         new Lookout(view, time, (_, notice) -> told.add(notice)).keepLooking(time);
     }
 

@@ -84,7 +84,7 @@ class EverySafeguardIsNeededTest {
                 inShards(
                         "waiting for the shards",
                         "dispatch.Acceptance",
-                        "if (open == null) {",
+                        "if (state.isStored(epoch) || unlogged.contains(epoch) || (!answer.outdated() && epoch <= storedEpoch)) {",
                         "if (true) {",
                         Check.DURABLE),
                 inShards(
