@@ -153,7 +153,8 @@ class FleetDeskTest extends DeskFixture {
                 u1,north,Acme,cloud,5,5,10,7,active,0,,false,0,0,,
                 u2,north,ACME,cloud,5,5,10,(none),active,1,,false,0,0,,
                 """;
-        assertThat(run("units", "apply", file(export))).endsWith("2 enrolled\n");
+        String ofTheReleaseBefore = export.replace("(none)", "");
+        assertThat(run("units", "apply", file(ofTheReleaseBefore))).endsWith("2 enrolled\n");
         assertThat(run("units", "list")).isEqualTo(export);
         assertThat(run("units", "apply", file(export))).isEqualTo("2 unchanged\n");
         assertThat(run("units", "apply", file(HEADER + "u3,north,ACME,cloud,5,5,10")))
