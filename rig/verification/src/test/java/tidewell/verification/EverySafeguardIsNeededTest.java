@@ -85,7 +85,7 @@ class EverySafeguardIsNeededTest {
                         "waiting for the shards",
                         "dispatch.Acceptance",
                         "if (state.isStored(epoch) || unlogged.contains(epoch) || (!answer.outdated() && epoch <= storedEpoch)) {",
-                        "if (true) {",
+                        "if (state.isStored(epoch) || unlogged.contains(epoch) || !answer.outdated() || openByEpoch.containsKey(epoch)) {",
                         Check.DURABLE),
                 inShards(
                         "passing records back",
