@@ -20,13 +20,14 @@ final class Beat {
     /**
      * The age at which an attempt is refused, if it has reached that. The last quarter of the deadline is too little to
      * commit a target and still warn of it in time. Doubt counts for half the deadline at most, so that a fresh attempt
-     * is always taken. One that is overtaken is not fresh.
+     * is always taken. One that is overtaken is not fresh. One that has run out already would not be followed.
      */
     static OptionalLong excessiveAgeMillis(
             PoolSettings pool, Attempt attempt, int behindMillis, boolean overtaken, long nowMillis) {
         int doubtMillis = overtaken ? behindMillis : Math.min(behindMillis, pool.getDeadlineMs() / 2);
         long ageMillis = Math.max(nowMillis - attempt.dueMillis(), attempt.ageOnArrivalMillis() + doubtMillis);
-        return ageMillis > pool.getDeadlineMs() * 3L / 4 ? OptionalLong.of(ageMillis) : OptionalLong.empty();
+        boolean runOut = nowMillis - attempt.dueMillis() >= pool.getKeepTargetMs();
+        return runOut || ageMillis > pool.getDeadlineMs() * 3L / 4 ? OptionalLong.of(ageMillis) : OptionalLong.empty();
     }
 
     /**

@@ -2,10 +2,13 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.dispatch.Answer;
+import tidewell.dispatch.Offer;
 import tidewell.protocol.log.Notice;
 
 /** A deadline can be far longer than the 16 s that a proof reaches back. */
@@ -37,6 +40,17 @@ class LongDeadlineTest {
             assertThat(Math.abs((double) told.notice().getWatts()) / 1e3).isLessThan(3 * run.bandKw(told.target()));
         });
         assertThat(run.silentMisses()).isEmpty();
+    }
+
+    @Test
+    void aTargetThatHasRunOutOnArrivalIsRefused() {
+        Hearing run = Hearing.of("seed: 1, units: 30, duration_s: 4, deadline_s: 30");
+        List<Answer> answers = new ArrayList<>();
+        run.at(30_000, () -> run.trial.coordinator().replica.offer(new Offer(100, 10_000, 15_000), answers::add));
+        run.at(31_000, () -> run.trial.coordinator().replica.offer(new Offer(101, 10_000, 5_000), answers::add));
+        run.trial.runPastTheLastTarget(32_000);
+
+        assertThat(answers).hasExactlyElementsOfTypes(Answer.Refused.class, Answer.Accepted.class);
     }
 
     @Test
