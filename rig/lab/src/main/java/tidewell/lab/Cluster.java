@@ -72,9 +72,13 @@ final class Cluster {
     }
 
     void schedule(Schedule schedule) {
-        PoolRow.Builder pool = tree.pool().toBuilder();
-        pool.getSettingsBuilder().setSchedule(schedule);
-        redefine(new ShardTree(pool.build()));
+        settings(pool -> pool.toBuilder().setSchedule(schedule).build());
+    }
+
+    void settings(UnaryOperator<PoolSettings> change) {
+        redefine(new ShardTree(tree.pool().toBuilder()
+                .setSettings(change.apply(tree.pool().getSettings()))
+                .build()));
     }
 
     /** The fleet desk changes what is enrolled of the units. The batteries stay as they are. */

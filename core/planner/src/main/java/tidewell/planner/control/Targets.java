@@ -3,6 +3,9 @@ package tidewell.planner.control;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Aim;
+import tidewell.protocol.log.PoolSettings;
 
 /** The recent targets, and the corridor that they make. */
 public final class Targets {
@@ -32,6 +35,9 @@ public final class Targets {
         private double lowWatts = Double.POSITIVE_INFINITY;
         private double seenSeconds;
         private boolean missed;
+
+        /** As it was up to its deadline. */
+        private Target judged = this;
 
         public Target(long epoch, double watts, double bandWatts, double dueSeconds, double deadlineSeconds) {
             this.epoch = epoch;
@@ -64,7 +70,34 @@ public final class Targets {
     private int lastSign = 1;
     private long firstSoughtEpoch = AT_REST;
 
-    public void add(Target target) {
+    /** The newest target's aim, if it was added by one. */
+    private @Nullable Aim newestAim;
+
+    public void add(long epoch, Aim aim, PoolSettings settings, double dueSeconds, double deadlineSeconds) {
+        add(new Target(epoch, aim.watts(), bandWatts(aim, settings), dueSeconds, deadlineSeconds));
+        newestAim = aim;
+    }
+
+    private static double bandWatts(Aim aim, PoolSettings settings) {
+        return Math.max(1, aim.bandWatts(settings));
+    }
+
+    /** A target that stands past its deadline is kept to the band that the pool has now. Its verdict is by the band that it had. */
+    public void followBand(PoolSettings settings, double nowSeconds) {
+        if (newestAim == null || nowSeconds <= newest().deadlineSeconds) {
+            return;
+        }
+        Target standing = newest();
+        double bandWatts = bandWatts(newestAim, settings);
+        if (bandWatts != standing.bandWatts) {
+            var restated = new Target(
+                    standing.epoch, standing.watts, bandWatts, standing.dueSeconds, standing.deadlineSeconds);
+            restated.judged = standing.judged;
+            targets.set(targets.size() - 1, restated);
+        }
+    }
+
+    void add(Target target) {
         newestAmended = targets.removeIf(known -> known.epoch >= target.epoch);
         firstWatts = newestAmended ? firstWatts : target.watts;
         lastSign = target.watts == 0 ? lastSign : target.watts > 0 ? 1 : -1;
@@ -115,6 +148,7 @@ public final class Targets {
     public Optional<Target> find(long epoch) {
         return targets.reversed().stream()
                 .filter(target -> target.epoch == epoch)
+                .map(target -> target.judged)
                 .findFirst();
     }
 
