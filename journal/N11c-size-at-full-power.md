@@ -1,4 +1,4 @@
-# N11c: A `short` for a target beyond all units was too small
+# N11c: A `short` for a target beyond all units was too small (partly open)
 
 Found by: the audit, seed 8507.
 
@@ -15,11 +15,13 @@ In the lab, a target just beyond 120 real units was told with a seventh of its l
 | real units | 81 to 101% in 32 runs |
 | real units, at a deadline of 8 s | 100 to 143% in 16 runs |
 
-**Tests.** `ShortSizeTest.andOfABriefTargetFarBeyondAllUnitsAfterAReversal`, and the one after it. The audit's run was not repeated.
+**Tests.** `ShortSizeTest.oneJustBeyondAllUnitsLacksWhatTheyDoNotReachInTime`. The audit's run was not repeated.
 
 **Tried.** Adding each tier's room to the forecast gave up to three times the lack, since units that must wait a moment for their next command had no room.
 
 **What no size can know.** It holds if the target stands until its deadline. A newer one that turns power back leaves more lacking, and has not been sent when the notice is.
+One pool lacked 0.74 of what was sold if the target stood, and 1.59 if it was replaced after 2 s. Both runs are the same up to the notice, which said 0.69, so no size is within a fifth of both.
+`andOfABriefTargetFarBeyondAllUnitsAfterAReversal` is expected to fail. Taking the deadline to come 0.4 s sooner gave 0.76.
 A pool whose units have never moved is taken for quicker than it is, and gave as little as 43% (`alsoInAPoolThatHasNeverMoved`, expected to fail under [N11](N11-size-of-a-notice.md)).
 
 **Cost.** One more pass over the units' rows for each survey that a verdict or a shard's sums rest on. It was not measured.

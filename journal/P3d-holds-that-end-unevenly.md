@@ -22,6 +22,9 @@ Those units are renewed as often as before, and a hold with its fence window sta
 **Still open** (`andThenStrayByUnderOnePercent`, expected to fail). Holds alone cannot reach 1%. None lasts over 8.5 s, when a slow unit can still give a tenth of its load, and in a small pool one unit can carry over 1%.
 Only units that a revision commands get a new hold. In the worst run four large units carried 42% and had no budget left, so they stopped before the load that was set against them.
 
+**Also tried, and not kept.** Letting a jump use such units' last spare command ([P4](P4-overshoot-without-fault.md)). In 48 runs of 120 real units the median fell from 4.6 to 3.3%, and 3 runs strayed by over 15% where 7 or more did. The worst was still 39%.
+That run has few quick units. The first revision leaves much of the fall to later ones, which never come, so homes keep their load past the deadline until their holds end. Leaving more commands spare gave 34 and 47%.
+
 The same shows where only a part of a pool is left to its holds. `CloudOutageOvershootTest` has an expected failure for each case. Their target is 2% of what was sold, so overshoot is a share of a tenth of it.
 
 | case | before the fix | now |

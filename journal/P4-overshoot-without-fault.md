@@ -21,6 +21,23 @@ pools of 400 units were no better, and it cost up to 1.4 points. It was not kept
 Stopping rationed units first in a fall did not mend it either. Of 48 sharp runs of 120 units, 11 overshoot by over 3%, the worst by 42%, and 77.4% of the targets are delivered.
 With their load taken to its new duty in the jump's first revision it was 11 runs, 29% and 74.2%. With it taken toward zero by the whole jump it was 14 runs, 35% and 76.8%. Neither was kept.
 
+**Quick units with no budget.** Most of those runs have another cause. A small pool's few quick units take every small correction, and so have spent their commands: a jump's first revision moves 19 of 62 of them.
+Steering then drives homes far through zero, against a load that is gone half a second later. Letting the first revision of a step of over ten bands use a unit's last spare command (in `Survey.addSteerable`) moves 58 of the 62.
+
+| 48 sharp runs of 120 real units | over 3% | worst | missed targets |
+| --- | --- | --- | --- |
+| as kept | 12 | 42% | 165 |
+| a jump may use the last spare command | 2 | 54% | 121 |
+| small corrections leave one more command spare | 9 | 48% | 124 |
+
+That is the most promising change so far, and is not in. It also took shifts of a share for jumps, and a split missed a target (`ShardedPoolTest`). A pool with no quick units strayed by over 1% (`StrayPowerTest.alsoWithNoQuickUnits`).
+Next to try is the same for quick units alone, in pools with one log.
+
+Bounding the moves of late units by the lasting need, or keeping them on the target's side, left 9 to 11 runs over 3%, and the worst at 19 to 33%. Neither was kept.
+Energy counters do not mend the forecast either: in five runs that were traced, they were often off the other way.
+
+**After a split.** A jump to 2% of what was sold, 9 s after a split, overshoots by over 3% of a tenth of it in some runs. So do the same shards with no split, so it is this bug (`norDoThoseOfShardsSomeSecondsAfterASplit`, expected to fail).
+
 **Units that ring.** When every unit rings by 30%, 10 of 24 sharp runs overshoot, by up to 109% of a small target. Test: `norDoUnitsThatRing`, expected to fail.
 
 **Cost.** A cut target is delivered 1.5% short of the award, and by more for some seconds after a reversal of the real fleet. One that is less than a band beyond the award may so be missed; it is told, as before.

@@ -21,6 +21,9 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | C7 | 8510 | A `restored` named a target of 244 kW, while power was the schedule's 100 kW. | [N12f](N12f-restored-of-a-target-that-ran-out.md) |
 | C8 | 8503 | During an upgrade, a `short` for an overtaken target that power held. | [N10k](N10k-short-of-the-release-before.md) |
 | C11 | 8509 | No warning came for 4.7 s, as the last replica was killed. | [N3h](N3h-gap-until-the-lookout.md) |
+| D13 | 8310 | A schedule alone stood at 94 of 100 kW. | [P4f](P4f-off-a-schedule-after-a-fall.md) |
+| C19 | the lab | Two kills after a schedule's end strayed by 3.1% of what was sold. | [P3e](P3e-two-successors-in-a-wind-down.md) |
+| C19 | the lab | A jump 9 s after a split overshot by up to 7%. | [P4](P4-overshoot-without-fault.md) |
 
 ## Not traced
 
@@ -28,5 +31,3 @@ None of these has a fix or a test.
 
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
-| D13 | `schedule`, real, 8310 | A schedule alone stood at 94 of 100 kW. | The setpoints swung on late meters, and the pool said `unconfirmed`. |
-| C19 | the lab | Two kills 4 s apart after a schedule's end strayed by 3.1% of what was sold. A jump 9 s after a split overshot by up to 7%. | Seen once or twice, near [P3](P3-stray-power.md) and P2. |

@@ -3,12 +3,15 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.planner.Planner;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 import tidewell.scenario.Recipe;
+import tidewell.testkit.ExpectedToFail;
 
 class EnergyScheduleTest {
     private static final long START_SECOND = 1_800_000_000L;
@@ -47,5 +50,59 @@ class EnergyScheduleTest {
                 .filteredOn(sample -> sample.micros() > 122_000_000)
                 .isNotEmpty()
                 .allSatisfy(sample -> assertThat(sample.deliveredKw()).isCloseTo(0, within(bandKw)));
+    }
+
+    /** The last target is ramped down to the schedule by 42 s. Each mean is over 2 s. */
+    @Test
+    @ExpectedToFail("P4f")
+    void aSmallPoolWithLateMetersKeepsToAScheduleThatIsLeftAlone() {
+        for (int seed = 1; seed <= 16; seed++) {
+            Hearing run = scheduled("seed: " + seed + ", units: 120, duration_s: 30", 0.2, 900);
+            run.trial.runPastTheLastTarget(34_000);
+            double scheduledKw = 0.2 * (double) run.pool.pool().soldWatts() / 1e3;
+            for (int millis = 46_000; millis < 60_000; millis += 500) {
+                assertThat(run.kw(millis, millis + 2_000).average().orElseThrow())
+                        .as("seed %d at %d ms", seed, millis)
+                        .isCloseTo(scheduledKw, within(0.03 * scheduledKw));
+            }
+        }
+    }
+
+    @Test
+    void powerDoesNotStrayAfterASchedulesEnd() {
+        assertThat(strayAfterTheEnd(3, "")).isLessThan(0.01);
+    }
+
+    /** The second successor has just restarted. */
+    @Test
+    @ExpectedToFail("P3e")
+    void norWhenTwoCoordinatorsAreLostMeanwhile() {
+        String kills = "{at_s: 66, do: kill, node: 1, for_s: 0.5}, {at_s: 70, do: kill, node: 0, for_s: 1}";
+        for (int seed = 1; seed <= 6; seed++) {
+            assertThat(strayAfterTheEnd(seed, kills)).as("seed " + seed).isLessThan(0.01);
+        }
+    }
+
+    /** The schedule ends at about 61 s. */
+    private static double strayAfterTheEnd(int seed, String events) {
+        Hearing run = scheduled("seed: " + seed + ", units: 240, duration_s: 12, events: [" + events + "]", -0.6, 70);
+        run.trial.runPastTheLastTarget(85_000);
+        return run.kw(66_000, 95_000).map(Math::abs).max().orElseThrow()
+                * 1e3
+                / (double) run.pool.pool().soldWatts();
+    }
+
+    private static Hearing scheduled(String keys, double shareOfSold, int untilSecond) {
+        PoolCase pool = Hearing.pool("hardware: real, " + keys);
+        var energy = Steps.newBuilder()
+                .addFromS(START_SECOND + 25)
+                .addWatts(Math.round(shareOfSold * (double) pool.pool().soldWatts()))
+                .addFromS(START_SECOND + untilSecond)
+                .addWatts(0);
+        PoolSettings settings = pool.settings().toBuilder()
+                .setScheduleRampMs(0)
+                .setSchedule(Schedule.newBuilder().setEnergy(energy))
+                .build();
+        return new Hearing(pool, settings, Planner::create);
     }
 }
