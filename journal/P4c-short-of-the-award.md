@@ -20,4 +20,7 @@ Less clearance does not mend it either, and gives up the limit. In 32 runs of 12
 
 So about half of the gap is the homes' own slowness and the forecast's error, and no aim keeps such a pool between 97 and 100% of its award.
 
+**Past the award, rarely.** One of 84 runs of 500 real units passed the award by 2.0% for under a second, in the pool's first reversal. The others stayed within it. The forecast had homes far slower than they were, and was up to 530 kW off.
+That run came with a few more log entries before the reversal, and no test repeats it. Twice the clearance, fading over 1.4 s, was no further from the award in 60 other runs and delivered 2 points less. It was not kept.
+
 **Still open.** Such a pool can stay 10% short for those seconds, which is outside its band (`andAllButABandOfIt`, expected to fail).

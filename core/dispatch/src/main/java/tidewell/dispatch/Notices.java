@@ -45,6 +45,7 @@ final class Notices {
 
     private final Deque<Timed> latelyMet = new ArrayDeque<>();
     private long warnedMillis = -PeerClock.UNBOUNDED_MILLIS;
+    private long shortMillis = -PeerClock.UNBOUNDED_MILLIS;
     private boolean marking = true;
 
     Notices(Surroundings world, PoolState state, TargetInForce target) {
@@ -135,6 +136,9 @@ final class Notices {
                 trouble.warned(notice, nowMillis);
                 if (state.isRecent(epoch) && !mayBeAnOldCopy(notice, nowMillis)) {
                     warnedMillis = Math.max(warnedMillis, raisedMillis(notice, nowMillis));
+                    if (notice.getKind() == Notice.Kind.SHORT) {
+                        shortMillis = Math.max(shortMillis, raisedMillis(notice, nowMillis));
+                    }
                 }
             }
             case MET -> {
@@ -247,6 +251,11 @@ final class Notices {
     /** When the operator was last warned about a target that was in force about then. */
     long warnedMillis() {
         return warnedMillis;
+    }
+
+    /** The same, by a short. */
+    long shortMillis() {
+        return shortMillis;
     }
 
     List<Notice> latelyMet() {
