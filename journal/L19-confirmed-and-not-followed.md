@@ -15,6 +15,8 @@ Two changes are not even stored, since what is done without them cannot be put r
 
 **Test.** `ConfirmedChangeTest`.
 
+**Failed.** The first version left out [units on a move](L19b-unit-on-a-move.md), and [starved in a busy pool](L19c-sale-in-a-busy-pool.md).
+
 **Not taken.** Refusing every change for a pool that is not heard: one pool that is down would block a table of all pools' awards, and a suspension is best stored at once. Stopping a pool that does not hear the catalog: dispatch must not need it.
 
 **Limits.** If a cut begins in the 2 s before such a change, it is stored and answered 503. The record then names the former owner until the pool has it, and a repeat does not wait for a node that has fallen silent.

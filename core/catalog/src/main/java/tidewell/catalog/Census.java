@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tidewell.catalog.wire.NodeReport;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
@@ -84,6 +85,23 @@ record Census(
     boolean holdsNothingOf(PoolRow pool, int node) {
         return polls.getOrDefault(node, Poll.getDefaultInstance()).getVersion() >= pool.getVersion()
                 && report(pool, node).isEmpty();
+    }
+
+    /** What the pool's hosts have lately said, however old their copies of its row. A busy pool's row changes faster than they poll. */
+    Stream<ReplicaReport> latest(PoolRow pool) {
+        return Directory.hosts(pool).stream()
+                .flatMap(node -> Stream.ofNullable(reports.getOrDefault(node, Map.of())
+                        .get(pool.getSettings().getName())));
+    }
+
+    /** As {@link #latest}: some replica has said that it coordinates. */
+    boolean hearsCoordinator(PoolRow pool) {
+        String name = pool.getSettings().getName();
+        return Directory.hosts(pool).stream()
+                .anyMatch(node -> Optional.ofNullable(
+                                reports.getOrDefault(node, Map.of()).get(name))
+                        .filter(report -> report.getReady() && report.getCoordinator() == node)
+                        .isPresent());
     }
 
     /** The replica has caught up, with its sealed segments too. */

@@ -80,7 +80,7 @@ final class Certainty {
 
     private List<String> unheardLogs(Directory directory, Census census) {
         directory.poolRows().stream()
-                .filter(group -> hasCaughtUp(group, census) || isBlank(group, census))
+                .filter(group -> hasSaidAll(group, census) || isBlank(group, census))
                 .forEach(group -> agreeing.add(group.getSettings().getName()));
         return directory.poolRows().stream()
                 .map(group -> group.getSettings().getName())
@@ -88,10 +88,11 @@ final class Certainty {
                 .toList();
     }
 
-    private static boolean hasCaughtUp(PoolRow group, Census census) {
+    /** A damaged log says no more until the catalog has given it a leap. */
+    private static boolean hasSaidAll(PoolRow group, Census census) {
         return Directory.hosts(group).stream()
                 .flatMap(node -> census.report(group, node).stream())
-                .anyMatch(ReplicaReport::getReady);
+                .anyMatch(report -> report.getReady() || report.getDamagedAndAlone());
     }
 
     /** Such a group may need the catalog to get a coordinator at all. A node that is silent here is not waited for. */

@@ -86,8 +86,10 @@ final class Draft {
         int slot = row.getUnit().getSlot();
         var old = unit(name, slot);
         count(pool, old, -1);
-        if (!old.getUnit().getFormerOwnersList().equals(row.getUnit().getFormerOwnersList())
-                || !old.getUnit().getOwner().equals(row.getUnit().getOwner())) {
+        Unit before = UnitRows.latest(old);
+        Unit after = UnitRows.latest(row);
+        if (!before.getFormerOwnersList().equals(after.getFormerOwnersList())
+                || !before.getOwner().equals(after.getOwner())) {
             withNewOwners.add(name);
         }
         if (!retired(old) && retired(row)) {

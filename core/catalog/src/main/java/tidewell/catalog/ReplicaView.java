@@ -16,6 +16,7 @@ import tidewell.catalog.wire.ReplicaReport;
  * @param blank its log has no entry
  * @param disputesDefinition its log has taken a definition of another history
  * @param lost its log has had a record, and waits for a restore
+ * @param damagedAndAlone its log has lost entries that no peer has, and waits for a person
  */
 public record ReplicaView(
         String pool,
@@ -29,7 +30,8 @@ public record ReplicaView(
         long epoch,
         boolean blank,
         boolean disputesDefinition,
-        boolean lost) {
+        boolean lost,
+        boolean damagedAndAlone) {
 
     ReplicaReport report() {
         return ReplicaReport.newBuilder()
@@ -45,6 +47,7 @@ public record ReplicaView(
                 .setBlank(blank)
                 .setDisputesDefinition(disputesDefinition)
                 .setLost(lost)
+                .setDamagedAndAlone(damagedAndAlone)
                 .build();
     }
 }

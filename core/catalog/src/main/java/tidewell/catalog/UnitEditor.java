@@ -165,8 +165,8 @@ final class UnitEditor {
         }
         var row = draft.unit(whereabouts.pool, whereabouts.slot);
         var edited = edited(whereabouts.pool, row, moving ? arrival(edit) : edit);
-        // A move shows in the listings until its old pool has logged it.
-        if (!edited.hasTransfer()) {
+        // A mere move shows in the listings until its old pool has logged it. That pool steers the unit until then.
+        if (!edited.hasTransfer() || edit.hasStanding() || edit.hasOwner()) {
             draft.concerns(whereabouts.pool);
         }
         if (edited.equals(row)) {

@@ -52,8 +52,7 @@ record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version
                 .filter(name -> draft.base()
                         .directory()
                         .poolRow(name)
-                        .filter(pool -> pool.getFounding() == Founding.FOUNDED
-                                && census.coordinator(pool).isEmpty())
+                        .filter(pool -> pool.getFounding() == Founding.FOUNDED && !census.hearsCoordinator(pool))
                         .isPresent())
                 .findFirst()
                 .map(
@@ -100,8 +99,6 @@ record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version
 
     /** What any replica has applied is committed. That of a pool speaks for its shards too. */
     private static boolean logged(PoolRow pool, long version, Census census) {
-        return Directory.hosts(pool).stream()
-                .flatMap(node -> census.report(pool, node).stream())
-                .anyMatch(report -> report.getEnrolmentVersion() >= version);
+        return census.latest(pool).anyMatch(report -> report.getEnrolmentVersion() >= version);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.Outcome.Status;
 import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolEdits;
@@ -83,7 +85,7 @@ class ConfirmedChangeTest {
     /** It would count from now, and the pool would seal the time between under the former owner. */
     @Test
     void aSaleIsNotEvenStoredWhileNoCoordinatorIsHeard() {
-        var sale = Edits.units(Stream.of(UnitEdit.newBuilder().setName("u0").setOwner("Buyer")));
+        var sale = sale("u0");
         cluster.leaderless.add("p0");
         cluster.run(1_000);
         long version = cluster.directory().version();
@@ -118,6 +120,37 @@ class ConfirmedChangeTest {
         cluster.run(3_000);
 
         assertThat(cluster.ask(0, change).getProblem()).contains("nodes [3] are silent", "Nothing was changed");
+    }
+
+    /** Its old pool steers it until that has logged the move. */
+    @Test
+    void aUnitOnAMoveIsNeitherSuspendedNorSoldWithoutItsOldPool() {
+        cluster.leaderless.add("p0");
+        cluster.run(1_000);
+        cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p1"))));
+
+        assertThat(cluster.ask(0, suspension("u0")).getProblem()).contains("is stored", "pools [p0]");
+        assertThat(cluster.ask(0, sale("u0")).getProblem()).contains("no coordinator of pool p0");
+        assertThat(cluster.ask(0, Edits.units(Stream.of(Edits.unit("u2", "p1").setOwner("Buyer"))))
+                        .getProblem())
+                .contains("no coordinator of pool p0");
+    }
+
+    @Test
+    void aSaleIsConfirmedWhileUnitsAreEnrolledOneByOne() {
+        var outcome = new CompletableFuture<Outcome>();
+        for (int unit = 0; unit < 200 && !outcome.isDone(); unit++) {
+            if (unit == 20) {
+                var _ = cluster.node(0).catalog.submit(sale("u0").build()).thenAccept(outcome::complete);
+            }
+            cluster.insist(0, Edits.units(Stream.of(Edits.unit("new" + unit, "p0"))));
+        }
+
+        assertThat(outcome).isCompletedWithValueMatching(done -> done.getStatus() == Status.DONE);
+    }
+
+    private static CatalogRequest.Builder sale(String unit) {
+        return Edits.units(Stream.of(UnitEdit.newBuilder().setName(unit).setOwner("Buyer")));
     }
 
     private static CatalogRequest.Builder suspension(String unit) {

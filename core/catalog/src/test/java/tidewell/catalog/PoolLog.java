@@ -103,7 +103,8 @@ final class PoolLog implements StateMachine {
                 0,
                 status.lastIndex() == 0,
                 false,
-                false);
+                false,
+                status.need() == ReplicaStatus.Need.WORD_FOR_DAMAGE);
     }
 
     @Override

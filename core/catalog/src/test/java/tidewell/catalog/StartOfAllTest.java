@@ -146,6 +146,16 @@ class StartOfAllTest {
         assertThat(outcome.join().getStatus()).isEqualTo(Status.DONE);
     }
 
+    /** It goes on only once the catalog has given it a leap. */
+    @Test
+    void aDamagedOnlyReplicaIsNotWaitedFor() {
+        cluster.leaderless.add("p0");
+        cluster.damaged.add("p0");
+        restart(List.of(0, 1, 2, 3), List.of());
+
+        assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
+    }
+
     @Test
     void wordsForTheDisksEndTheWaitForAPoolToo() {
         cluster.leaderless.add("p0");

@@ -22,6 +22,7 @@ import tidewell.node.runtime.Tally;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
+import tidewell.replication.ReplicaStatus;
 
 /** The pools and shards that this node replicates. The catalog starts, changes and drops them. */
 public final class HostedPools implements PoolHost, AutoCloseable {
@@ -142,7 +143,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.pool().map(PoolStatus::epoch).orElse(0L),
                 seen.log().lastIndex() == 0,
                 seen.disputesDefinition(),
-                seen.lost());
+                seen.lost(),
+                seen.log().need() == ReplicaStatus.Need.WORD_FOR_DAMAGE);
     }
 
     @Override
