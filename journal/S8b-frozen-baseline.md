@@ -12,6 +12,8 @@ Found by: a tester of the fix of S8
 
 **Tried.** Trying a frozen register again after five minutes, on a new baseline. That is this fault.
 
+**A gap in this fix**, found by a tester of it: another setpoint before the rest cleared the note, and the power doubled as before. The note now stays until the value changes (`norIfAnotherSetpointCameBeforeTheRest`).
+
 **Open.** A register that freezes at rest, or before the agent starts, looks like a steady house, and one that does not answer a setpoint like a battery at its limit. `norDoesOneThatFrozeBeforeTheAgentStarted` is expected to fail.
 A nudge in both directions before a still value is first taken as the baseline would tell them apart. That was not tried.
 

@@ -28,9 +28,8 @@ final class MeterProbe {
 
     /** @param claimedWatts what of the reading counts as delivery */
     void see(double totalWatts, double claimedWatts, boolean following, long nowMillis) {
-        hasSetpointInIt = following
-                ? Math.abs(claimedWatts) > LARGE_SHARE * ratedWatts
-                : hasSetpointInIt && totalWatts == shownWatts;
+        hasSetpointInIt = (following && Math.abs(claimedWatts) > LARGE_SHARE * ratedWatts)
+                || (hasSetpointInIt && totalWatts == shownWatts);
         if (totalWatts != shownWatts) {
             // The end of a nudge takes as long to show as its start did.
             stillMillis = isFrozen() ? 0 : -Math.clamp(stillMillis - QUIET_MILLIS, 0, patienceMillis);

@@ -90,6 +90,20 @@ class StillRegisterTest {
         assertThat(bench.report.hasDeliveredW()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {700, -3_500})
+    void norIfAnotherSetpointCameBeforeTheRest(int watts) {
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 2_000);
+        device.meter = _ -> 2_300;
+        bench.keep(2_000, 1_000);
+        bench.keep(watts, 10_000);
+        bench.keep(0, 16_000);
+        bench.keep(40, 2_000);
+
+        assertThat(device.batteryWatts).isEqualTo(300);
+    }
+
     @Test
     @ExpectedToFail("S8b")
     void norDoesOneThatFrozeBeforeTheAgentStarted() {
