@@ -1,4 +1,4 @@
-# S5e: In the sun, a hybrid's losses were paid as delivery
+# S5e: In the sun, a hybrid's losses were paid as delivery (partly open)
 
 Found by: a tester of the connectors
 
@@ -12,6 +12,8 @@ Found by: a tester of the connectors
 
 **A bug of this fix**, found by a tester of it: at night a share that was learned at another power overruled an exact AC meter, and paid up to 5.5% too little. It now counts only while the AC power exceeds the DC power (`atNightItsAcPowerCounts*`).
 
-**Left.** A sun that gives less than the losses is not seen, and counts as before. In the sun one share stands for all powers and both directions. A unit that has made no such step since its agent started still assumes 2%.
+**A bug of that**, found by another tester: a sun that gives less than the losses was taken for night, and paid 3 to 4% off. A PV port's power now shows it too (`soTheyAreInASunThatGivesLessThanThey`).
+
+**Left.** With model 802 alone such a sun is not seen, and the loss is taken as 2% (`alsoWithNoPortThatShowsTheSun`, expected to fail). In the sun one share stands for all powers and both directions. A unit that has made no such step since its agent started still assumes 2%.
 
 **Cost.** None.

@@ -28,7 +28,7 @@ enum BatteryMeter {
         boolean hybrid = types.contains(OptionalDouble.of(PV_PORT));
         if (!hybrid && types.contains(OptionalDouble.of(STORAGE_PORT))) {
             return AC_TERMINALS;
-        } else if (storageWatts(device).isPresent()) {
+        } else if (portWatts(device, STORAGE_PORT).isPresent()) {
             return STORAGE_PORTS;
         } else if (device.get(Point.BANK_W).isPresent()) {
             return BATTERY_BANK;
@@ -47,7 +47,7 @@ enum BatteryMeter {
             case AC_TERMINALS -> acWatts;
             case STORAGE_PORTS -> {
                 device.refresh(Point.PRT_DCW.model);
-                yield storageWatts(device);
+                yield portWatts(device, STORAGE_PORT);
             }
             case BATTERY_BANK -> {
                 device.refresh(Point.BANK_W.model);
@@ -62,16 +62,22 @@ enum BatteryMeter {
                 .max()
                 .orElse(Double.POSITIVE_INFINITY);
         double ac = acWatts.getAsDouble();
-        double watts = this == AC_TERMINALS ? ac : losses.batteryWatts(ac, ownWatts.getAsDouble(), ratedWatts);
+        double watts = this == AC_TERMINALS
+                ? ac
+                : losses.batteryWatts(
+                        ac,
+                        ownWatts.getAsDouble(),
+                        ratedWatts,
+                        this == STORAGE_PORTS && portWatts(device, PV_PORT).orElse(0) > 0);
         return Optional.of(new Reading(watts, ac - watts, losses.share()))
                 .filter(_ -> Math.abs(watts) <= BEYOND_RATING * ratedWatts);
     }
 
-    private static OptionalDouble storageWatts(Device device) {
+    private static OptionalDouble portWatts(Device device, int type) {
         List<OptionalDouble> types = device.ofEachPort(Point.PRT_TYP);
         List<OptionalDouble> watts = device.ofEachPort(Point.PRT_DCW);
         return IntStream.range(0, types.size())
-                .filter(port -> types.get(port).equals(OptionalDouble.of(STORAGE_PORT)))
+                .filter(port -> types.get(port).equals(OptionalDouble.of(type)))
                 .mapToDouble(port -> watts.get(port).orElse(Double.NaN))
                 .reduce(Double::sum)
                 .stream()

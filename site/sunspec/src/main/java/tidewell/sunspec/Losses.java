@@ -26,10 +26,11 @@ final class Losses {
     private double share = LEAST_SHARE;
 
     /** As much of the AC power as the DC power can account for, which is all of it at night. */
-    double batteryWatts(double acWatts, double dcWatts, double ratedWatts) {
+    double batteryWatts(double acWatts, double dcWatts, double ratedWatts, boolean sunShown) {
         learn(new Pair(acWatts, dcWatts), ratedWatts);
         double size = Math.abs(dcWatts);
-        return Math.clamp(acWatts, dcWatts - MOST_SHARE * size, dcWatts - (isSunny() ? share : LEAST_SHARE) * size);
+        return Math.clamp(
+                acWatts, dcWatts - MOST_SHARE * size, dcWatts - (sunShown || isSunny() ? share : LEAST_SHARE) * size);
     }
 
     /** Only the sun makes AC power exceed the battery's for long. Without it the AC meter knows better than any share. */

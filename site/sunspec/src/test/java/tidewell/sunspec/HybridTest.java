@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.testkit.ExpectedToFail;
 
 /** The sun gives 2 kW from before the agent starts, and the battery 300 W for its house. */
 class HybridTest {
@@ -52,6 +53,29 @@ class HybridTest {
 
         assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(1));
         assertThat(device.releases).isOne();
+    }
+
+    @Test
+    void soTheyAreInASunThatGivesLessThanThey() {
+        device.showsSun = true;
+        assertPaidRightInAWeakSun(714);
+    }
+
+    @Test
+    @ExpectedToFail("S5e")
+    void alsoWithNoPortThatShowsTheSun() {
+        assertPaidRightInAWeakSun(802);
+    }
+
+    private void assertPaidRightInAWeakSun(int model) {
+        device.lossShare = 0.06;
+        Bench bench = inTheSun(model, true);
+        device.sunWatts = 150;
+        bench.pass(20_000);
+        bench.keep(4_000, 60_000);
+        bench.pass(12_000);
+
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(1));
     }
 
     @Test

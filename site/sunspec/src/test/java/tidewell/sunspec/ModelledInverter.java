@@ -25,6 +25,9 @@ final class ModelledInverter implements Bus {
     long nowMillis;
     int ownWatts = 300;
     int sunWatts;
+    /** Its PV port gives that power. */
+    boolean showsSun;
+
     /** WSet is the power at the AC terminals, so the battery gives what the sun does not. */
     boolean setpointHasSun;
     /** As after a reboot, while the battery's own controller is not up. */
@@ -136,6 +139,9 @@ final class ModelledInverter implements Bus {
         mayFail();
         if (address == METER && count > 2) {
             words[METER + 10] = meter.applyAsInt(batteryWatts + sunWatts) & 0xFFFF;
+        }
+        if (showsSun) {
+            words[EXTRA + 32] = sunWatts;
         }
         words[batteryAt] =
                 hidesBattery ? 0x8000 : (int) Math.round(batteryWatts + lossShare * Math.abs(batteryWatts)) & 0xFFFF;
