@@ -45,12 +45,15 @@ final class Reachable {
     private double furthestWatts(int slot, int sign) {
         double watts = table.value(slot, UnitTable.METERED_WATTS);
         double goalWatts = table.value(slot, UnitTable.GOAL_WATTS);
-        if (!leeway.isReady(slot, sign)) {
-            return sign * Math.max(0, sign * watts);
-        }
         double movingSeconds = withinSeconds - CommitTime.USUAL_SECONDS - table.value(slot, UnitTable.DELAY_SECONDS);
         if (sign * (goalWatts + table.value(slot, UnitTable.BASELINE_WATTS)) < 0) {
             movingSeconds -= table.value(slot, UnitTable.REST_SECONDS);
+        }
+        if (!leeway.isReady(slot, sign)) {
+            movingSeconds -= table.value(slot, UnitTable.WAKE_SECONDS);
+            if (movingSeconds <= 0) {
+                return sign * Math.max(0, sign * watts);
+            }
         }
         double waitSeconds =
                 Math.clamp(table.seconds(slot, UnitTable.CHANGE_FROM) - surveySeconds, 0, Math.max(0, movingSeconds));
