@@ -99,12 +99,14 @@ final class RecordQueue {
             if (entry == null) {
                 break;
             }
-            // A log's first record of a unit proves nothing about earlier commands: the log may be a restored one.
+            // A unit's first record in a log, or since its leap, proves nothing about earlier commands: their records
+            // may be lost.
             entry.addSlots(slot)
                     .addStamps(stamp)
                     .addDeliveredW(record.getDeliveredW())
                     .addInForceMs(record.getInForceMs())
-                    .addFirstSinceBoot(record.getFirstSinceBoot() || mark == Stamp.NONE);
+                    .addFirstSinceBoot(record.getFirstSinceBoot()
+                            || Stamp.epoch(mark) <= state.settings().getLeap());
             Counted.of(record).addTo(entry);
             raiseMark(slot, stamp, maker);
         }

@@ -91,6 +91,34 @@ class ReportsTest {
         assertThat(sizes).containsExactly(50_000, 50_000);
     }
 
+    /** The log has lost its end, and with it the records that lay between. */
+    @Test
+    void aUnitsFirstRecordAfterALeapProvesNothingOfEarlierCommands() {
+        var state = new PoolState();
+        state.apply(Enrolment.newBuilder()
+                .setVersion(1)
+                .setSettings(Bench.POOL)
+                .addUnits(Unit.newBuilder())
+                .build());
+        state.apply(Allocation.newBuilder().setEpoch(2_000).build());
+        var queue = new RecordQueue(state);
+        for (int epoch : new int[] {1, 2, 1_001, 1_002}) {
+            if (epoch == 1_001) {
+                state.apply(Enrolment.newBuilder()
+                        .setVersion(2)
+                        .setSettings(Bench.POOL.toBuilder().setLeap(1_000))
+                        .build());
+            }
+            var report =
+                    Report.newBuilder().addRecords(DeliveryRecord.newBuilder().setEpoch(epoch));
+            queue.take(report.build(), Long.MAX_VALUE, FormerMakers.BY_STAMP);
+        }
+
+        var firsts = new ArrayList<Boolean>();
+        queue.drainOne(entry -> firsts.addAll(entry.getFirstSinceBootList()));
+        assertThat(firsts).containsExactly(true, false, true, false);
+    }
+
     @Test
     void theSecondHolderRelaysAtOnceWhileTheFirstIsAway() {
         bench.node(0).paused = true;
