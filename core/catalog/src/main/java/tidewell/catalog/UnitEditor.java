@@ -166,7 +166,10 @@ final class UnitEditor {
         var row = draft.unit(whereabouts.pool, whereabouts.slot);
         var edited = edited(whereabouts.pool, row, moving ? arrival(edit) : edit);
         // A mere move shows in the listings until its old pool has logged it. That pool steers the unit until then.
-        if (!edited.hasTransfer() || edit.hasStanding() || edit.hasOwner()) {
+        if (!edited.hasTransfer()
+                || edit.hasStanding()
+                || edit.hasOwner()
+                || !merged(row.getUnit(), edit).equals(row.getUnit())) {
             draft.concerns(whereabouts.pool);
         }
         if (edited.equals(row)) {

@@ -137,6 +137,17 @@ class ConfirmedChangeTest {
     }
 
     @Test
+    void norIsItsRatingLowered() {
+        cluster.leaderless.add("p0");
+        cluster.run(1_000);
+        cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p1"))));
+
+        var lower = Edits.units(Stream.of(UnitEdit.newBuilder().setName("u0").setDischargeW(1_000)));
+        assertThat(cluster.ask(0, lower).getProblem()).contains("is stored", "pools [p0]");
+        assertThat(cluster.ask(0, lower).getProblem()).contains("is stored", "pools [p0]");
+    }
+
+    @Test
     void aSaleIsConfirmedWhileUnitsAreEnrolledOneByOne() {
         var outcome = new CompletableFuture<Outcome>();
         for (int unit = 0; unit < 200 && !outcome.isDone(); unit++) {
