@@ -1,4 +1,4 @@
-# P1c: A revision left out orders of silent units
+# P1c: A revision left out orders of silent units (partly open)
 
 Found by: the audit, seed 8405.
 
@@ -14,5 +14,7 @@ Counting all that was told would take it off `short_kw`, and a pool with dead un
 It is in the log, in an epoch's JSON, and in `revisions.csv` from export format 6 on. A pool with shards has it in each shard's rows.
 
 **Tests.** `AllocatedPowerTest`: the three figures sum to what units were told, and units that are cut off still leave the record short. The audit's `3p` now adds the three.
+
+**Still open.** The first two alone are as low as before (`evenWithoutThatFigure`, expected to fail, and the audit's `told`).
 
 **Cost.** A few bytes in a revision while units are silent, and one more pass over those units.

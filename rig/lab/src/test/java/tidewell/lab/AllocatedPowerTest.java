@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
+import tidewell.testkit.ExpectedToFail;
 
 /** A revision's allocated power, with the orders of silent units, is what units were told, within the band. */
 class AllocatedPowerTest {
@@ -42,6 +43,14 @@ class AllocatedPowerTest {
         String keys = "seed: 8, nameplate_ratio: 1.3, "
                 + "events: [{at_s: 33.18, do: silence, direction: up, units: {share: 0.4}, for_s: 12}]";
         assertThat(worstErrorInBands(keys)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail("P1c")
+    void evenWithoutThatFigure() {
+        String keys = "seed: 8, nameplate_ratio: 1.3, "
+                + "events: [{at_s: 33.18, do: silence, direction: up, units: {share: 0.4}, for_s: 12}]";
+        assertThat(worstErrorInBands(keys, _ -> 0)).isLessThanOrEqualTo(1);
     }
 
     @ParameterizedTest
