@@ -1,5 +1,7 @@
 # I1: An older IEC 104 setpoint replaced a newer one
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** 40 kW hung on one link while the master sent 0 kW through another node. Both were confirmed, and 40 kW was held.
 
 **Cause.** Order rested on three guesses: that values are a period apart, that a setpoint which is read after STARTDT was confirmed was

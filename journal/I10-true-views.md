@@ -1,5 +1,7 @@
 # I10: The dashboard and the status showed what was no longer true
 
+Found by: the outside review of 0.4.0.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A view stayed frozen for up to 150 s after a stall. | It rested for 20 times its last read. | It rests for 8 s at most. |

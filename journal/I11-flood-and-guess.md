@@ -1,5 +1,7 @@
 # I11: A flood got no reason, and an operator could confirm a guess of the owners
 
+Found by: the outside review of 0.4.0.
+
 ## The flood
 
 **How it showed.** A client that sent 5,000 packets at once read its DISCONNECT once in 40 tries. With TLS, the thread of paho 1.6 died.

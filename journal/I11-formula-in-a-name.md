@@ -1,5 +1,7 @@
 # I11: A name could become a formula
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** The owner `Ada;=1+1;` gave a cell `=1+1` where a table is split at semicolons.
 
 **Cause.** Only the start of a text was disarmed. Quotes do not help, since under that separator they begin no cell.

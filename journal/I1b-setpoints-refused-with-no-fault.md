@@ -1,5 +1,7 @@
 # I1b: Setpoints were refused with no fault
 
+Found by: a developer, while fixing or checking related bugs.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | During an upgrade, a node without a replica refused every new value of a new connection, however often it was sent. | A replica of 0.4.0 does not say how long its last target has been in the log, so nothing was ever proved newer. | The node counts from when it first heard of that target (`FirstSeen`). |

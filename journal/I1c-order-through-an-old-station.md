@@ -1,5 +1,7 @@
 # I1c: Through a station of 0.4.0 an older setpoint replaced a newer (partly open)
 
+Found by: the audit.
+
 **Showed.** Three times in an audit's upgrade. Each time the master sent two values within 11 ms through two nodes, the first through one of 0.4.0, and the first won.
 
 **Cause.** That station has [I1](I1-setpoint-order.md): when its seq is taken, it tries the next.

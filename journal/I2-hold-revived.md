@@ -1,5 +1,7 @@
 # I2: A held target came back
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** A node woke from a pause of 30 s, and gave 40 kW for 26 s for a master that had died. After a lost majority, a pool went back to a
 value that the master had countermanded three times.
 

@@ -1,5 +1,7 @@
 # I2b: A slow master's setpoint was not held
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** A master that answers every frame 3 s late, well within the standard's 15 s, got no repeat, and its pool ramped to zero. Release 0.4.0 held it.
 
 **Cause.** The fix of I2 wanted an answer to a frame of the last 2 s, which such a master can never give. And a master that is slow with test frames alone got a

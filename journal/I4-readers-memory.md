@@ -1,5 +1,7 @@
 # I4: Reads within the limits ended a node with OutOfMemoryError
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** 24 slow reads of one epoch of 21 MB, or of `settlement.parquet`, ended a node with a heap of 512 MiB.
 
 **Cause.** An epoch was built whole in memory and copied whole into the socket's buffer, and 24 queries could be open whatever the heap.

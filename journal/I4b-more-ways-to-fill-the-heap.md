@@ -1,5 +1,7 @@
 # I4b: Other requests within the limits ended a node
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** One node with TLS, 20,000 units and a heap of 256 MiB. Each of the first three ended it with OutOfMemoryError.
 
 | Load | Cause | Fix |

@@ -1,5 +1,7 @@
 # I5: A confirmed setpoint was not followed, and a refused one took effect
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** After a restart of all, the same value was confirmed while the pool stayed at zero. With two full disks, a setpoint got a negative
 confirmation and was then put in force.
 

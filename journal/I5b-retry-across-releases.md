@@ -1,5 +1,7 @@
 # I5b: A setpoint in force could be refused during an upgrade
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** A coordinator of 0.4.0 logs a setpoint, and its answer is lost. The station asks again, and the next coordinator, of this release, answers with a conflict.
 The master gets a negative confirmation for a value that is in force.
 

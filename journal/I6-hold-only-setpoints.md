@@ -1,5 +1,7 @@
 # I6: With `hold`, a master that only read fought an HTTP operator
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** 2 of 20 HTTP targets got 409, and the last one was held for good.
 
 **Cause.** A connection repeated whatever target was last.

@@ -1,5 +1,7 @@
 # I6b: An upgrade dropped a held setpoint
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** A master that sends only on a change had set its value under 0.4.0, which promised that a new connection holds it. Once no node of 0.4.0 had a
 connection, nothing repeated it, and the pool ramped to zero.
 

@@ -1,5 +1,7 @@
 # I7: One home could take the MQTT port, and bare sockets kept the operator off IEC 104
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** One unit's certificate filled `max_links`, or with 400 connections made every target of its pool `short`. 32 sockets without a certificate,
 or of a viewer, held all places of the station. A unit's certificate stayed connected to the peer port.
 

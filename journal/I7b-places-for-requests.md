@@ -1,5 +1,7 @@
 # I7b: One identity could take every place for requests
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** An operator and a viewer kept 285 lists of troubles waiting for their turn. For as long, `/v1/health` answered 503 to everybody, which asks for a restart.
 
 **Cause.** Only a connection that was slow to send or read gave way. One that waited inside the node did not.

@@ -1,5 +1,7 @@
 # I9: A pool that could commit nothing was ready
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** With two followers' disks full or hung, no target was accepted while `/v1/ready`, IEC 104 and the metrics said ready. A follower that
 was fetching what it had missed showed a replaced target as good. A node without a replica showed a cut-off replica's view. A shard without a leader was in no metric.
 

@@ -1,5 +1,7 @@
 # I9b: A replica that was not ready still exported its figures
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** By reading. The docs say to take `max` by pool, so a cut-off replica's replaced target, or its old `pool_covered` of 1, could win over the truth.
 Its silent units also counted towards `MakerOutage`.
 

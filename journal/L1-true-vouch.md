@@ -1,5 +1,7 @@
 # L1: A true vouch lost accepted targets
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** Two outages, each mended by the runbook with a true word, lost three accepted targets and gave out two epochs twice.
 
 **Cause.** One word meant both "this disk is current" and "the silent voter is gone, and my roster is the newest". The stand-in then

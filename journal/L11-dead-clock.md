@@ -1,5 +1,7 @@
 # L11: Each new leader of the catalog began the three minutes anew
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** With a new leader every few minutes, a dead node was never replaced.
 
 **Cause.** Only the leader's memory held the silence.

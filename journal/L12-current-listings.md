@@ -1,5 +1,7 @@
 # L12: A cut-off node listed old pools, and a new pool got 404
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** `GET /v1/pools` gave 200 with old settings, or no pools. A target for a pool that was just confirmed got "there is no pool".
 
 **Cause.** Both read the node's own copy. The 404 took a poll of up to 400 ms ago for proof.

@@ -1,5 +1,7 @@
 # L13: A majority on sound disks had no coordinator
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** Node 0 was restarted on a full disk and lost its vote. Then node 1's disk filled. Node 0 got room, and the pools stayed stopped until node 1 did too.
 
 **Why it must wait** ([L13f](L13f-two-full-disks.md)). The voters are 1 and 2, and node 1 cannot record that node 0 votes again. If 0 and 2 went on, and 2 then came back on an old disk, 1 and 2 would

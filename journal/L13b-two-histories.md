@@ -1,5 +1,7 @@
 # L13b: Two histories of the catalog were merged
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** All members went back to old disks while the one node that knew more was cut off. They enrolled a unit, or only noted the silent node, and so used lost version numbers again.
 When the node came back, whichever side was behind took the other's later rows. A confirmed enrolment was gone without a word, and its slot went to a second unit in the pool's record.
 A [founder on an old disk](L2-grown-from-one.md) that had made more changes than the cluster was not noticed either.

@@ -1,5 +1,7 @@
 # L13e: Members on old disks confirmed changes while a node that knew more was silent
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** In virtual time and on real nodes. The members went back to old disks while one node was cut off, and enrolled a unit. When that node returned there were two histories, and the cluster had to be restored.
 With no request at all, the leader's note of the silent node did the same after 15 s.
 

@@ -1,5 +1,7 @@
 # L14: A returning node behind a slow link got the same data again and again
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** 302 MB were sent for 26 MB at 0.4 MB/s, and the node was not ready after 421 s.
 
 **Cause.** Counting the frames on the link showed three senders that repeat what is only slow.

@@ -1,5 +1,7 @@
 # L15: A start that hung
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** Once, in a drill: a restarted node served nothing for over 33 s. Its logs are gone, and 1,447 starts did not show it again. **The cause is not known.**
 
 **Fix.** `StartWatch` ends the process, with every platform thread's stack in the log, once the starting thread has been idle for 10 to 20 s or has taken two minutes.

@@ -1,5 +1,7 @@
 # L17: Targets were refused for up to a minute after several nodes restarted
 
+Found by: the audit.
+
 **Showed.** In three of the audit's runs, where up to six nodes shared three cores of an overloaded machine, and had no cache from `tidewell prepare`. IEC 104 setpoints were refused with them, and answers came late.
 
 **Cause.** Want of CPU, and no fault of the nodes. A node without the cache spends about 2.7 s of CPU on cold code between "is up" and its first target, and a restart waits for every member.

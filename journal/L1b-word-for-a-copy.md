@@ -1,5 +1,7 @@
 # L1b: A true word for a disk founded a pool a second time
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** In 3 of 400 seeds of the catalog over real logs. A pool's sole founder had left it, and was being copied to again when it was cut off. Its person vouched for the disk, which nobody had touched.
 It committed entries of its own from the first on. When the cut ended, the real replica took itself for the fork too, and the pool stopped.
 

@@ -1,5 +1,7 @@
 # L1c: A voter that was given up could merge back through 0.4.0
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** By reading. A node of 0.4.0 with no mark adopts the mark of any leader, and drops the list of who was given up. A voter of that release would have taken the new mark, and been admitted with its old log.
 
 **Cause.** The lineage got a new meaning in the old format.

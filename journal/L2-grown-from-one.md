@@ -1,5 +1,7 @@
 # L2: A group that grew from one replica led alone
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** The founder, with one flipped byte or a folder from before the growth, accepted targets alone under epochs that others had.
 
 **Cause.** A log that ends before the growth has history and a roster of one, so the restart rule asked nobody. And MicroRaft makes any sole voter leader as it starts.

@@ -1,5 +1,7 @@
 # L2b: A sole voter waited for ever for a former member
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** In 1 of 400 seeds of the catalog over real logs. After a blackout, a node with an old directory called a pool's only replica, learned that it had left the pool, and deleted its log.
 
 **Cause.** The fix of [L2](L2-grown-from-one.md) made a starting sole voter wait for every caller, and a node does not answer for a group that it no longer hosts.

@@ -1,5 +1,7 @@
 # L3: A pool that grew to five accepted targets with three dead
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** A pool grew while nodes died, was listed with five replicas, and accepted a target on two disks.
 
 **Cause.** Dropping a dead voter keeps the quorum as it is, and the catalog listed a larger size before the quorum had risen.

@@ -1,5 +1,7 @@
 # L4: A node of the old cluster overwrote a restored one
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** It booted after a restore. The others took its directory at their next start, and deleted restored replicas.
 
 **Cause.** Any higher version of the directory was taken from any node, and nothing told two foundings apart.

@@ -1,5 +1,7 @@
 # L5: One death during a move stopped all mending
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** A node died while a live replica was being copied. The move never ended, no pool was mended, and `nodes remove` hung.
 
 **Cause.** A copy waited for every other replica, and a pool with a move got no other. Two such copies filled their node's quota. Calling one off hung

@@ -1,5 +1,7 @@
 # L6: An empty disk never rejoined once the other founders were replaced
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** Node 0 started empty, with founders 1 and 2 long replaced and no leader of the catalog. Every pool stayed stopped.
 
 **Cause.** It knew only the founders' addresses, so its answers were dropped. Only a leader sent the directory unasked, and there was none until it answered.

@@ -1,5 +1,7 @@
 # L7: Losing one site during a move stopped the pool
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** A replica moved within its site, and that site was lost. The other two replicas refused targets.
 
 **Cause.** The newcomer voted as soon as it had the log, and the leaver until it was released. So one site held two of four votes for the whole copy.

@@ -1,5 +1,7 @@
 # L9: A pool or shard that was placed on a dead node never started
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** Pools that were created 5 s after a death were placed on the dead node, and never took a target. So were the shards of a split.
 
 **Cause.** Founding waits for every founder, and only groups with a coordinator were moved.

@@ -1,5 +1,7 @@
 # M1: A checkpoint lowered what is paid
 
+Found by: the outside review of 0.4.0.
+
 The same rows were paid up to 17% less if they were sealed every 6 s, and any reader can ask for a seal.
 
 **Cause.** Dating, the fit and the end of a lease were worked out inside one segment. A lease that ran out at a border lost its fall, and a refused

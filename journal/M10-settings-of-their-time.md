@@ -1,5 +1,7 @@
 # M10: Later settings rewrote earlier quarters
 
+Found by: the outside review of 0.4.0.
+
 **Cause.** A segment had only the settings and ratings at its cut, and a standing target kept those of the segment in which it began.
 
 **Fix.** The ledger keeps the settings, number of slots and ratings that an enrolment ends, and the cut carries them, so that every replica builds the same from the cut alone. A segment that needs them is of format 4.

@@ -1,5 +1,7 @@
 # M10b: A target was requested for longer than it was kept, or for less
 
+Found by: the audit.
+
 **Showed.** In an audit, all nodes restarted under a standing target, and `keep_target_ms` was then lowered. The statement went on counting the target as requested and short, until the next or for the old time. A raise was missed alike.
 
 **Cause.** `Requests` learnt of new settings only from a revision, and a target whose age is lost gets none. A change of settings had no time.

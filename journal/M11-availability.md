@@ -1,5 +1,7 @@
 # M11: Paid availability was lost, misplaced or too high
 
+Found by: the outside review of 0.4.0.
+
 | how it showed | cause | fix |
 | --- | --- | --- |
 | a change of leader or a held-up seal lost minutes | roll calls waited in the leader's memory | each is logged when it is taken, and waits in the ledger's state |

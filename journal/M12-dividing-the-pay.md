@@ -1,5 +1,7 @@
 # M12: Owners' delivered energy was called what is paid
 
+Found by: the outside review of 0.4.0.
+
 Owners' `delivered_*` summed to 8 to 229% more than the pool's, and the docs called both "what is paid".
 
 **Cause.** Units pull against each other. That nets out of the pool's power, and not out of each owner's records.

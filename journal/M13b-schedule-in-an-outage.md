@@ -1,5 +1,7 @@
 # M13b: An outage dropped out of the stated schedule
 
+Found by: the audit.
+
 **Showed.** With all nodes down for 12 s, `scheduled_down_kwh` was 2% low, and `off_schedule_kwh` under half of the truth (audits 8207 and 8310).
 
 **Causes.** The schedule was read from revisions alone, and [ended](M13-clock-step.md) 10 s after the last. What it lacked in those 10 s was rightly kept out of the delivery, but `off_schedule_kwh` was summed from that same curve.

@@ -1,6 +1,6 @@
 # M14b: A target that came late was requested only from its predecessor's last change
 
-Found by: the audit, seed 8513
+Found by: the audit, seed 8513.
 
 **Showed.** `requested_up_kwh` was 1.1% high. A target of five times the sold power was counted for 184 ms after the next was due, which is all of that error.
 

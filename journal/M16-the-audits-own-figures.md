@@ -1,6 +1,6 @@
 # M16: The audit misjudged shortfall, PJM's scores and requested energy
 
-Found by: the audit, seeds 8501 to 8512
+Found by: the audit, seeds 8501 to 8512.
 
 **Showed.** The audit had `shortfall_kwh` 4.4% of the requested energy too high (8512), PJM's accuracy and precision 0.12 too low (8502), and requested energy 2.9% too high (8505). In each the statement was nearer the truth.
 

@@ -1,5 +1,7 @@
 # M1b: With all commands late, the fix of M1 paid less than before
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** Agents without counters, with every command 1.8 s late for 100 s, were paid up to 1.8% too little. 0.4.0 was off by up to 1.2% on the same twelve archives.
 
 **Cause.** Looking ahead to where commands caught up dated only the units whose records ran unbroken until then. The others stayed at their proposals, and seemed to pull against

@@ -1,6 +1,6 @@
 # M1e: Prompt commands under a wide fence were placed 1.5 s late
 
-Found by: the audit, seed 8503
+Found by: the audit, seed 8503.
 
 **Showed.** With records that had no counters, a pool's stated power dropped to a tenth for 1.5 s, and later doubled, while true power was steady. `shortfall_kwh` was half too high, and `in_band_s` 3.3% low.
 

@@ -1,5 +1,7 @@
 # M2: Energy was paid that no meter showed
 
+Found by: the outside review of 0.4.0.
+
 A record of 2 GW for 0 ms holds no energy, so it was possible, and its owner was paid 389 kWh for the fall from that level. A unit whose records all said 0 W was paid its modelled steps and falls.
 
 **Cause.** `UnitPower` drew its model whatever the records said, and started it from any mean.

@@ -1,5 +1,7 @@
 # M2b: A watt-hour beyond the ratings was paid for each record and each fall
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** A unit of 500 W that claimed it every second was paid up to six times the limit of its ratings.
 
 **Cause.** The limit allows for the last digit of a counter, and did so for every record anew. A modelled fall was not held to it at all.

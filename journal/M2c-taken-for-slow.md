@@ -1,5 +1,7 @@
 # M2c: Units that had not followed were taken for slow, and paid for a long fall
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** With the fix of [N9b](N9b-low-meters-on-moving-units.md) a pool whose units ignored their commands for 150 s was paid 0.57% too much in one direction. Without that fix another seed gave 0.51%.
 Three of ten further seeds were over 0.5%, and one of them by 21%.
 

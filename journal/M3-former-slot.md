@@ -1,5 +1,7 @@
 # M3: Records that got their receipt vanished if the unit had a new slot
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** A unit that was retired and enrolled again handed in 23 records. They were in no table, and their commands stayed `unheard`.
 
 **Cause.** A record was stored under the slot that reported it, and joined by slot. `unmatched.csv` looked only in the gaps that a restore leaves.

@@ -1,5 +1,7 @@
 # M3b: A record was stored but not paid after both a restore and a new slot
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** A unit held records, got a new slot, and its pool was restored, in either order. The records were only in `unmatched.csv`.
 
 **Cause.** A restored log does not know when it first commanded the new slot, so it kept every older record under that slot.

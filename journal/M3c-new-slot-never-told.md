@@ -1,5 +1,7 @@
 # M3c: A unit that stayed linked was never told its new slot
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** On three real nodes, five units of live clouds were retired and enrolled again. They got no command until their clouds connected anew. 0.4.0 has the same code.
 
 **Cause.** A slot was only ever told in answer to a `Hello`, and a linked client that has a slot says none. The tests said it for the unit.

@@ -1,5 +1,7 @@
 # M5: After a move, the new pool billed the old pool's deliveries, or dropped them
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** An agent that kept its journal had records of +3 kW joined to the new pool's commands of -1 kW, or receipted and lost. A fresh journal lost whatever was unsent.
 
 **Cause.** A journal named no pool.

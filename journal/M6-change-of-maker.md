@@ -1,5 +1,7 @@
 # M6: Giving one unit another maker cut off its old maker's other units
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** With TLS, after `units change UNIT maker=m2`, hundreds of m1's other units fell silent for good, and the unit's held records were never stored.
 
 **Cause.** A link was closed for one slot that it did not speak for, and nothing told the cloud to give that slot up.

@@ -1,5 +1,7 @@
 # M6b: A former maker's records were not stored after a split, a restore or a new slot
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** The cloud was refused the unit's slot, and kept its records for good. If the maker changed after the split, the parent's records were stored in the shard, beside no command.
 
 **Cause.** Only the log that saw a change knew the former maker. And the way back to the parent went by the unit's one mark, which the new maker had raised.

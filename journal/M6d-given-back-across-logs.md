@@ -1,5 +1,7 @@
 # M6d: A maker that had a unit twice could still lose the records of its first time
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** Random orders of targets, changes of maker, splits, a restore and hand-ins, each ending with a check that every record was stored once in the log of its command. About one in a thousand short orders
 lost a record that had its receipt. Each gave the unit back to a maker that still held records.
 

@@ -1,5 +1,7 @@
 # M6e: A maker that got a unit back in a new slot lost the records of its first time
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** The random orders of [M6d](M6d-given-back-across-logs.md), now with new slots and real commands. 20 of 2,400 lost a record that had its receipt.
 In 5 more, a unit's own journal came through the maker that had it back, and was never stored.
 

@@ -1,5 +1,7 @@
 # M7: A record had no time, a gap no meter, and a trip lost the open record
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** Lost links, late commands and trips were each paid about 1% too little, and single owners over a tenth. No reader of those records could mend that.
 
 **Fix.** A record may carry `Counters`: its start on the unit's clock, its energy up and down, and the same for the fall before it. Every report repeats the open record.

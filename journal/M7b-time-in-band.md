@@ -1,5 +1,7 @@
 # M7b: The stated time in band is off the truth (partly fixed)
 
+Found by: the audit.
+
 **Showed.** On real hardware the audit's `in-band` found `in_band_s` off by -3.3 to +4.7% of `requested_s`, where it allows 2%. In virtual time a pool of 60 units had 185 s stated and 170.6 s true, of 208.
 
 **Cause.** The statement judged each second's mean power, by a corridor that spanned that whole second. The -3.3% was the audit's: after a silence its corridor kept a target that had long run out.

@@ -1,5 +1,7 @@
 # M7c: A trip lost what the unit had counted, and the pool had not stored
 
+Found by: the audit.
+
 **Showed.** With [counters](M7-counters.md), the audit's pools were still paid up to 2.2% too little in one direction, and 8.7% where units tripped as all nodes were killed.
 
 **Causes.** The audit's batteries were played again from the commands that they applied, once as far as they had reported and once as far as was stored. Upward energy that was not paid, in Wh:

@@ -1,5 +1,7 @@
 # M7d: A note on slow flash held up commands and the end of a hold
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** With a write that hangs, neither agent reported, took a command or released the inverter until it returned.
 
 **Cause.** [Notes](M7c-notes.md) were synced on the agent's one thread. Records are written just after the inverter is steered, but a note comes at any time in a hold, also just before its end.

@@ -1,5 +1,7 @@
 # M8: Under a schedule, owners' energy was far from the pool's
 
+Found by: the outside review of 0.4.0.
+
 It was from 91% under to 68% over: with shards and `limit_to_award`, while a silent operator's target ramped down, and where the target opposed the schedule.
 
 **Cause.** A record's scheduled share came from the target, and not from what was followed. And what a target cancels of the schedule is in no record.

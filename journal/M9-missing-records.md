@@ -1,5 +1,7 @@
 # M9: Under a schedule, missing records were paid as delivery
 
+Found by: the outside review of 0.4.0.
+
 With a target of 0, a schedule of 10 kW and no records yet, a quarter-hour had 2.5 kWh of downward delivery. So had the seconds after a pool's last revision.
 
 **Cause.** The whole schedule was taken off a curve in which an unheard unit is 0 W.

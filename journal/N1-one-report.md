@@ -1,5 +1,7 @@
 # N1: One report of one unit stopped every replica of its pool
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** A unit that had sent `meter_age_ms` sent a changed value without it. Every replica threw on that report, again after each restart.
 
 **Cause.** `Register.learnRefresh` clamped to a range whose top had become 0. Nothing stood between one unit's report and the replica.

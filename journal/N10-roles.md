@@ -1,5 +1,7 @@
 # N10 to N12: What the replicas made of the planner's word
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** False `short` from followers, from coordinators that had just woken or started, and for overtaken targets, sized as the whole target. `restored` never came if a doubt had replaced the warning, came after 11 s with late proofs, or lacked its `seq`.
 
 **Cause.** Each role had its own exception, and `Trouble` remembered only the newest warning.

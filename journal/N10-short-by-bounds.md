@@ -1,5 +1,7 @@
 # N10: The planner said `short` without proof
 
+Found by: the outside review of 0.4.0.
+
 This is the planner's part. Which replica may say it is the dispatcher's.
 
 **Showed.** Reports that stalled for 2 s while the units delivered, and a coordinator just out of a pause, gave `short` notices of up to the whole target.

@@ -1,5 +1,7 @@
 # N10b: False `short` from units that no shard counted
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** In the seeds of `MarketWorld`, reached targets were `short` by up to half the pool, just after a shard's leader had restarted, and while units moved to a new shard.
 
 **Cause.** "Beyond all units" trusted the shards' sums. A new leader counts only the units that it has heard, and units that are being handed over are in no sum.

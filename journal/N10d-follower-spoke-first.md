@@ -1,5 +1,7 @@
 # N10d: A follower raised an alarm ahead of a sound coordinator
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** In 2 of 1,500 seeds a pool on its target got alarms of about its whole power from a follower, every 8 s.
 
 **Cause.** When the coordinator took a proof back, it passed that on at once, and warned only at its next tick. A follower that skims then spoke first.

@@ -1,5 +1,7 @@
 # N10f: `short` for a target that was reached once limits rose
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** In two sweeps of 50,000 targets, 53 that were beyond a derated or withdrawn fleet got `short` at once. The fault ended within their deadline, and they were reached.
 
 **Cause.** The limits of the moment were taken to last until the deadline.

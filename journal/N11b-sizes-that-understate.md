@@ -1,5 +1,7 @@
 # N11b: Notices that gave a fraction of the lack
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** "The setpoints do not sum" gave 77 kW when 177 were lacking, and a late `short` 142 of 347 kW.
 
 **Cause.** The first had only the allocation's gap. The second was the least that readings allow, or the forecast's, and neither knows of a fault that late meters have yet to show.

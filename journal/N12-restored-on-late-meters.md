@@ -1,5 +1,7 @@
 # N12: `restored` comes late, or never, on late meters
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** Sixty real units kept to one standing target for 100 s, and got 29 warnings and no `restored`.
 
 **Cause.** So small a pool's margins are too wide for its newest seconds, so each repeat and most targets were a new alarm, and no proof was ever newer than the last alarm.

@@ -1,5 +1,7 @@
 # N12c: `restored` came seconds into a new fault
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** Behind a lag of 4 s or more, about 1 in 400 `restored` came when power had been outside the corridor for over 4 s.
 
 **Cause.** A late `met` ended the alarm. In 3 of 12 cases the same readings refuted a newer target, which was judged next. In the others no reading had shown the fault yet.

@@ -1,5 +1,7 @@
 # N12e: A wrong energy counter held `restored` back for ever
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** With a fifth of the counters stuck, or all 7% low, a pool that was back on a steady target got `met` after `met` and no `restored`. Notices that only awaited meters became alarms.
 Our agent marks a stuck counter's records as bridged, but cannot see a low one. Other agents need do neither.
 

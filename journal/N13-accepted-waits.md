@@ -1,5 +1,7 @@
 # N13: `accepted` came before a shard had stored its setpoints
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** With slow disks in one shard, `accepted` came after 1.6 s, or after 64 ms for a target beyond the pool.
 
 **Cause.** Any logged warning of the epoch released the answer, and an epoch that was no longer recent was not waited for.

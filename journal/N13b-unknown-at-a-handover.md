@@ -1,5 +1,7 @@
 # N13b: A planned handover answered `unknown` at once
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** In a rolling restart of a pool with shards, two targets got `unknown` after 40 and 150 ms. Both took effect.
 
 **Cause.** A coordinator hands over as soon as its own log has a target, and a replica that did not coordinate gave up every answer that waited for the shards.

@@ -1,5 +1,7 @@
 # N14c: A marked notice got no last word during an upgrade
 
+Found by: the audit.
+
 **Showed.** In an audit's upgrade, a new coordinator marked a target `awaiting_meters` and was restarted. Nothing more was said of that target.
 
 **Cause.** Both followers ran 0.4.0, for which any `unconfirmed` is final. They streamed it unmarked, under the same key, so a client that had the marked one dropped theirs.

@@ -1,5 +1,7 @@
 # N15b: A replica that was moved away took its last warnings with it
 
+Found by: the audit.
+
 **Showed.** In three audits a streamed `unconfirmed` was missing from `notices.csv`. Each was the last word of a replica on a node that was drained, or that a lower `replicas` let go.
 
 **Cause.** Such a replica runs on for some seconds after it has left the log. It hears nobody, so it warns, and it passed warnings only to a coordinator that it heard. Then it was dropped.

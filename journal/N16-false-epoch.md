@@ -1,5 +1,7 @@
 # N16: One unit with a wrong epoch made every target `unconfirmed`
 
+Found by: the outside review of 0.4.0.
+
 **Cause.** A unit's word of a newer command means that this replica may be behind, so proofs stop there. The word was taken again as soon as its 10 s had passed.
 
 **Fix.** `KnownCommands` keeps whose claim it waits for. A claim is refuted when the coordinator has committed a revision of its own since, or when the log has gone

@@ -1,5 +1,7 @@
 # N18: A standing target grew a full record
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** With sealing stopped, a target that may stand for a day made 3,600 revisions an hour, and a target of zero was refused.
 
 **Cause.** Only new targets asked whether the record had room.

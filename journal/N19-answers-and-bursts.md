@@ -1,5 +1,7 @@
 # N19: Late answers, `unknown` on a one-way cut, and bursts
 
+Found by: the outside review of 0.4.0.
+
 **Answers of over 3 s: fixed.** Waits for shards, a read of the log and the fence each had their own limit, or none. Now one timer from arrival answers `unknown` at 2.8 s, and the route gives up at 2.9 s. A held target still takes effect. Cost: with a fence of 3 s, or shards on the slowest links, the operator must ask again to hear `accepted`.
 
 **`unknown` on a one-way cut: fixed.** A follower forwards only to a coordinator that has echoed its clock within 1.4 s and a round trip, and otherwise refuses.

@@ -1,5 +1,7 @@
 # N2: `repeat` numbers were used again
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** A follower warned alone while cut off, or nodes restarted after a snapshot. The next real warnings were counted from 1 again, and a client that drops repeats heard nothing for over 20 s of no power.
 
 **Cause.** The number was a count of what one process had told. Two more ways to the same silence: an uncommitted epoch's warning took the key of the target that later got that epoch, and an old warning that reached the log late put every replica's next one off by a deadline.

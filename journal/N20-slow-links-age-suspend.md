@@ -1,5 +1,7 @@
 # N20: Slow links, a target's age, and a suspend (partly open)
 
+Found by: the outside review of 0.4.0.
+
 **A suspend: fixed.** The JVM's monotonic clock stands still while the machine is suspended, so a node that woke took its old windows for open. `Suspends` adds the time by the kernel's uptime, which it reads whenever the wall clock has jumped. Test: `SuspendsTest`, with scripted clocks; no machine was suspended. Cost: one more clock reading in each call. A hypervisor that hides a pause from the uptime cannot be seen.
 
 **Shards on slow links: fixed up to 0.7 s.** An answer needs the way to the coordinator, its commit, the way to the shard, that one's commit, and the way back: two to four round trips. It took up to six, for two reasons.

@@ -1,5 +1,7 @@
 # N20b: A pipelined target with part of a request behind it looked new
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** A request lay in its socket for 300 ms and was dated as new, if what came behind it was less than a whole head, if it just filled a read, or if the client then closed its side.
 
 **Cause.** `Arrivals` knew of bytes behind a request only by the next head in the same read. And a closed side has the socket read unasked, which it took for a long wait for those bytes.

@@ -1,5 +1,7 @@
 # N2b: An alarm was dropped as the copy of a marked notice
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** One node said that a target awaited meters, and died or was cut off before that reached the log. Another's alarm had the same key, so a client heard only the notice that is no alarm.
 
 **Cause.** An alarm got `repeat` 1 only from a replica that knew of the marked notice.

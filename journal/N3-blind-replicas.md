@@ -1,5 +1,7 @@
 # N3: Replicas that were behind warned of nothing
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** Two of three nodes came back and waited for the third. Power was zero, and their streams had only heartbeats.
 
 **Cause.** The watch for lapses did not run on a replica that was not caught up, or whose target the units showed to be replaced. It also fell silent once the last target that the replica knew had run out.

@@ -1,5 +1,7 @@
 # N3d: An old target's verdict put off the warning of a lapse
 
+Found by: the audit.
+
 **Showed.** In an audit, no warning came for 4.1 s while power was zero. A replica that caught up had judged minute-old targets again. That this caused the gap is likely, and not proved.
 
 **Cause.** Any warning counted as told. But a verdict has one key at any time, and clients had heard those long before.

@@ -1,5 +1,7 @@
 # N3e: A restarted coordinator said `restored` far off the target
 
+Found by: the audit.
+
 **Showed.** In an audit, power had been 170 of 420 kW for 15 s. The former coordinator came back, caught up, and said `restored` within 4 s.
 
 **Cause.** Its former process had proposed the target, and that clock is gone. So the entry seemed as young as its arrival, and the planner's corridor reached back to the target before for one more deadline.

@@ -1,5 +1,7 @@
 # N3f: With no replica running, the other nodes streamed only heartbeats
 
+Found by: the audit.
+
 **Showed.** In two audits no warning came for 8 s and for 4.7 s while power was off its target, and some node's stream had its heartbeats.
 
 **Cause.** That node had no replica of the pool. In the first run all three replicas were killed. In the second one was killed, one was starting, and the third warned 0.4 s after its pause, but the listener took 4.7 s to connect to it again.

@@ -1,5 +1,7 @@
 # N3g: `met` for power that came after the deadline
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** In tests that tried to break [N3e](N3e-target-that-seemed-young.md). A restarted replica said `met` for power that came 7 s after the target was due. A coordinator said so at 4.1 s, for a target that had been forwarded over a slow link.
 
 Seed 210 of the seeded pool showed it once too: a restarted coordinator said `met` 8 s after a target was due, as power passed it on the way to a later one. With this fix alone added, the same run says `unconfirmed`.

@@ -1,5 +1,7 @@
 # N4: A schedule that ran alone was not watched
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** All units tripped under a schedule with no target, and the first notice came after 295 s. A step that found no coordinator got none.
 
 **Cause.** A doubt was dropped if its size was within the schedule's band, and a blind planner sized it by its forecast. Nothing compared the log with the schedule.

@@ -1,5 +1,7 @@
 # N5: A split took a standing target to zero
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** After the last handover the pool delivered nothing until the next epoch.
 
 **Cause.** A new shard commands only epochs after its handover, and nothing made one. The pool's own verdicts were aimed only if it already had shards.

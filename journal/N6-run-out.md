@@ -1,5 +1,7 @@
 # N6: Raising `keep_target_ms` brought a target back
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** Ten minutes after `operator_silent`, a change of the setting sent the pool back to full power.
 
 **Cause.** Whether a target had run out was worked out from its age and the present settings.

@@ -1,5 +1,7 @@
 # N7: A coarse meter that froze gave false `met` and silent misses
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** A register repeats its last value from the moment that its battery stops. In 24 runs: 29 false `met`, 20 silent misses and 12 untold lapses.
 
 **Cause.** Repeats counted as readings at the last call, though nothing had borne them out. A record bore a value out if it was within half of it.

@@ -1,5 +1,7 @@
 # N8: `met` was said on a prediction
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** All units stop following behind a lag of 3.5 to 10 s that is truly enrolled. Targets were called `met` up to 25 bands short, and none was taken back.
 
 **Cause.** At the last call a unit's learned response stood in for readings that were still to come.

@@ -1,5 +1,7 @@
 # N9: Meters that began to read 5% low gave a lasting false `met`
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** The planner made up for a loss that was not there, and called a pool `met` that stood 4.5% over its target: 26 times in 4 runs.
 
 **Cause.** The margin for low meters came from the learned gains. A reading that falls short puts a ceiling on its unit, and nothing is learned under a ceiling, so the gains stayed at 1.

@@ -1,5 +1,7 @@
 # N9c: Meters that began to read 5% high gave a false `met`
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** In a test that tried to break [N9b](N9b-low-meters-on-moving-units.md). The planner took back an excess that was not there, and called a pool `met` that stood 3 to 4% short: 83 times in 10 runs of 10, nearly always with no warning.
 
 **Cause.** What a meter shows beyond its setpoint was taken off by the unit's learned gain alone, which follows a change too slowly.

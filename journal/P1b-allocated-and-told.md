@@ -1,5 +1,7 @@
 # P1b: An allocation was not what units were told
 
+Found by: the audit.
+
 **Showed.** The audit's `3p` found `allocated_kw`, with what is held, over a band away from the units' setpoints in up to 1% of revisions. In the lab, with commands 1.2 s late on their way to 60% of the units, the worst revision was about two bands off.
 
 **Cause.** A unit whose command was not confirmed in time counted with the last one that was. The later ones could still land, and so could what it was asked blind.

@@ -1,5 +1,7 @@
 # P1d: Standing orders drove power past a fall
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** The commands of 60% of 300 units turn 1.6 s late, and 1 to 3 s later the target falls from 80% of what was sold. The fix of [P1](P1-substitute-wave.md) made the worst of these runs worse.
 The table has the worst overshoot of 24 seeds, and how many were over 3%. At a target of zero it is a share of a tenth of what was sold.
 

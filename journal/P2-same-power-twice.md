@@ -1,5 +1,7 @@
 # P2: Shards delivered the same power twice
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** On starved nodes the shards' shares summed to as much as 148% of the target. In the lab, a shard that came back from a pause of 3 s overshot by 12%.
 
 **Causes.** One revision lowered a shard's share and raised the others', and nothing waited for the first to follow. A shard that had been lost for under 3 s got its whole share back in one step. Its substitutes were sent 250 ms ahead of its holds' nominal end, though holds end later than that.

@@ -1,5 +1,7 @@
 # P2b: Shards kept shares that cancelled each other
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** A shard was paused as its pool wound down. Once back it kept a share of -93 kW, and the others +93 kW between them, until the pool rested.
 
 **Cause.** The others had been set against what the lost shard still delivered. The shares summed to the target of zero, so they were never drawn up again.

@@ -1,5 +1,7 @@
 # P2c: Load was handed over while slow units still carried it
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** A split of the real fleet at 90% overshot by 4.8%, and so did the return of a paused shard.
 
 **Cause.** A share was raised as soon as the giver had committed a lower one. The giver's load was on slow units, and the taker's quick ones were there seconds sooner.

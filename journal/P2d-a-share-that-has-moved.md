@@ -1,5 +1,7 @@
 # P2d: A log went on delivering load that had gone to another
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** Twelve units gave -113 kW for a target of -74 as the first shard of a split took over. In the lab, a split of the real fleet in two overshot a steady target by 14 to 38%, on four seeds of four.
 
 **Causes.** Three.

@@ -1,5 +1,7 @@
 # P2e: A split stopped its parent's opposed loads all at once (partly open as P2)
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** A split of 500 real units in two overshot a steady target of 40% by over 3% on 7 seeds of 15, and by 23% at worst. At 90% it did so by 8 to 21% on all of six.
 
 **Causes.** Three.

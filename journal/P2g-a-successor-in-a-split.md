@@ -1,5 +1,7 @@
 # P2g: A successor gave a split's parent its load back
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** The coordinator was killed just after a split in two had shifted all load to the first heir. Power then overshot by 29 and 38%, on two seeds of six.
 If the successor had itself restarted late in that shift, it overshot by 13 to 49%, in eight runs of eight.
 

@@ -1,5 +1,7 @@
 # P2h: An heir that was back took load that its parent still delivered (partly open as P2)
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** In a split of 500 real units in two, the first heir lost its majority for 4 or 8 s while load was shifted to it. When it was back, a steady target was overshot by 9 to 100%, in ten runs of ten.
 
 **Cause.** The parent had rightly taken the load back, but its weight had run down, so the heir got all of it again in one step. That raise waited only for the part that the parent's slow units carried.

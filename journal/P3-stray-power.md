@@ -1,5 +1,7 @@
 # P3: Power strayed as a pool wound down (partly open)
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** On a sharp signal, power left the span from the last target to zero by up to 5.8% of what was sold, 15 to 23 s after that target.
 
 **Cause.** After a jump, slow and quick units stand loaded against each other, by up to 37% of the sold power. All of that had to be gone 7 s after the ramp, and most came off in the last 3 s.

@@ -1,5 +1,7 @@
 # P3b: A drill exported its record while the pool still wound down
 
+Found by: a failed run of CI.
+
 **Showed.** `ManyMachinesTest` failed once: a revision had reached units, and was not in `epochs.csv`.
 
 **Cause.** A drill took a pool to be at rest 15 s after its last target, at any moment with no record waiting. Revisions went on until 22 s, and since [P3](P3-stray-power.md) for up to 45 s, with pauses in which no record waits.

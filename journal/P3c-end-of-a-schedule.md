@@ -1,5 +1,7 @@
 # P3c: Power strayed after a schedule had ended
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** A schedule outlasted the last target, and ended. Twelve units still gave up to 2.2 kW, which is 3.7% of what was sold, at times between 5 and 13 s later.
 
 **Causes.** The coordinator rested 1.2 s after the deadline of the schedule's last epoch, since its target had run out long before. Loads that cancelled each other then ended one by one with their holds.

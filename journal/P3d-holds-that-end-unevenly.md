@@ -1,5 +1,7 @@
 # P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)
 
+Found by: the audit.
+
 **Showed.** In the audit's run 8311 a pool lost its majority 1 s after a jump, and power passed zero by 24% of what was sold. Units were loaded by +281 and -326 kW, where 353 kW were sold.
 
 **Cause.** After a jump quick units cancel slow ones. All had the same holds, so the quick ones stopped seconds before the power that they cancelled was gone. Which units had been renewed last added to that.

@@ -1,5 +1,7 @@
 # P4: Overshoot with no fault, and beyond the award (partly open)
 
+Found by: the outside review of 0.4.0.
+
 | showed | cause | fix |
 | --- | --- | --- |
 | With `limit_to_award`, reversals carried the real fleet 5.8% beyond the award, and ideal units were over it for 44% of the time. | The award was steered to as a target. | A cut target is a limit (`Aim.atLimit`). `Clearance` keeps half a band inside it, and a tenth of what late meters have lately had on its way. |

@@ -1,5 +1,7 @@
 # P4b: Units that follow again came on top of their substitutes
 
+Found by: the audit.
+
 **Showed.** In the audit, units that had stopped unannounced followed again, and the pool gave 467 kW for a target of 410. In the lab, 40% of 120 real units that ignore their setpoints
 for 1.5 or 3 s overshot by over 3% in 20 of 24 runs, and by 28% at worst. A derate of 2 s gave 5%.
 

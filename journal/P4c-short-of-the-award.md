@@ -1,5 +1,7 @@
 # P4c: A pool stayed well short of its award after a reversal (partly open)
 
+Found by: the audit.
+
 **Showed.** In the audit, a target that was cut to an award of -125 kW, after one of 250, got -103 to -112 kW for 7 s.
 
 **Cause.** The clearance of [P4](P4-overshoot-without-fault.md) is a tenth of what late meters have lately had on its way, however small the award. It faded over 5 s, though those meters are only 2 to 3 s late.

@@ -1,5 +1,7 @@
 # P4e: A small real pool misses targets at which the signal turns (open)
 
+Found by: the audit.
+
 **Showed.** The audit's `reached` found 3 of 42 targets not reached with no fault, in pools of 120 real units (seed 8405). Each stood for 2 s, and the next one led back the way that power had come. Power turned 1 to 6% short of the band.
 In the lab, with steps of 8 and 16% of what was sold, 14 of 480 targets are not reached. On the sharp signal it is 35 of 720. Every one was warned of.
 

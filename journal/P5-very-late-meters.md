@@ -1,5 +1,7 @@
 # P5: A meter's lag of over 10 s was accepted and cut
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** With a lag of 15 s and no fault, the pool overshot by 75 to 106%.
 
 **Cause.** The desk took up to 60 s, and the planner used 10 s at most.

@@ -1,5 +1,7 @@
 # P6: `covered` and the power in time offered power that was not there
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** A pool that had been asked for zero since its nodes started offered 7% more in time than the ideal fleet gave, 20% more than the real one, and all of its power if its units slept.
 After work it offered up to 2.2 times the truth with a rest of 2 s, and 1.6 times with a command gap of 10 s.
 

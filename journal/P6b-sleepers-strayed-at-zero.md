@@ -1,5 +1,7 @@
 # P6b: Trial loads made a pool of sleepers stray at a target of zero
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** 300 units that take 20 s to wake strayed by up to 3 bands, with about 40 notices in 250 s.
 
 **Cause.** The trials of [P6](P6-power-in-time.md) showed that they sleep, and `Readying` then woke them all. Each round's loads were limited, but not their sum, and nothing had load to give up as they came.

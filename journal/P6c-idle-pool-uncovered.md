@@ -1,5 +1,7 @@
 # P6c: A sound, idle pool is `uncovered` until it has had targets
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** 100 sound units with no power of their own were shown as `uncovered`, with no target and under targets of zero alike. 0.4.0 called them covered.
 
 **Cause.** The fix of [P6](P6-power-in-time.md). Idle units count in time only once their kind has shown a start. The small loads that show it began only after a minute, did not fit into a small pool's band at all, and were often taken back before the unit had moved.

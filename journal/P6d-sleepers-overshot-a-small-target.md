@@ -1,5 +1,7 @@
 # P6d: Sleepers overshot a small target as they woke
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** 300 units that take 20 s to wake were asked for 24 kW, and gave 73 kW for a moment.
 
 **Cause.** [P6b](P6b-sleepers-strayed-at-zero.md) limited the loads that wake units only within a band of zero. Just beyond it they came to several times the target, and there was too little load to take off.

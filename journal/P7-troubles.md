@@ -1,5 +1,7 @@
 # P7: The list of troubles named sound units, and missed broken ones
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** With no fault, 40 of 1,000 real units stood as `not_following`. Of 45 units that never follow, 27 were listed.
 
 **Cause.** Any ceiling listed its unit, though one late reading or a stall puts one on a sound unit too. A unit that failed a small load was learned as slow, and so never got a ceiling.

@@ -1,5 +1,7 @@
 # P7c: Sound units were still listed as not following
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** On eight new seeds, about 50 of 4,000 sound real units were listed at some time in 4 minutes, many of them to the end.
 
 **Cause.** One reading on the way to a new goal was evidence, though the unit was only slower than was thought. So was a stall from which it later started.

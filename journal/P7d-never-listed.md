@@ -1,5 +1,7 @@
 # P7d: Units that never follow, and are never listed
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** Of 186 real units that ignored all commands, 123 were listed as `not_following` after 115 s. 33 had never been asked for power, and 14 of the rest for over 1.2 kW.
 
 **Cause.** A unit with no load shows nothing. One whose like sleep or rest must fail twice, 40 s apart, and is not asked again while the pool has power to spare.

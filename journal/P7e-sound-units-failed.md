@@ -1,5 +1,7 @@
 # P7e: Two ways in which a sound unit was taken to have failed
 
+Found by: a developer, while fixing or checking related bugs.
+
 Both came out when a change of steering moved the times of commands.
 
 | showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # P7f: Test loads cost notices (partly fixed)
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** A sound pool of 200 real units under targets of zero got one alarm in 15 minutes without [test loads](P7d-never-listed.md), and 137 with them. Most other targets awaited meters.
 Power stayed within a third of the band, but 2 kW flowed between units that were paid for it.
 

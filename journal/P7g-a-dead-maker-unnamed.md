@@ -1,5 +1,7 @@
 # P7g: A maker that never followed went unnamed
 
+Found by: a developer who tried to break fixes that others had made.
+
 **Showed.** 40 of 100 prompt units, all of two makers, acknowledged commands and never followed. Usable power was right, but none was listed in three minutes.
 
 **Cause.** They were taken for sleepers, and got waking loads of 611 W. Since [P7c](P7c-listed-on-one-reading.md) standing still under so little was no evidence, and the band had no room for an exam.

@@ -1,5 +1,7 @@
 # P8: One log was given more units than it could steer
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** On three machines of 8 vCPU, one log of 69,655 real units delivered 67%. Shards of 43,000 in the same run delivered 100%. Pools were split only at 150,000, and shards at 75,000.
 
 **Cause.** The limit came from runs of ideal units.

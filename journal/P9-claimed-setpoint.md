@@ -1,5 +1,7 @@
 # P9: False reports drew a setpoint of four times the nameplate
 
+Found by: the outside review of 0.4.0.
+
 **Cause.** Where a unit reports a command that the planner does not have, its setpoint is taken from the report, up to four nameplates. A unit that then falls silent
 is told to do what it is presumed to do, and so got that value back.
 

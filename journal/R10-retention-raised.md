@@ -1,5 +1,7 @@
 # R10: Raising `retention_days` left every node unready
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** All nodes waited for rows that none had.
 
 **Cause.** A stub counted as damage unless the present setting had expired it.

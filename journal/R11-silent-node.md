@@ -1,5 +1,7 @@
 # R11: Commands hung on a silent node
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** `backup` never ended and kept its lock, or blamed the port, or the node that was asked.
 
 **Cause.** The timeout ended with the answer's head, and the JDK followed redirects unseen.

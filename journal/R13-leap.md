@@ -1,5 +1,7 @@
 # R13: An older backup, restored after two restores, left the pool dead
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** Units refused every command for its token.
 
 **Cause.** Each restore added a day of doubt to a count that had one already.

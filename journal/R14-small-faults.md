@@ -1,5 +1,7 @@
 # R14: Planned owners, a pool named `lock`, and revocations
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** A second `restore` failed on a unit whose owner was to be cleared later. `units list` gave a future owner as today's. A pool named `lock`
 stopped `backup`. After a restore, an older `crl.pem` revived what it lacked.
 

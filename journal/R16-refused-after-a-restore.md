@@ -1,6 +1,6 @@
 # R16: After a restore, commands that were applied were called `refused`
 
-Found by: a tester of backup and restore
+Found by: a tester of backup and restore.
 
 **Showed.** Most of a backup's last commands, whose records came only after it, were `refused` in a live query and `unheard` as of the same moment. Which ones changed from read to read.
 

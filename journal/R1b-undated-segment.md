@@ -1,6 +1,6 @@
 # R1b: Retention cut down a first segment that had no time
 
-Found by: a tester of the promises
+Found by: a tester of the promises.
 
 **Showed.** With `retention_days: 3650`, a minute after a sharded pool's first checkpoint, every read without a period and every export failed as "past retention". No row was lost.
 

@@ -1,5 +1,7 @@
 # R2: A restore lost awards, schedules, moved units and retirements
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** `backup`, `verify` and `restore` all passed, and these were gone.
 
 **Cause.** The fleet was read from each pool's log, at different times, as tables that know no schedule and no move.

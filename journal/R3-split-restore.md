@@ -1,5 +1,7 @@
 # R3: After a restore, a pool that was split gave too few rows
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** Queries for one unit lacked the parent's rows or failed, and late records went unpaid.
 
 **Cause.** The restore split an empty pool, so parents had no units, and shards no `inherited_slots` or `after_epoch`.

@@ -1,5 +1,7 @@
 # R3b: After a restore, units that owed a record to a shard that had been split were never paid again
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** In `KilledBackupTest`, a pool of two shards was backed up as it split into four, and restored. Its units were steered, but none of their records was stored, old or new.
 
 **Cause.** A log stores no record beyond its newest revision, and a restored log has none until it gets a share. A shard that has handed all its units on never gets one.

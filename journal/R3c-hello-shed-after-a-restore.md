@@ -1,5 +1,7 @@
 # R3c: A cloud whose Hello was partly shed after a restore stayed unheard
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** By reading, and then in a test. It has not been seen on real nodes.
 
 **Cause.** A busy node sheds Hellos, and so does a congested link, as a large cloud's is under its first Welcomes. A link was made to say Hello again only if none of its Hellos had been answered.

@@ -1,5 +1,7 @@
 # R3d: One unit that the backup lacked kept its cloud's batches unheard
 
+Found by: a developer who tried to break fixes that others had made.
+
 **How it showed.** By reading, and then in a test of [R3c](R3c-hello-shed-after-a-restore.md). It has not been seen on real nodes.
 
 **Cause.** The unit's name was in the shed part of a Hello, so it kept its old slot. No reminder can name it, since the pool does not know whose that slot was.

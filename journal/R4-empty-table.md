@@ -1,5 +1,7 @@
 # R4: `backup` overwrote the fleet with an empty table
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** A backup of a half-restored cluster left `units.csv` without rows.
 
 **Cause.** The tables were written in place once the chain's head agreed.

@@ -1,5 +1,7 @@
 # R5: `restore` undid the fleet of an idle cluster
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** Settings, standings and owners went back to the backup's.
 
 **Cause.** A pool whose head equalled the backup's passed for half restored.

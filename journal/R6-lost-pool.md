@@ -1,5 +1,7 @@
 # R6: One lost or splitting pool stopped all backups, and came back empty
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** No pool was saved. The lost pool was ready, answered 200 with no rows, and accepted epoch 1 again.
 
 **Cause.** Both commands stopped at their first failure. Nothing outside a log said that it had a record.

@@ -1,5 +1,7 @@
 # R6b: A shard that was restored alone stopped its pool's backups
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** The shard went back to an older backup, and its pool's chain vouched for the segments that were lost. Checkpoints named them, and exports, proofs and backups failed until the shard had overtaken that number.
 
 **Cause.** The coordinator only ever noted a higher head. That was taken for a rule of the format, which has none such.

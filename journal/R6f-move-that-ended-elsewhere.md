@@ -1,5 +1,7 @@
 # R6f: A restore made a move again that had ended in a third pool
 
+Found by: a developer who tried to break fixes that others had made.
+
 **How it showed.** In a test of [R6e](R6e-move-made-twice.md). One backup saw a unit on its way to a pool, and the desk then sent it to another. The next backup had no catalog, and so kept the move.
 The restore put the unit into the first pool, in service, even if it had since been retired.
 

@@ -1,5 +1,7 @@
 # R7: Tables of awards and trades were misread
 
+Found by: the outside review of 0.4.0.
+
 **Seen.** `08:00-08:15` was loaded as 16:15. An end under `to` or no heading was dropped. `18.000` between tabs was 18 kW. `1200,5,800` scheduled 800 kW.
 
 **Cause.** The range matched a UTC offset, unread columns only drew a warning, tabs were taken to go with a decimal point, and short rows were allowed.

@@ -1,5 +1,7 @@
 # R7b: Some ranges of times were still read as offsets
 
+Found by: a developer, while fixing or checking related bugs.
+
 **How it showed.** On a real node, `08.01.2027 08:00:00-08:15` and `08:00-0815` were loaded as 16:15 UTC, with no warning.
 
 **Cause.** Seconds, or four digits, made any negative number an offset.

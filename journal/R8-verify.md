@@ -1,5 +1,7 @@
 # R8: `verify` passed altered and incomplete folders
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** An export without its manifest, a killed first backup, and a backup without a pool or half its units all passed.
 
 **Cause.** `verify` looked only at the segments that it found.

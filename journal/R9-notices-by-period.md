@@ -1,5 +1,7 @@
 # R9: Answers of 200 lacked notices and availability
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** Two adjacent periods together lacked notices. Availability past retention was an empty table.
 
 **Cause.** Segments were chosen by the times of their revisions, and notices by when they were raised. Stubs were passed over.

@@ -127,6 +127,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L1b: A true word for a disk founded a pool a second time](L1b-word-for-a-copy.md)
 - [L1c: A voter that was given up could merge back through 0.4.0](L1c-given-up-among-releases.md)
 - [L1d: Giving voters up lost entries that a running voter held](L1d-voter-that-had-not-answered.md)
+- [L1e: A late answer made a dead replica seem back, and entries were lost](L1e-late-answer.md)
 - [L2: A group that grew from one replica led alone](L2-grown-from-one.md)
 - [L2b: A sole voter waited for ever for a former member](L2b-caller-that-left.md)
 - [L2c: A drained founder on an old disk led alone while the others ran](L2c-drained-founder.md)
@@ -147,10 +148,19 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L13c: The rebuild never began if the node that knew more started late](L13c-rebuild-never-began.md)
 - [L13d: A former member's log broke the rebuilt catalog](L13d-former-members-log.md)
 - [L13e: Members on old disks confirmed changes while a node that knew more was silent](L13e-changes-on-old-disks.md)
+- [L13f: Two sound disks of three wait for a full one (open)](L13f-two-full-disks.md)
+- [L13g: An old catalog was changed and backed up before a pool's log was heard](L13g-only-a-log-knows-more.md)
+- [L13h: After a power cut, the catalog and a damaged log waited for each other](L13h-damaged-log-after-a-blackout.md)
 - [L14: A returning node behind a slow link got the same data again and again](L14-narrow-link.md)
 - [L15: A start that hung](L15-start-that-hung.md)
 - [L16: Bytes of a failed sync were believed by the next process](L16-failed-sync.md)
 - [L17: Targets were refused for up to a minute after several nodes restarted](L17-refusals-after-restarts.md)
+- [L18: A change that its client had given up undid later ones](L18-overtaken-change.md)
+- [L18b: A change that lay in its client's link undoes a later one (open)](L18b-held-in-the-clients-link.md)
+- [L19: A confirmed change was not followed by a pool that was cut off](L19-confirmed-and-not-followed.md)
+- [L19b: A unit on a move was suspended or sold without its old pool](L19b-unit-on-a-move.md)
+- [L19c: A sale was refused while units were enrolled one by one](L19c-sale-in-a-busy-pool.md)
+- [L19d: A moving unit's rating was lowered without its old pool](L19d-rating-of-a-moving-unit.md)
 
 ### Notices and verdicts
 
@@ -165,10 +175,15 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N3e: A restarted coordinator said `restored` far off the target](N3e-target-that-seemed-young.md)
 - [N3f: With no replica running, the other nodes streamed only heartbeats](N3f-no-replica-and-only-heartbeats.md)
 - [N3g: `met` for power that came after the deadline](N3g-met-after-the-deadline.md)
+- [N3h: When the last replica was lost, warnings paused for longer than a deadline](N3h-gap-until-the-lookout.md)
+- [N3i: A lookout's alarm could have the key of a replica's](N3i-key-of-the-lookout.md)
+- [N3j: After a change of the band, a standing target was judged by the old one](N3j-a-standing-target-kept-its-band.md)
+- [N3k: After a deadline was lowered, a node's own warnings kept the old one](N3k-lowered-deadline.md)
 - [N4: A schedule that ran alone was not watched](N4-schedule-alone.md)
 - [N5: A split took a standing target to zero](N5-split-under-a-target.md)
 - [N6: Raising `keep_target_ms` brought a target back](N6-run-out.md)
 - [N6b: A target that ran out with no revision could come back](N6b-run-out-unlogged.md)
+- [N6c: A target that had run out on arrival was answered `accepted`](N6c-run-out-on-arrival.md)
 - [N7: A coarse meter that froze gave false `met` and silent misses](N7-frozen-coarse-meter.md)
 - [N7b: A frozen reading could bear itself out](N7b-borne-out-by-itself.md)
 - [N8: `met` was said on a prediction](N8-predicted-met.md)
@@ -185,21 +200,27 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N10g: Two false `short`s of what the pool itself gives up](N10g-short-of-what-is-given-up.md)
 - [N10h: Reached targets were `short` by a proof that covered none of their time](N10h-short-from-no-bounds.md)
 - [N10i: `short` for a target that was reached as it fell due](N10i-reached-as-it-fell-due.md)
-- [N10j: No `short` for 15 s after a shard's failover (open)](N10j-no-short-after-a-shards-failover.md)
+- [N10j: No `short` for 15 s after a shard's failover](N10j-no-short-after-a-shards-failover.md)
+- [N10k: In an upgrade, an overtaken target got a false `short` (partly open)](N10k-short-of-the-release-before.md)
+- [N10l: With a long deadline, targets that power had reached were called `short`](N10l-deadlines-longer-than-a-proof.md)
+- [N10m: Doubts of a few kW silenced the `short` for a cut to the award](N10m-a-cut-silenced-by-doubts.md)
 - [N11: A notice gave as little as 1% of the lack](N11-size-of-a-notice.md)
 - [N11b: Notices that gave a fraction of the lack](N11b-sizes-that-understate.md)
-- [N11c: A `short` for a brief target beyond all units is too small (open)](N11c-size-at-full-power.md)
+- [N11c: A `short` for a target beyond all units was too small (partly open)](N11c-size-at-full-power.md)
+- [N11d: Under a long deadline, a `short` gave several times the lack](N11d-size-under-a-long-deadline.md)
 - [N12: `restored` comes late, or never, on late meters](N12-restored-on-late-meters.md)
 - [N12b: A pool whose units had all tripped only awaited meters](N12b-marked-in-a-blackout.md)
 - [N12c: `restored` came seconds into a new fault](N12c-restored-into-a-fault.md)
 - [N12d: A follower that woke said `restored` in a new fault](N12d-restored-on-waking.md)
 - [N12e: A wrong energy counter held `restored` back for ever](N12e-wrong-counters.md)
+- [N12f: A `restored` named a target that had run out](N12f-restored-of-a-target-that-ran-out.md)
 - [N13: `accepted` came before a shard had stored its setpoints](N13-accepted-waits.md)
 - [N13b: A planned handover answered `unknown` at once](N13b-unknown-at-a-handover.md)
-- [N13c: After a restart, a target that a shard never stored is `accepted` on a retry (open)](N13c-accepted-after-a-restart.md)
+- [N13c: After a restart, a target that a shard never stored was `accepted` on a retry](N13c-accepted-after-a-restart.md)
 - [N14: "Was sent before" was false, and not in the record](N14-reminders.md)
 - [N14b: The record showed marked notices as alarms](N14b-marked-in-the-record.md)
 - [N14c: A marked notice got no last word during an upgrade](N14c-no-last-word-in-an-upgrade.md)
+- [N14d: A replica of 0.4.0 that was never heard counted as upgraded](N14d-unheard-replica-counted-as-upgraded.md)
 - [N15: Notices that were owed waited for a new target](N15-owed-notices.md)
 - [N15b: A replica that was moved away took its last warnings with it](N15b-warnings-of-a-dropped-replica.md)
 - [N16: One unit with a wrong epoch made every target `unconfirmed`](N16-false-epoch.md)
@@ -207,17 +228,22 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N18: A standing target grew a full record](N18-full-record.md)
 - [N18b: With no majority, setpoints lasted for up to 13 s](N18b-baseline-in-ten-seconds.md)
 - [N19: Late answers, `unknown` on a one-way cut, and bursts](N19-answers-and-bursts.md)
-- [N19b: A cut-off node with no replica of the pool answers `unknown` (open)](N19b-cut-off-without-a-replica.md)
+- [N19b: A cut-off node with no replica of the pool answered `unknown`](N19b-cut-off-without-a-replica.md)
+- [N19c: A request on a new connection waited behind other clients' handshakes](N19c-behind-other-handshakes.md)
+- [N19d: A target was refused for a restart that was long over](N19d-restarted-long-ago.md)
 - [N20: Slow links, a target's age, and a suspend (partly open)](N20-slow-links-age-suspend.md)
 - [N20b: A pipelined target with part of a request behind it looked new](N20b-part-of-a-request-behind.md)
 - [N21: One cut link took a shard out, and splits closed makers' connections](N21-one-cut-link.md)
+- [N22: A refused target cancelled the accepted one before it](N22-overtaken-by-nothing.md)
+- [N22b: Under a schedule, a late overtaken target was still wiped out](N22b-taken-up-under-a-schedule.md)
 
 ### Power
 
 - [P1: The substitute wave overshot by a quarter (partly open)](P1-substitute-wave.md)
 - [P1b: An allocation was not what units were told](P1b-allocated-and-told.md)
-- [P1c: An allocation leaves out orders of silent units (open)](P1c-orders-of-silent-units.md)
+- [P1c: A revision left out orders of silent units (partly open)](P1c-orders-of-silent-units.md)
 - [P1d: Standing orders drove power past a fall](P1d-standing-orders-in-a-fall.md)
+- [P1e: A change of a unit's row made the planner forget its load](P1e-amended-units.md)
 - [P2: Shards delivered the same power twice](P2-same-power-twice.md)
 - [P2b: Shards kept shares that cancelled each other](P2b-shares-that-cancel.md)
 - [P2c: Load was handed over while slow units still carried it](P2c-load-that-lingers.md)
@@ -230,11 +256,13 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P3b: A drill exported its record while the pool still wound down](P3b-export-before-rest.md)
 - [P3c: Power strayed after a schedule had ended](P3c-end-of-a-schedule.md)
 - [P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)](P3d-holds-that-end-unevenly.md)
+- [P3e: Power strays when a second coordinator is lost in a wind-down (open)](P3e-two-successors-in-a-wind-down.md)
 - [P4: Overshoot with no fault, and beyond the award (partly open)](P4-overshoot-without-fault.md)
 - [P4b: Units that follow again came on top of their substitutes](P4b-units-that-follow-again.md)
 - [P4c: A pool stayed well short of its award after a reversal (partly open)](P4c-short-of-the-award.md)
 - [P4d: Units that follow again during a reversal overshoot (open)](P4d-following-again-in-a-reversal.md)
 - [P4e: A small real pool misses targets at which the signal turns (open)](P4e-targets-at-a-turn.md)
+- [P4f: A small pool is off its schedule after the last target is ramped down (open)](P4f-off-a-schedule-after-a-fall.md)
 - [P5: A meter's lag of over 10 s was accepted and cut](P5-very-late-meters.md)
 - [P6: `covered` and the power in time offered power that was not there](P6-power-in-time.md)
 - [P6b: Trial loads made a pool of sleepers stray at a target of zero](P6b-sleepers-strayed-at-zero.md)
@@ -249,19 +277,23 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P7g: A maker that never followed went unnamed](P7g-a-dead-maker-unnamed.md)
 - [P8: One log was given more units than it could steer](P8-size-of-one-log.md)
 - [P9: False reports drew a setpoint of four times the nameplate](P9-claimed-setpoint.md)
+- [P9b: A weak unit got a setpoint beyond its rating (partly open)](P9b-setpoints-of-weak-units.md)
 
 ### Money
 
 - [M1: A checkpoint lowered what is paid](M1-one-stream.md)
 - [M1b: With all commands late, the fix of M1 paid less than before](M1b-all-commands-late.md)
 - [M1d: A lost record was taken off for too long while all commands were late](M1d-a-lost-record-among-late-commands.md)
+- [M1e: Prompt commands under a wide fence were placed 1.5 s late](M1e-wide-fence-prompt-commands.md)
 - [M2: Energy was paid that no meter showed](M2-no-invented-energy.md)
 - [M2b: A watt-hour beyond the ratings was paid for each record and each fall](M2b-a-digit-for-each-record.md)
 - [M2c: Units that had not followed were taken for slow, and paid for a long fall](M2c-taken-for-slow.md)
 - [M3: Records that got their receipt vanished if the unit had a new slot](M3-former-slot.md)
 - [M3b: A record was stored but not paid after both a restore and a new slot](M3b-new-slot-and-restore.md)
 - [M3c: A unit that stayed linked was never told its new slot](M3c-new-slot-never-told.md)
+- [M3d: A unit that was told its former slot again had its records stored there](M3d-told-its-former-slot.md)
 - [M4: A seal just after a restart paid a future owner](M4-no-format-one.md)
+- [M4b: A replica of 0.4.0 that was down was taken for upgraded](M4b-down-and-taken-for-upgraded.md)
 - [M5: After a move, the new pool billed the old pool's deliveries, or dropped them](M5-journal-knows-its-pool.md)
 - [M6: Giving one unit another maker cut off its old maker's other units](M6-change-of-maker.md)
 - [M6b: A former maker's records were not stored after a split, a restore or a new slot](M6b-former-maker-after-a-split.md)
@@ -279,20 +311,29 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M10b: A target was requested for longer than it was kept, or for less](M10b-run-out-with-no-revision.md)
 - [M10c: A change of the keep, dated by a wrong clock, cut requests that it never touched](M10c-keep-and-wrong-clocks.md)
 - [M11: Paid availability was lost, misplaced or too high](M11-availability.md)
+- [M11b: In an upgrade, a minute of availability can go to the wrong owner](M11b-owner-of-a-minute-in-an-upgrade.md)
 - [M12: Owners' delivered energy was called what is paid](M12-dividing-the-pay.md)
 - [M13: The statement threw after the clocks stepped back under a schedule](M13-clock-step.md)
 - [M13b: An outage dropped out of the stated schedule](M13b-schedule-in-an-outage.md)
 - [M13c: Clocks that stepped ahead and back doubled the stated schedule](M13c-outage-by-a-wrong-clock.md)
 - [M14: A forwarded target was recorded as due too early](M14-due-too-early.md)
+- [M14b: A target that came late was requested only from its predecessor's last change](M14b-due-before-a-revision.md)
+- [M15: A new time for a planned sale was dropped, and the wrong owner was paid](M15-time-of-a-sale.md)
+- [M15b: Today's listing left a former owner in a restored fleet](M15b-owners-in-a-listing.md)
+- [M15c: A retirement undid the changes of a unit's owner and ratings](M15c-changes-of-a-retired-unit.md)
+- [M15d: A table changed the seller unseen, or still dropped a sale's new time](M15d-sellers-in-a-table.md)
+- [M16: The audit misjudged shortfall, PJM's scores and requested energy](M16-the-audits-own-figures.md)
 
 ### Backup, restore and queries
 
 - [R1: `backup` ruined a good backup under retention](R1-retention.md)
+- [R1b: Retention cut down a first segment that had no time](R1b-undated-segment.md)
 - [R2: A restore lost awards, schedules, moved units and retirements](R2-whole-fleet.md)
 - [R3: After a restore, a pool that was split gave too few rows](R3-split-restore.md)
 - [R3b: After a restore, units that owed a record to a shard that had been split were never paid again](R3b-spent-shard-after-a-restore.md)
 - [R3c: A cloud whose Hello was partly shed after a restore stayed unheard](R3c-hello-shed-after-a-restore.md)
 - [R3d: One unit that the backup lacked kept its cloud's batches unheard](R3d-unit-that-the-backup-lacks.md)
+- [R3e: After a restore, devices behind a bridge lost their records, or had them stored under another unit](R3e-old-slots-behind-a-bridge.md)
 - [R4: `backup` overwrote the fleet with an empty table](R4-empty-table.md)
 - [R4b: What 0.4.0's `backup` added to a listed folder was not restored](R4b-earlier-release-on-a-listed-folder.md)
 - [R5: `restore` undid the fleet of an idle cluster](R5-idle-cluster.md)
@@ -305,7 +346,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R7: Tables of awards and trades were misread](R7-misread-schedules.md)
 - [R7b: Some ranges of times were still read as offsets](R7b-ranges-with-seconds.md)
 - [R7c: `08:00-0900` was still read as an offset](R7c-range-in-two-notations.md)
+- [R7d: A trade that came too late for its ramp was dropped in silence](R7d-trade-too-late-for-its-ramp.md)
 - [R8: `verify` passed altered and incomplete folders](R8-verify.md)
+- [R8b: `verify` passed a backup whose list was altered](R8b-altered-list.md)
 - [R9: Answers of 200 lacked notices and availability](R9-notices-by-period.md)
 - [R10: Raising `retention_days` left every node unready](R10-retention-raised.md)
 - [R11: Commands hung on a silent node](R11-silent-node.md)
@@ -315,6 +358,15 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R14: Planned owners, a pool named `lock`, and revocations](R14-small-faults.md)
 - [R14b: Two more names of pools got in the way](R14b-names-of-pools.md)
 - [R14c: Two spellings of a pool in one backup stopped the whole restore](R14c-two-spellings-in-one-backup.md)
+- [R15: An old listing retired units that served in another pool](R15-old-listing.md)
+- [R15b: A listing left out units that arrived while it was read](R15b-listing-during-a-move.md)
+- [R16: After a restore, commands that were applied were called `refused`](R16-refused-after-a-restore.md)
+- [R17: A lost pool could not be restored once a replica of it had moved](R17-lost-after-a-move.md)
+- [R18: Neither remedy for damage in the only replica worked](R18-damage-in-the-only-replica.md)
+- [R18b: After a vouch for a damaged shard, checkpoints named its lost segments](R18b-shard-after-a-vouch.md)
+- [R18c: After a vouch for a damaged log, applied commands were called `refused`](R18c-refused-after-a-vouch.md)
+- [R19: A second `restore` said "Restored", and left the record without its segments](R19-restored-without-its-segments.md)
+- [R20: A split of a lost or just restored log claimed its epochs for the shards](R20-split-with-no-epoch.md)
 
 ### Sites
 
@@ -327,10 +379,14 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S5b: A hybrid inverter in the sun moved its battery the wrong way](S5b-setpoint-and-sun.md)
 - [S5c: After a cloud a hybrid's battery left its setpoint for minutes, and its records hid that](S5c-clouds.md)
 - [S5d: Under a thin cloud a hybrid with a small setpoint recorded nothing](S5d-thin-cloud.md)
+- [S5e: In the sun, a hybrid's losses were paid as delivery (partly open)](S5e-losses-in-the-sun.md)
 - [S6: An orderly stop of `tidewell sunspec` lost the open record](S6-orderly-stop.md)
 - [S7: A counter that reset killed the example agent, and one that stuck paid nothing](S7-faulty-counter.md)
 - [S7b: A counter that was behind the power readings was counted twice](S7b-late-counter.md)
 - [S7c: A coarse or late counter moved energy between the directions (partly fixed)](S7c-coarse-counter.md)
+- [S8: Behind `tidewell sunspec`, a frozen power register proved targets and was paid](S8-frozen-register.md)
+- [S8b: A frozen power register became the baseline (partly fixed)](S8b-frozen-baseline.md)
+- [S9: `tidewell sunspec`, paused past a hold, made an impossible record](S9-paused-agent.md)
 
 ### Interfaces
 
@@ -355,6 +411,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [I10: The dashboard and the status showed what was no longer true](I10-true-views.md)
 - [I11: A flood got no reason, and an operator could confirm a guess of the owners](I11-flood-and-guess.md)
 - [I11: A name could become a formula](I11-formula-in-a-name.md)
+- [I12: A listing that a full disk cut short exited with 0](I12-output-cut-short.md)
+- [I13: A node that lost its disk let a revoked operator steer (partly open)](I13-forgotten-revocation.md)
+- [I13b: A sole founder on an empty disk waited for no revocations](I13b-founder-that-knew-no-peer.md)
 
 ### Tests and documents
 

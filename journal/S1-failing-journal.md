@@ -1,5 +1,7 @@
 # S1: One failed write of the Java agent's journal lost records and left a setpoint on
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** With full or read-only flash, the command that replaced another stayed on the inverter for ever, its forerunner's record was gone, and later commands were stored as `refused`.
 
 **Cause.** `closeRecord` cleared the hold and then called `append`, which threw between the write to the inverter and the new hold.

@@ -1,5 +1,7 @@
 # S2: One bad SunSpec reading became the baseline
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** A tenfold reading just before the first setpoint gave 4.7 kW for a target of 2, called `met`.
 
 **Cause.** Each single reading was the baseline, and was summed into the energy.

@@ -1,5 +1,7 @@
 # S3: An inverter that was back under its own control was billed
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** With `WSetEna` at 0, what the battery gave its house was reported and paid as delivery. After a refused release the baseline stayed frozen for good, and the release was written 50 times a second.
 
 **Cause.** The agent went by the answers to its writes, and never read `WSetEna`.

@@ -1,5 +1,7 @@
 # S4: A setpoint outlived a dead `tidewell sunspec`, or ended early
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** After another client or the inverter changed the revert timer, the setpoint stayed for half a second in which not even SIGTERM could release it. An inverter that counted its own 300 s was taken as fit. A long hold after a short one ended with the short one's timer.
 
 **Cause.** The poll that saw the change only disconnected, and a release needed a fit device. `WSetRvrtRem` was never read. The timer was written after the setpoint, which alone may restart it.

@@ -1,5 +1,7 @@
 # S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** 34 Wh were billed for 3.3 when the house drew more during an activation. The sun, a setpoint still fading at a restart, and readings of the wrong sign were billed too.
 
 **Cause.** Model 701 was taken for the battery, and the baseline was held without limit.

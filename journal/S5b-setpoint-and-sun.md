@@ -1,5 +1,7 @@
 # S5b: A hybrid inverter in the sun moved its battery the wrong way
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** With 2 kW of sun, a setpoint of +1 kW made the battery give 1 kW less, and one of -1 kW 3 kW less. The unit also offered the part of its inverter that the sun took.
 And if model 802 had no power at a reconnect, the sun counted as the battery from then on.
 

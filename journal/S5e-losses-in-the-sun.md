@@ -1,6 +1,6 @@
 # S5e: In the sun, a hybrid's losses were paid as delivery (partly open)
 
-Found by: a tester of the connectors
+Found by: a tester of the connectors.
 
 **Showed.** Under a steady sun, a sound hybrid with losses of 6 to 8% was paid 4 to 7% wrong. One of 30 kW was released again and again, and gave half of its energy.
 

@@ -1,5 +1,7 @@
 # S6: An orderly stop of `tidewell sunspec` lost the open record
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** Each SIGTERM lost up to 10 s of delivery.
 
 **Cause.** `Site.close` steered the inverter to zero behind the agent's back.

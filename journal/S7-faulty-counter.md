@@ -1,5 +1,7 @@
 # S7: A counter that reset killed the example agent, and one that stuck paid nothing
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** A reset of 12 MWh ended the example with `ValueError`, and wrapped in Java. A counter that stood still gave records of 0 W for proved targets.
 
 **Cause.** A record was the counter's difference, unchecked.

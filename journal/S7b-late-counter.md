@@ -1,5 +1,7 @@
 # S7b: A counter that was behind the power readings was counted twice
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** With a sound counter 2 s behind the readings, activations of 10 s were recorded as 20% more than was delivered, and with 5 s as 50% more. Both agents had it, since [S7](S7-faulty-counter.md).
 
 **Cause.** At the start the counter seemed to stand still, so the readings stood in. At the end it ran on in small steps, each of which was within 1 Wh of the readings, and so was believed.

@@ -1,5 +1,7 @@
 # S7c: A coarse or late counter moved energy between the directions (partly fixed)
 
+Found by: a developer, while fixing or checking related bugs.
+
 **Showed.** On random setpoints, a sound counter of whole watt-hours had up to 5% too much energy in a unit's two directions together. Up less down was right to the digit.
 
 **Cause.** Between its steps the readings stand in ([S7](S7-faulty-counter.md)). Each step then put the total right, by up to a digit either way.

@@ -1,6 +1,6 @@
 # S8: Behind `tidewell sunspec`, a frozen power register proved targets and was paid
 
-Found by: a tester of the connectors
+Found by: a tester of the connectors.
 
 **Showed.** The battery stopped, and `W` kept its last value. All 23 later targets were `met`, with no notice, and 40 Wh were paid for 7.
 

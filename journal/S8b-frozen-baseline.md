@@ -1,6 +1,6 @@
 # S8b: A frozen power register became the baseline (partly fixed)
 
-Found by: a tester of the fix of S8
+Found by: a tester of the fix of S8.
 
 **Showed.** A register froze at 2.3 kW a second before a rest. Later setpoints were written on top of that, so the unit gave 2 kW and reported none. The pool gave twice its target, and said `met`.
 

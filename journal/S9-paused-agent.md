@@ -1,6 +1,6 @@
 # S9: `tidewell sunspec`, paused past a hold, made an impossible record
 
-Found by: a tester of the connectors
+Found by: a tester of the connectors.
 
 **Showed.** After a pause of 12 s, a record had 14 s in force for a hold of 10 s, though the inverter's timer had ended the setpoint in time. It was called impossible, so nothing of it was paid, and a sound unit was named in the status.
 

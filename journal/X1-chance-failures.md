@@ -1,5 +1,7 @@
 # X1: Tests that could fail by chance
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** By reading. `.ci/run` had passed on 12 and on 32 cores.
 
 | cause | fix |

@@ -1,5 +1,7 @@
 # X2: The stored sample of 0.4.0 was not the release's
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** `released/0.4.0.zip.zst` was written by 977ab2a, before keep-alives, segment 3 and manifest 4. No test opened what 8d23074 writes.
 
 **Cause.** The sample was taken when the version was raised, and not when it was released.

@@ -1,5 +1,7 @@
 # X3: Checks of the audit that had been loosened
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** 0.4.0 passed the audit in runs where its pay was 5% low and its `short` notices were false.
 
 **Cause.** Each check below was eased when a run failed it, or was born with room for a known fault.

@@ -1,5 +1,7 @@
 # X4: What the audit could not see
 
+Found by: the outside review of 0.4.0.
+
 **Showed.** The audit passed 0.4.0 on the very promises that a true `vouch`, a used `repeat`, a waiting replica and a held setpoint broke.
 
 **Cause.** It judged the raw streams, and not what an operator keeps. It judged only targets that were answered `accepted`, read epochs but no rows, and

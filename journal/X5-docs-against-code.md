@@ -1,5 +1,7 @@
 # X5: Statements of the docs that the code or the figures contradicted
 
+Found by: the outside review of 0.4.0.
+
 **How it showed.** By reading the docs of 0.4.0 against its code and its measurements.
 
 **Cause.** Caveats were added to one page where a check had failed, and the promise stayed on another.

@@ -1,5 +1,7 @@
 # X6: Breaches that fault runs showed before any test did (partly open)
 
+Found by: the audit.
+
 The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 
 | promise | run | what showed | what it was |
@@ -31,3 +33,6 @@ None of these has a fix or a test.
 
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
+| E1 | `KilledBackupTest`, once | No unit delivered on a new day, after the restore of a split. | Four later runs passed, two of them under heavy load, so a stall is a poor explanation. |
+| C19 | market seed 9200023 | A schedule's step to -23.2 kW overshot to -24.8 kW, which the checker took for an old target's return. | 410dd84d does the same. It may be the checker's mistake. |
+| F1 | a tester's split | `status` said "30 of 30" units and "All is well" in a pool of 60. | Seen once. |

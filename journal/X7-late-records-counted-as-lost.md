@@ -1,5 +1,7 @@
 # X7: A drill counted late records as lost (fixed)
 
+Found by: the drills that measured the cost of the fixes.
+
 **How it showed.** `three-failures` of 60,000 real units broke promise 4 three times (seed 9601 at 9fb8a1b4, and seed 9702 at 3cc3349f and c39ce3d2): records of the last epoch were "settled with other values, or none".
 In the two runs whose output was kept, units still held 688 and 548 records without a receipt, though no wait had run out.
 
