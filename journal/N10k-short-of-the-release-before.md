@@ -13,4 +13,7 @@ Test: `OvertakenTargetTest.itIsRefusedWhileAReplicaRunsTheReleaseBefore`.
 To hold it back there would spare no operator who listens to every node, and would make the streams differ from the record.
 `andUnderACoordinatorOfThatReleaseNoShortIsHeard` shows it.
 
+**Also under 0.4.0.** A rerun of that seed had another false `short`, of 37 kW, with "the units are not keeping to the target" and `repeat` 1. Power had been in its band for 1.7 s.
+One node was restarting, and both others ran 0.4.0. So it is that release's notice, and its cause there was not traced. The marked test has only the overtaken target.
+
 **Cost.** During an upgrade, a target that has a newer one waiting behind it gets 409. It moved no battery before either.

@@ -12,6 +12,6 @@ The example agent takes no receipt through a broker until a `Welcome` has named 
 
 **Tests.** The two with a bridge in `RestoredSlotsTest`, `BridgeTest`, and `test_behind_a_broker...` in `test_agent.py`.
 
-**Limit.** A device with an older agent that was away from its broker all that time can still take a receipt in the moment between its return and its `Welcome`. No node can know of it.
+**Limit.** A device with an older agent that was away from its broker all that time can still take a receipt in the moment between its return and its `Welcome`. That is [R3f](R3f-a-receipt-ahead-of-the-welcome.md).
 
 **Cost.** In a restored pool, receipts wait for 30 s after a bridge connects. A device that never gives its old slot up keeps them from that slot's unit.

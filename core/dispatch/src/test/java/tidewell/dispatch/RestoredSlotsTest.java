@@ -13,6 +13,7 @@ import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
+import tidewell.testkit.ExpectedToFail;
 
 /** One link speaks for the units u0 and u1, which may have had each other's slots before the restore. */
 class RestoredSlotsTest {
@@ -159,6 +160,25 @@ class RestoredSlotsTest {
         reportARecordFor(25, version);
         assertThat(link.receiptEpochs()).contains(1L);
         assertThat(link.commands().getLast().getCommands(0).getStoredEpoch()).isEqualTo(1);
+    }
+
+    /** An agent of 0.4.0 takes every receipt that names its slot, from the moment at which it subscribes. */
+    @Test
+    @ExpectedToFail("R3f")
+    void norBeforeTheFirstWordOfOneThatWasAwayFromItsBroker() {
+        link.bridge = true;
+        bench.answer(0, 1, 5_000);
+        long version = hello("u0");
+        reportARecordFor(40, version);
+
+        // The device of u1 subscribes now, with records and the slot 0 from before the restore.
+        link.sent.clear();
+        reportARecordFor(1, version);
+        hello("u1");
+
+        assertThat(receipts())
+                .as("receipts for the slot 0 ahead of its Welcome")
+                .isEmpty();
     }
 
     private void reportARecordFor(int seconds, long version) {

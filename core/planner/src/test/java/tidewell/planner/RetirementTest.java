@@ -10,6 +10,7 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 class RetirementTest {
     private static final PoolSettings POOL = Pools.defaults("north", 5_000);
@@ -57,5 +58,41 @@ class RetirementTest {
 
         planner.enrol(POOL, List.of(unit(0, Unit.Standing.RETIRED)));
         assertThat(commandsToTheDeafUnit(15)).isZero();
+    }
+
+    @Test
+    void aLateReportOfItsFormerLoadBringsARetiredUnitNoCommand() {
+        assertThat(commandedAfterALateReportOfBoot(2)).doesNotContain(0);
+    }
+
+    /** Boot ids have no order, so a planner that never heard that boot takes it for a new one. */
+    @Test
+    @ExpectedToFail("P18")
+    void norIfItHasRebootedSince() {
+        assertThat(commandedAfterALateReportOfBoot(1)).doesNotContain(0);
+    }
+
+    /** The planner has started since unit 0 was retired, and has heard it at rest in boot 2. */
+    private List<Integer> commandedAfterALateReportOfBoot(long bootId) {
+        planner.enrol(POOL, List.of(unit(0, Unit.Standing.RETIRED), unit(1, Unit.Standing.ACTIVE)));
+        var report = Report.newBuilder()
+                .setBootId(2)
+                .setDeliveredW(0)
+                .setChargePct(50)
+                .setDischargeLimitW(5_000)
+                .setChargeLimitW(5_000);
+        for (; nowMillis < 5_000; nowMillis += 500) {
+            planner.heard(report.setSlot(0).setClockMs(60_000 + nowMillis).build(), nowMillis);
+            planner.heard(report.setSlot(1).build(), nowMillis);
+        }
+        report.setSlot(0).setBootId(bootId).setClockMs(20_000).setEpoch(40).setAppliedAgeMs(300);
+        planner.heard(
+                report.setSetpointW(-2_938)
+                        .setDeliveredW(-2_865)
+                        .setHoldLeftMs(2_800)
+                        .build(),
+                nowMillis);
+        planner.aim(53, new Aim(2_000, 0), nowMillis);
+        return planner.plan(nowMillis).setpoints().getSlotsList();
     }
 }

@@ -34,11 +34,13 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.NoLedger;
 import tidewell.testkit.SteadyLog;
 import tidewell.testkit.VirtualTime;
@@ -56,7 +58,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     private Agent agent = new Agent(1, this, journal);
     private final List<Delivery> applied = new ArrayList<>();
     private final List<Delivery> stored = new ArrayList<>();
-    private final ShardTree empty = new ShardTree(PoolRow.newBuilder()
+    private ShardTree shape = new ShardTree(PoolRow.newBuilder()
                     .setSettings(Pools.defaults("p01", 5_000).toBuilder().setKeepTargetMs(150_000))
                     .build())
             .split(2);
@@ -65,6 +67,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     private int slot;
     private int watts;
     private boolean speaks = true;
+    private boolean hears = true;
     private boolean greeted;
 
     @ParameterizedTest
@@ -102,19 +105,111 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         assertThat(epochsIn(1)).isNotEmpty().allMatch(epoch -> epoch > formerEpoch);
     }
 
+    @Test
+    void aFormerSlotTakesNoRecordOfTheNewOneUnderAStandingTarget() {
+        returnUnderAStandingTarget(3_000);
+        reportInTheFormerSlot();
+        assertAllAreStoredInTheEnd(1);
+    }
+
+    /** An idle unit is sent a zero now and then, and makes a record of it. */
+    @Test
+    @ExpectedToFail("M3e")
+    void norUnderOneOfZero() {
+        returnUnderAStandingTarget(0);
+        reportInTheFormerSlot();
+        assertAllAreStoredInTheEnd(1);
+    }
+
+    @Test
+    @ExpectedToFail("M3f")
+    void norWhileThePoolsOwnLogHasItInASplit() {
+        beginHalfSplit();
+        returnUnderAStandingTarget(3_000);
+        reportInTheFormerSlot();
+        assertAllAreStoredInTheEnd(1);
+    }
+
+    /** The heir takes all records up to its first epoch for its parent's. */
+    @Test
+    @ExpectedToFail("M3h")
+    void norOnceAnHeirHasTakenItOver() {
+        beginHalfSplit();
+        enrolAgain(1, false);
+        speaks = false;
+        pass(2_000, true);
+        hears = false;
+        long epoch = epochsIn(1).max().orElseThrow();
+        for (var stage : List.of(Shard.Stage.DRAINING, Shard.Stage.RELEASED, Shard.Stage.CLOSED, Shard.Stage.OWNING)) {
+            boolean closed = stage == Shard.Stage.CLOSED || stage == Shard.Stage.OWNING;
+            shape = shape.with(shape.shards().getFirst().toBuilder()
+                    .setStage(stage)
+                    .setAfterEpoch(closed ? epoch : 0)
+                    .build());
+            define();
+            pass(3_000, false);
+        }
+        replicas.forEach((shard, replica) -> replica.layout(shape.layoutOf(shard, 2, _ -> HOLDERS)));
+        speaks = true;
+        hears = true;
+        reportInTheFormerSlot();
+        assertAllAreStoredInTheEnd(1);
+    }
+
+    /** Shard 1 has had its turn, and slot 0 is still with the pool's own log. */
+    private void beginHalfSplit() {
+        shape = new ShardTree(shape.pool().toBuilder()
+                        .setSlots(1)
+                        .setSettings(shape.pool().getSettings().toBuilder().clearShards())
+                        .build())
+                .split(2);
+        shape = shape.with(shape.shards().getLast().toBuilder()
+                .setStage(Shard.Stage.OWNING)
+                .build());
+    }
+
+    /** Ends as the unit applies its first command in slot 1. */
+    private void returnUnderAStandingTarget(int targetWatts) {
+        startWithOneUnit();
+        replica(Shards.NONE).offer(new Offer(++seq, targetWatts, 0), _ -> {});
+        pass(60_000, false);
+        units.set(0, unit(0, "u0").setStanding(Unit.Standing.RETIRED).build());
+        define();
+        pass(14_000, false);
+        units.add(unit(1, "u0").setFormerSlot(0).build());
+        define();
+        pass(2_000, false);
+        agent.stop(time.nowMillis());
+        agent = new Agent(2, this, journal);
+        slot = 1;
+        for (int round = 0; round < 60 && epochsIn(1).findAny().isEmpty(); round++) {
+            pass(500, false);
+        }
+    }
+
+    private void reportInTheFormerSlot() {
+        slot = 0;
+        pass(10_000, false);
+        slot = 1;
+    }
+
     private LongStream epochsIn(int poolSlot) {
         return applied.stream()
                 .filter(each -> each.poolSlot() == poolSlot)
                 .mapToLong(each -> Stamp.epoch(each.stamp()));
     }
 
-    private void enrolAgain(int newSlot, boolean targetStands) {
+    private void startWithOneUnit() {
         units.add(unit(0, "u0").build());
         for (int shard = Shards.NONE; shard < 2; shard++) {
             start(shard);
         }
         pass(10_000, false);
         pass(10_000, true);
+    }
+
+    private void enrolAgain(int newSlot, boolean targetStands) {
+        startWithOneUnit();
         pass(targetStands ? 20_000 : 0, false);
         speaks = false;
         pass(15_000, !targetStands);
@@ -159,8 +254,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
                 shard,
                 (_, to, message) -> time.schedule(() -> replica(to).receiveFromGroup(0, message), to == 0 ? 200 : 1));
         replicas.put(shard, replica);
-        var buckets = IntStream.range(0, 2).mapToObj(number -> Layout.Bucket.heldBy(number, HOLDERS, number));
-        replica.layout(new Layout(1, HOLDERS, HOLDERS, buckets.toList()));
+        replica.layout(shape.layoutOf(shard, 1, _ -> HOLDERS));
         define();
         replica.start(new SteadyLog(0, List.of(0), entry -> commit(shard, entry)));
     }
@@ -170,7 +264,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     }
 
     private void define() {
-        var tree = new ShardTree(empty.pool().toBuilder().setSlots(units.size()).build());
+        var tree = new ShardTree(shape.pool().toBuilder().setSlots(units.size()).build());
         version++;
         replicas.forEach((shard, replica) -> {
             PoolSettings settings = shard == Shards.NONE
@@ -185,7 +279,9 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         time.schedule(() -> replica(shard).apply(SteadyLog.TERM, entry), 5);
         var records = parse(entry).getDeliveries();
         for (int i = 0; i < records.getSlotsCount(); i++) {
-            stored.add(new Delivery(2 * records.getSlots(i) + shard, records.getStamps(i)));
+            stored.add(new Delivery(
+                    shard == Shards.NONE ? records.getSlots(i) : 2 * records.getSlots(i) + shard,
+                    records.getStamps(i)));
         }
     }
 
@@ -205,14 +301,18 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
             time.pass(100);
             agent.expire(time.nowMillis());
             if (speaks && passed % 500 == 0) {
-                var reports = Reports.newBuilder().setShard(slot % 2).addReports(agent.report(slot, time.nowMillis()));
-                replica(slot % 2).reports(this, reports.build().toByteString(), time.nowMillis());
+                int log = shape.ownerOf(slot).map(Shard::getNumber).orElse(Shards.NONE);
+                var reports = Reports.newBuilder().setShard(log).addReports(agent.report(slot, time.nowMillis()));
+                replica(log).reports(this, reports.build().toByteString(), time.nowMillis());
             }
         }
     }
 
     @Override
     public void send(Downlink message) {
+        if (!hears) {
+            return;
+        }
         var commands = message.getCommands();
         long stamp = Stamp.of(commands.getEpoch(), commands.getRevision());
         for (var command : commands.getCommandsList()) {
