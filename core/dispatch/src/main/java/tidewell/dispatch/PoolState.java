@@ -13,6 +13,7 @@ import tidewell.dispatch.wire.AcceptedTarget;
 import tidewell.dispatch.wire.FormerMaker;
 import tidewell.dispatch.wire.PoolSnapshot;
 import tidewell.protocol.EnergySchedule;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
@@ -188,6 +189,13 @@ final class PoolState {
 
     Retirements retirements() {
         return retirements;
+    }
+
+    /** In a split, the pool's own log has retired a unit in this epoch, and not just to hand it over. */
+    boolean hasRetiredAheadOfHeirIn(long epoch) {
+        return settings().getShardsList().stream()
+                .filter(heir -> heir.getParent() == Shards.NONE && heir.getStage() == Shard.Stage.WAITING)
+                .anyMatch(heir -> retirements.endedSince(epoch).anyMatch(slot -> Shards.owns(heir, slot)));
     }
 
     /** Whether this slot is retired, and the command with this stamp must have gone to a later slot of its unit. */

@@ -114,7 +114,6 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
 
     /** An idle unit is sent a zero now and then, and makes a record of it. */
     @Test
-    @ExpectedToFail("M3e")
     void norUnderOneOfZero() {
         returnUnderAStandingTarget(0);
         reportInTheFormerSlot();
@@ -122,7 +121,6 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     }
 
     @Test
-    @ExpectedToFail("M3f")
     void norWhileThePoolsOwnLogHasItInASplit() {
         beginHalfSplit();
         returnUnderAStandingTarget(3_000);
