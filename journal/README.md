@@ -252,6 +252,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P2f: A shard's revision did not add up within its pool's band](P2f-a-share-beyond-the-target.md)
 - [P2g: A successor gave a split's parent its load back](P2g-a-successor-in-a-split.md)
 - [P2h: An heir that was back took load that its parent still delivered (partly open as P2)](P2h-an-heir-that-comes-back.md)
+- [P2i: If the operator falls silent during a split, power falls ahead of its ramp (open)](P2i-a-split-during-the-ramp.md)
 - [P3: Power strayed as a pool wound down (partly open)](P3-stray-power.md)
 - [P3b: A drill exported its record while the pool still wound down](P3b-export-before-rest.md)
 - [P3c: Power strayed after a schedule had ended](P3c-end-of-a-schedule.md)
@@ -278,6 +279,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P8: One log was given more units than it could steer](P8-size-of-one-log.md)
 - [P9: False reports drew a setpoint of four times the nameplate](P9-claimed-setpoint.md)
 - [P9b: A weak unit got a setpoint beyond its rating (partly open)](P9b-setpoints-of-weak-units.md)
+- [P18: A retired unit got a second zero (open, partly traced)](P18-a-second-zero-for-a-retired-unit.md)
 
 ### Money
 
@@ -292,6 +294,10 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M3b: A record was stored but not paid after both a restore and a new slot](M3b-new-slot-and-restore.md)
 - [M3c: A unit that stayed linked was never told its new slot](M3c-new-slot-never-told.md)
 - [M3d: A unit that was told its former slot again had its records stored there](M3d-told-its-former-slot.md)
+- [M3e: Under a standing target of zero, a unit that is told its former slot lost records](M3e-two-slots-under-a-target-of-zero.md)
+- [M3f: In a pool's first split, a unit that is told its former slot lost records](M3f-two-slots-in-a-first-split.md)
+- [M3g: With shards, a unit that is enrolled again can stay unheard for a whole cut (open)](M3g-told-its-former-slot-for-a-whole-cut.md)
+- [M3h: A retired slot that has changed shards takes a later slot's records (open)](M3h-a-retired-slot-that-changes-shards.md)
 - [M4: A seal just after a restart paid a future owner](M4-no-format-one.md)
 - [M4b: A replica of 0.4.0 that was down was taken for upgraded](M4b-down-and-taken-for-upgraded.md)
 - [M5: After a move, the new pool billed the old pool's deliveries, or dropped them](M5-journal-knows-its-pool.md)
@@ -334,6 +340,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R3c: A cloud whose Hello was partly shed after a restore stayed unheard](R3c-hello-shed-after-a-restore.md)
 - [R3d: One unit that the backup lacked kept its cloud's batches unheard](R3d-unit-that-the-backup-lacks.md)
 - [R3e: After a restore, devices behind a bridge lost their records, or had them stored under another unit](R3e-old-slots-behind-a-bridge.md)
+- [R3f: After a restore, an older agent behind a broker can take another unit's receipt (open)](R3f-a-receipt-ahead-of-the-welcome.md)
 - [R4: `backup` overwrote the fleet with an empty table](R4-empty-table.md)
 - [R4b: What 0.4.0's `backup` added to a listed folder was not restored](R4b-earlier-release-on-a-listed-folder.md)
 - [R5: `restore` undid the fleet of an idle cluster](R5-idle-cluster.md)

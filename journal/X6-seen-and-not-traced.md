@@ -36,3 +36,5 @@ None of these has a fix or a test.
 | E1 | `KilledBackupTest`, once | No unit delivered on a new day, after the restore of a split. | Four later runs passed, two of them under heavy load, so a stall is a poor explanation. |
 | C19 | market seed 9200023 | A schedule's step to -23.2 kW overshot to -24.8 kW, which the checker took for an old target's return. | 410dd84d does the same. It may be the checker's mistake. |
 | F1 | a tester's split | `status` said "30 of 30" units and "All is well" in a pool of 60. | Seen once. |
+| D15 | `moves`, real, 8701 | 26 units that reported throughout are `silent` in `availability.csv`, for the minute that ended in their handover to a shard. | By reading, a roll call counts units that its log does not hear yet. Their availability is too low. |
+| D5 | `answers`, real, 8704 | Requested energy was 1.05% off. | One target is dated 0.43 s later than the audit dates it. |
