@@ -38,3 +38,6 @@ None of these has a fix or a test.
 | F1 | a tester's split | `status` said "30 of 30" units and "All is well" in a pool of 60. | Seen once. |
 | D15 | `moves`, real, 8701 | 26 units that reported throughout are `silent` in `availability.csv`, for the minute that ended in their handover to a shard. | By reading, a roll call counts units that its log does not hear yet. Their availability is too low. |
 | D5 | `answers`, real, 8704 | Requested energy was 1.05% off. | One target is dated 0.43 s later than the audit dates it. |
+| C27 | `local`, real, 8712 | Five revisions in a new coordinator's first second stated up to 21 kW other than units were told. | Nothing more. |
+| C9, B10 | `upgrade`, 8705 | A notice's size, and an IEC 104 setpoint that was not taken. | 0.4.0 still ran on some node. |
+| none | 8704, 8706, 8711 | The audit's checks `3o`, `restated` and `1h` failed. | Each seems to be a fault of that check, and none was changed. |
