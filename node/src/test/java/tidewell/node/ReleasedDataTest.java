@@ -179,7 +179,10 @@ class ReleasedDataTest {
         boolean early = List.of("0.1.0", "0.2.0", "0.3.0").contains(release);
         return switch (table) {
             case "settlement.csv" -> early ? "proposed_us" : "impossible";
-            case "revisions.csv" -> early ? "outdated" : release.equals("0.4.0") ? "shard" : "carried_on";
+            case "revisions.csv" ->
+                early
+                        ? "outdated"
+                        : release.equals("0.4.0") ? "shard" : release.startsWith("0.4.") ? "carried_on" : "if_heard_kw";
             case "notices.csv" -> early ? "raised_us" : release.startsWith("0.4.") ? "repeat" : "awaiting_meters";
             case "roster.csv" -> early ? "superseded" : "owner_from";
             default -> throw new IllegalArgumentException(table);
