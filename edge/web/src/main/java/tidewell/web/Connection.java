@@ -31,7 +31,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     /** What a client sends, in order: each head is followed by pieces, of which the last says so. */
     sealed interface Input {}
 
-    record Head(HttpRequest request, Arrivals.Arrival arrival) implements Input {}
+    record Head(HttpRequest request, Arrivals.Arrival arrival, boolean first) implements Input {}
 
     record Piece(byte[] bytes, boolean last) implements Input {}
 
@@ -47,6 +47,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     private final Channel channel;
     private final BlockingQueue<Input> unread = new LinkedBlockingQueue<>();
     private final Arrivals arrivals = new Arrivals();
+    private final long openedNanos = System.nanoTime();
     private volatile long askedNanos = System.nanoTime();
     /** The socket is also read unasked, when the client closes its side. */
     private volatile boolean asking;
@@ -60,6 +61,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     private volatile long waitingSinceNanos = System.nanoTime();
     private volatile boolean waiting = true;
     private int headerCount;
+    private boolean unused = true;
 
     Connection(Channel channel) {
         this.channel = channel;
@@ -73,7 +75,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
         } else if (part instanceof HttpRequest request) {
             headerCount = 0;
             long millisSinceData = channel.isOpen() ? Transport.millisSinceData(channel) : 0;
-            unread.add(new Head(request, arrivals.ofRequest(millisSinceData, asking ? askedNanos : System.nanoTime())));
+            unread.add(new Head(
+                    request, arrivals.ofRequest(millisSinceData, asking ? askedNanos : System.nanoTime()), unused));
+            unused = false;
         } else if (part instanceof HttpContent piece) {
             if (piece instanceof LastHttpContent) {
                 arrivals.requestEnded();
@@ -184,6 +188,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     @Override
     public void evict() {
         drop(channel);
+    }
+
+    long ageMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos);
     }
 
     long millisSince(Arrivals.Arrival arrival) throws IOException {

@@ -25,6 +25,9 @@ import tools.jackson.core.JacksonException;
  * the node's own message when a request fails, after waiting out a passing 503.
  */
 public final class NodeClient implements AutoCloseable {
+    public static final String TICKET_ROUTE = "/v1/ticket";
+    public static final String TICKET_HEADER = "Tidewell-Ticket";
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RETRY_FOR = Duration.ofSeconds(15);
@@ -83,7 +86,7 @@ public final class NodeClient implements AutoCloseable {
 
     /** A streamed body, which the caller closes. Reading it fails if the node could not finish it. */
     public InputStream open(String path) {
-        return succeed(request(path).build());
+        return succeed(() -> send(request(path).build()));
     }
 
     public <T> T post(String path, Object json, Class<T> type) {
@@ -91,9 +94,39 @@ public final class NodeClient implements AutoCloseable {
     }
 
     public <T> T call(String method, String path, String contentType, byte[] body, Class<T> type) {
-        var request =
-                request(path).header("Content-Type", contentType).method(method, BodyPublishers.ofByteArray(body));
-        return json(succeed(request.build()), type);
+        return json(succeed(() -> send(request(method, path, contentType, body).build())), type);
+    }
+
+    public <T> T change(String path, Object json, Class<T> type) {
+        return change(path, Response.JSON, Json.MAPPER.writeValueAsBytes(json), type);
+    }
+
+    /** Posts a change of the catalog. Each attempt bears a new ticket, so that one which is held up cannot undo a later change. */
+    public <T> T change(String path, String contentType, byte[] body, Class<T> type) {
+        return json(succeed(() -> sendWithTicket(request("POST", path, contentType, body))), type);
+    }
+
+    private HttpResponse<InputStream> sendWithTicket(HttpRequest.Builder change) throws IOException {
+        HttpResponse<InputStream> offer = send(request(TICKET_ROUTE).build());
+        // A node of 0.4.0 has no tickets.
+        if (offer.statusCode() != 200 && offer.statusCode() != 404) {
+            return offer;
+        }
+        try (InputStream body = silence.watched(offer.body(), offer.uri())) {
+            byte[] bytes = body.readNBytes(MAX_ERROR_BYTES);
+            if (offer.statusCode() == 200) {
+                change.header(
+                        TICKET_HEADER,
+                        Json.MAPPER.readTree(bytes).required("ticket").asString());
+            }
+        } catch (JacksonException unreadable) {
+            throw new IOException("its answer is no ticket", unreadable);
+        }
+        return send(change.build());
+    }
+
+    private HttpRequest.Builder request(String method, String path, String contentType, byte[] body) {
+        return request(path).header("Content-Type", contentType).method(method, BodyPublishers.ofByteArray(body));
     }
 
     private static <T> T json(InputStream body, Class<T> type) {
@@ -153,7 +186,11 @@ public final class NodeClient implements AutoCloseable {
         }
     }
 
-    private InputStream succeed(HttpRequest request) {
+    private interface Attempt {
+        HttpResponse<InputStream> make() throws IOException;
+    }
+
+    private InputStream succeed(Attempt attempt) {
         long giveUpNanos = System.nanoTime() + RETRY_FOR.toNanos();
         try {
             while (true) {
@@ -161,7 +198,7 @@ public final class NodeClient implements AutoCloseable {
                     if (givesUpOnce) {
                         silence.refuseIfGone(address);
                     }
-                    HttpResponse<InputStream> response = send(request);
+                    HttpResponse<InputStream> response = attempt.make();
                     wasAnswered = true;
                     InputStream body = silence.watched(response.body(), response.uri());
                     if (response.statusCode() / 100 == 2) {

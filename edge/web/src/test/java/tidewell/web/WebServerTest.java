@@ -159,6 +159,18 @@ class WebServerTest {
         }
     }
 
+    @Test
+    void onlyTheFirstRequestOfAConnectionIsDatedByThat() throws IOException {
+        router.get(
+                "/dated",
+                Access.READ,
+                request -> Response.json(List.of(request.millisSinceConnect().isPresent())));
+        String first = "GET /dated HTTP/1.1\r\nHost: localhost\r\n\r\n";
+
+        assertThat(exchange((first + request("GET /dated", "", "")).getBytes(UTF_8)))
+                .containsSubsequence("[true]", "[false]");
+    }
+
     /** The third has come whole or in part, and the second may just fill a read. */
     @ParameterizedTest
     @CsvSource({"0, 1000", "0, 1", "0, 30", "2048, 1000"})

@@ -225,6 +225,7 @@ paths:
           description: Set by `tidewell restore`. Tokens and epochs of these new pools, and of all later ones, count from above it.
           schema: {type: integer, format: int64, minimum: 0}
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
         - $ref: "#/components/parameters/file"
       requestBody:
         required: true
@@ -257,6 +258,7 @@ paths:
       parameters:
         - {name: zone, in: query, description: "For times without an offset, such as Europe/Berlin.", schema: {type: string}}
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
         - $ref: "#/components/parameters/file"
       requestBody:
         required: true
@@ -304,6 +306,19 @@ paths:
           description: One page.
           content: {application/json: {schema: {$ref: "#/components/schemas/Units"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/ticket:
+    get:
+      operationId: getTicket
+      tags: [fleet]
+      x-access: administer
+      summary: Dates a change that is about to be sent to this node
+      responses:
+        "200":
+          description: The value for the header Tidewell-Ticket.
+          content:
+            application/json:
+              schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/units:
     post:
       operationId: editUnits
@@ -315,6 +330,7 @@ paths:
         owner, standing, meter_lag_ms and command_gap_ms.
       parameters:
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
         - $ref: "#/components/parameters/move"
         - $ref: "#/components/parameters/file"
         - name: odd_ratings
@@ -361,6 +377,7 @@ paths:
       summary: Adds a node, or replaces one
       parameters:
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         required: true
         content:
@@ -378,6 +395,7 @@ paths:
       summary: Evens out the load over the nodes
       parameters:
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
       responses:
         "200":
           description: What changed, or in a dry run would change.
@@ -392,6 +410,7 @@ paths:
       description: Send it only if no node of the lost cluster can come back with its data.
       parameters:
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
       responses:
         "200":
           description: What changed, or in a dry run would change.
@@ -406,6 +425,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/node"
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
       responses:
         "200":
           description: What changed, or in a dry run would change.
@@ -420,6 +440,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/node"
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
       responses:
         "200":
           description: What changed, or in a dry run would change.
@@ -434,6 +455,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/node"
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
       responses:
         "200":
           description: What changed, or in a dry run would change.
@@ -448,6 +470,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/node"
         - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
       responses:
         "200":
           description: What changed, or in a dry run would change.
@@ -964,6 +987,11 @@ components:
       name: Last-Event-ID
       in: header
       description: The last id seen, from any node. Without it the stream starts 10 s back.
+      schema: {type: string}
+    ticket:
+      name: Tidewell-Ticket
+      in: header
+      description: From this node's /v1/ticket. The change gets 503 if another of its kind has come over a second after that.
       schema: {type: string}
     dryRun:
       name: dry_run

@@ -70,11 +70,13 @@ public final class CatalogApi {
 
     private final Catalog catalog;
     private final Clock clock;
+    private final Tickets tickets;
     private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
 
     private CatalogApi(Catalog catalog, Clock clock) {
         this.clock = clock;
         this.catalog = catalog;
+        tickets = new Tickets(clock);
     }
 
     public static void mount(Router router, Catalog catalog, Clock clock) {
@@ -93,6 +95,7 @@ public final class CatalogApi {
                         "/v1/nodes/rebalance",
                         Access.ADMINISTER,
                         request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
+        api.tickets.mount(router);
         new FleetRoutes(catalog, clock, api::ask).mount(router);
         new TreeMap<>(ACTIONS)
                 .forEach((action, state) -> router.post(
@@ -280,7 +283,7 @@ public final class CatalogApi {
             throws IOException, InterruptedException {
         request.allowQueryKeys(CHANGE_KEYS);
         change.setDryRun(request.flag("dry_run"));
-        Outcome outcome = await(catalog.change(change.build(), request.waitedMillis()), source(request));
+        Outcome outcome = await(catalog.change(change.build(), tickets.ageMillis(request)), source(request));
         return Response.json(Changes.of(outcome, change.getDryRun(), unread));
     }
 

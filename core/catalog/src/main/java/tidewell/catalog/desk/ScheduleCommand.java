@@ -81,8 +81,7 @@ public final class ScheduleCommand implements Subcommand {
                     .forEach(pool -> remarks.println("No proposal for " + pool
                             + ": it has no coordinator, or most of its units are not answering."));
             if (accept && !proposals.schedule().isEmpty()) {
-                client.call(
-                                "POST",
+                client.change(
                                 ROUTE + "?file=proposal",
                                 Response.CSV,
                                 proposals.csv().getBytes(UTF_8),

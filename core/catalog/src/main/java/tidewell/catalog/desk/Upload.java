@@ -91,7 +91,7 @@ final class Upload {
                         .formatted(route, route.contains("?") ? "&" : "?", dryRun, move, NodeClient.encode(source))
                 + (oddRatings ? "&odd_ratings=true" : "");
         try (var client = node.client()) {
-            client.call("POST", path, Response.CSV, table, Changes.class)
+            client.change(path, Response.CSV, table, Changes.class)
                     .print(spec.commandLine().getOut());
         }
     }

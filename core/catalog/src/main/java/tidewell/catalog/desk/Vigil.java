@@ -39,7 +39,7 @@ final class Vigil {
     private List<String> addresses = List.of();
 
     Changes post(String path, Object json) {
-        return ask(client -> client.post(path, json, Changes.class));
+        return ask(client -> client.change(path, json, Changes.class));
     }
 
     NodeJson.Listing survey() {

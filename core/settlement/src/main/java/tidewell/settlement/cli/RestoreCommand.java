@@ -40,7 +40,7 @@ public final class RestoreCommand extends ClusterCommand {
     /** Where the cluster takes a table, and the table. */
     private record Upload(String route, byte[] table) {
         void send(NodeClient client, Consumer<String> say) {
-            client.call("POST", route, Response.CSV, table, JsonNode.class)
+            client.change(route, Response.CSV, table, JsonNode.class)
                     .path("warnings")
                     .forEach(warning -> say.accept("warning: " + warning.asString()));
         }
