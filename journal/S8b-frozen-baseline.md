@@ -14,7 +14,17 @@ Found by: a tester of the fix of S8.
 
 **A gap in this fix**, found by a tester of it: another setpoint before the rest cleared the note, and the power doubled as before. The note now stays until the value changes (`norIfAnotherSetpointCameBeforeTheRest`).
 
-**Open.** A register that freezes at rest, or before the agent starts, looks like a steady house, and one that does not answer a setpoint like a battery at its limit. `norDoesOneThatFrozeBeforeTheAgentStarted` is expected to fail.
-A nudge in both directions before a still value is first taken as the baseline would tell them apart. That was not tried.
+**A freeze at rest**, or before the agent starts, looked like a steady house. Two changes end its false `met`:
+
+- The agent nudges a value that has not moved since a rest, though it shows no delivery. Toward zero any battery can follow, so a register that does not is frozen (`norOneThatFrozeAtRest`, `norDoesOneThatFrozeBefore*`).
+- That takes 12 s of load. So from the first command until the reading moves, `UntriedBaseline` lets such a unit count as anything in a proof (`ProofTest.theSmallestLoadOnSuchAUnit*`).
+
+| rejected | why |
+| --- | --- |
+| A nudge at rest, before a still value is first taken | It steers a battery with no command. On a frozen register it causes the same unseen power, at a time that the pool does not know of. And the register can freeze just after it. |
+| Taking a value near zero for frozen once it has answered neither way | So does a battery that sleeps, or has a minimum power. It would be out until its house moved it, as in S8's second bug. |
+
+**Open.** A register that freezes near zero is nudged both ways for as long as it has a load, and is never called frozen (`norOneThatFrozeNearZero`, expected to fail). It proves no target.
 
 **Cost.** If a register has no noise, and the house draws just what was asked as the setpoint ends, the unit is out until the house changes.
+A sound unit whose load is too small for its register gives 4% of its rating once, after 7 s, perhaps the wrong way. Until then a small pool's targets can be `unconfirmed`, as they are while a battery that does not move at all has a load.

@@ -138,6 +138,42 @@ class ProofTest {
         assertThat(repeatExactly(true)).isInstanceOf(Outlook.Unconfirmed.class);
     }
 
+    /** Its register may have frozen at rest, and the load then be added to a baseline that is kilowatts off. */
+    @Test
+    void theSmallestLoadOnSuchAUnitLeavesNoProofWhileItsReadingHasNotMoved() {
+        assertThat(loadAfterARest(0)).isInstanceOf(Outlook.Unconfirmed.class);
+    }
+
+    @Test
+    void butOneMoveIsEnough() {
+        assertThat(loadAfterARest(10)).isInstanceOf(Outlook.Met.class);
+    }
+
+    private Outlook loadAfterARest(int onceWatts) {
+        for (int step = 0; step < 37; step++) {
+            int loadWatts = step < 24 ? 0 : 10;
+            if (step == 30) {
+                planner.aim(2, new Aim(TARGET_WATTS, 0), nowMillis);
+            }
+            commit(Setpoints.newBuilder()
+                    .addSlots(0)
+                    .addWatts(TARGET_WATTS)
+                    .addHoldMs(HOLD_MILLIS)
+                    .addSlots(1)
+                    .addWatts(loadWatts)
+                    .addHoldMs(HOLD_MILLIS));
+            nowMillis += PERIOD_MILLIS;
+            planner.heard(report(0, TARGET_WATTS).build(), nowMillis);
+            planner.heard(
+                    report(1, loadWatts)
+                            .setRecordsFromReadings(true)
+                            .setDeliveredW(step == 26 ? onceWatts : 0)
+                            .build(),
+                    nowMillis);
+        }
+        return planner.outlook(2, nowMillis + 150, true);
+    }
+
     private Outlook repeatExactly(boolean withRecords) {
         recording = withRecords;
         for (int i = 0; i < 12; i++) {

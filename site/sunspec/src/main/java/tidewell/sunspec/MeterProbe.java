@@ -2,7 +2,8 @@ package tidewell.sunspec;
 
 /**
  * Tells a quiet power register from a frozen one, which no second register can be relied on to do. While a value that
- * counts as delivery stands still, the battery is asked for a little less, until the value moves.
+ * counts as delivery stands still, the battery is asked for a little less, until the value moves. So it is if the value
+ * has not moved since a rest, for the baseline is then in doubt.
  */
 final class MeterProbe {
     private static final long QUIET_MILLIS = 2_000;
@@ -15,12 +16,20 @@ final class MeterProbe {
     /** How long a step of power may take to show. */
     private final long patienceMillis;
 
+    private final Stillness stillness = new Stillness(QUIET_MILLIS);
+
     private double shownWatts = Double.NaN;
     private double deliveredWatts;
     private double ratedWatts;
     private boolean hasSetpointInIt;
+    private boolean hasMovedSinceRest;
     private long stillMillis;
     private long seenMillis;
+    private double askedWatts;
+    /** When the setpoint last changed, began or ended. A nudge is none of these. */
+    private long askedMillis;
+
+    private boolean steered;
 
     MeterProbe(long settleMillis) {
         patienceMillis = Math.max(settleMillis, QUIET_MILLIS);
@@ -30,15 +39,42 @@ final class MeterProbe {
     void see(double totalWatts, double claimedWatts, boolean following, long nowMillis) {
         hasSetpointInIt = (following && Math.abs(claimedWatts) > LARGE_SHARE * ratedWatts)
                 || (hasSetpointInIt && totalWatts == shownWatts);
+        askedMillis = following == steered ? askedMillis : nowMillis;
+        steered = following;
+        hasMovedSinceRest = following && (hasMovedSinceRest || totalWatts != shownWatts);
         if (totalWatts != shownWatts) {
-            // The end of a nudge takes as long to show as its start did.
-            stillMillis = isFrozen() ? 0 : -Math.clamp(stillMillis - QUIET_MILLIS, 0, patienceMillis);
-        } else if (claimedWatts != 0) {
-            stillMillis += Math.min(nowMillis - seenMillis, Delivery.FRESH_MILLIS);
+            changed(nowMillis);
+        } else {
+            stood(Math.min(nowMillis - seenMillis, Delivery.FRESH_MILLIS), claimedWatts);
         }
         shownWatts = totalWatts;
         deliveredWatts = claimedWatts;
         seenMillis = nowMillis;
+    }
+
+    private void changed(long nowMillis) {
+        if (nowMillis - askedMillis >= patienceMillis && !isFrozen() && !isAtStandstill()) {
+            stillness.changedUnasked(steered);
+        } else {
+            stillness.changed();
+        }
+        // The end of a nudge takes as long to show as its start did.
+        stillMillis = isFrozen() ? 0 : -Math.clamp(stillMillis - QUIET_MILLIS, 0, patienceMillis);
+    }
+
+    private void stood(long millis, double claimedWatts) {
+        stillness.stood(millis);
+        if (claimedWatts != 0 || (steered && !hasMovedSinceRest)) {
+            stillMillis += millis;
+        } else if (!steered && stage() > 0) {
+            // A nudge that a rest cut short shows nothing of a slow battery.
+            stillMillis = QUIET_MILLIS + stage() * patienceMillis;
+        }
+    }
+
+    /** Negative before the small nudge, 0 during it, and from 1 on during the large ones. */
+    private long stage() {
+        return Math.floorDiv(stillMillis - QUIET_MILLIS, patienceMillis);
     }
 
     /** The inverter has dropped its setpoint by itself, perhaps because its house wants as much. */
@@ -55,7 +91,12 @@ final class MeterProbe {
 
     /** It stays so until the value changes. */
     boolean isFrozen() {
-        return stillMillis >= QUIET_MILLIS + 2 * patienceMillis && !isAtStandstill();
+        return stage() >= 2 && !isAtStandstill();
+    }
+
+    /** It is frozen, or has never stood still for so long and then moved. */
+    boolean isInDoubt() {
+        return isFrozen() || (stillness.isUnheardOf() && !isAtStandstill());
     }
 
     /** A battery that is full or empty rightly answers no nudge in that direction. */
@@ -64,14 +105,28 @@ final class MeterProbe {
     }
 
     /** What to ask of the battery in place of this. Both include the baseline. */
-    double nudged(double askedWatts, double ratedWatts) {
+    double nudged(double nextWatts, double ratedWatts) {
         this.ratedWatts = ratedWatts;
+        askedMillis = nextWatts == askedWatts ? askedMillis : seenMillis;
+        askedWatts = nextWatts;
         double way = Math.signum(deliveredWatts);
-        if (stillMillis < QUIET_MILLIS || way == 0) {
+        if (way == 0) {
+            return stage() > 0 && !hasMovedSinceRest ? lessThanShown(untriedWay()) : askedWatts;
+        } else if (stage() < 0) {
             return askedWatts;
         }
-        return stillMillis < QUIET_MILLIS + patienceMillis || isAtStandstill()
-                ? askedWatts - way * SMALL_SHARE * ratedWatts
-                : way * Math.min(way * askedWatts, way * shownWatts - LARGE_SHARE * ratedWatts);
+        return stage() == 0 || isAtStandstill() ? askedWatts - way * SMALL_SHARE * ratedWatts : lessThanShown(way);
+    }
+
+    /** Any battery can do less. One that stands still may be full or empty, so it is tried both ways in turn. */
+    private double untriedWay() {
+        if (!isAtStandstill()) {
+            return Math.signum(shownWatts);
+        }
+        return (askedWatts > shownWatts) == (stage() % 2 == 1) ? 1 : -1;
+    }
+
+    private double lessThanShown(double way) {
+        return way * Math.min(way * askedWatts, way * shownWatts - LARGE_SHARE * ratedWatts);
     }
 }

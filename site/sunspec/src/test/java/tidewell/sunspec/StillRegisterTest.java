@@ -3,6 +3,7 @@ package tidewell.sunspec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,12 +106,91 @@ class StillRegisterTest {
     }
 
     @Test
-    @ExpectedToFail("S8b")
     void norDoesOneThatFrozeBeforeTheAgentStarted() {
         device.meter = _ -> 2_300;
         Bench.ready(device).keep(40, 20_000);
 
         assertThat(device.batteryWatts).isBetween(300, 340);
+    }
+
+    /** The house changes unseen, and the pool lets the unit rest between its loads. */
+    @ParameterizedTest
+    @ValueSource(ints = {40, -40, 2_000, -2_000})
+    void norOneThatFrozeAtRest(int watts) {
+        var bench = Bench.ready(device);
+        device.meter = _ -> 300;
+        device.ownWatts = -2_000;
+        for (int load = 0; load < 3; load++) {
+            bench.keep(0, 10_000);
+            bench.keep(watts, 6_000);
+        }
+
+        assertThat(device.batteryWatts).isEqualTo(-2_000);
+        assertThat(bench.report.hasDeliveredW()).isFalse();
+    }
+
+    /** It looks like a battery that can move neither way for now, which must get its chance again. */
+    @Test
+    @ExpectedToFail("S8b")
+    void norOneThatFrozeNearZero() {
+        device.meter = _ -> 0;
+        Bench.ready(device).keep(40, 60_000);
+
+        assertThat(device.batteryWatts).isBetween(300, 340);
+    }
+
+    /** The load is under the register's step, or the battery is empty or at its limit. The pool waits for a change. */
+    @ParameterizedTest
+    @CsvSource({"400, 5000, 40", "400, 5000, -40", "0, 5000, 40", "0, 0, 2000", "0, 0, -40", "1600, 1600, 2000"})
+    void aSoundOneThatItsFirstLoadDoesNotMoveIsMadeToMoveOnce(int ownWatts, int mostWatts, int watts) {
+        device.meter = shown -> Math.round(shown / 200f) * 200;
+        device.ownWatts = ownWatts;
+        device.mostWatts = mostWatts;
+        var bench = Bench.ready(device);
+        bench.keep(watts, 20_000);
+        assertThat(bench.report.getMeterAgeMs()).isLessThan(20_000);
+
+        bench.keep(watts, 30_000);
+        assertThat(bench.report.hasDeliveredW()).isTrue();
+        assertThat(bench.latestBatteryWatts(30_000)).containsOnly(Math.min(mostWatts, ownWatts + watts));
+    }
+
+    @Test
+    void loadsThatAreTooShortForASlowBatteryDoNotMakeItFrozen() {
+        device.lagMillis = 4_000;
+        var bench = Bench.ready(device);
+        for (int load = 0; load < 20; load++) {
+            bench.keep(2_000, 2_000);
+            bench.keep(0, 8_000);
+        }
+
+        assertThat(bench.report.hasDeliveredW()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void aFreezeIsPaidLittleLongerThanTheRegisterHasStoodBefore(int noiseWatts) {
+        assertThat(secondsPaidOfAFreeze(noiseWatts)).isLessThan(3.5);
+    }
+
+    /** Until a nudge is overdue, a sound and quiet register shows just the same. */
+    @Test
+    @ExpectedToFail("S8")
+    void aFreezeIsNotPaidAtAll() {
+        assertThat(secondsPaidOfAFreeze(8)).isLessThan(0.5);
+    }
+
+    /** The battery stops as its register freezes. */
+    private double secondsPaidOfAFreeze(int noiseWatts) {
+        var random = new Random(1);
+        device.meter = watts -> watts + random.nextInt(-noiseWatts, noiseWatts + 1);
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 40_000);
+        int lastWatts = device.meter.applyAsInt(device.batteryWatts);
+        device.meter = _ -> lastWatts;
+        device.mostWatts = device.ownWatts;
+        bench.keep(2_000, 30_000);
+        return (bench.recordedJoules() - device.trueJoules) / 2_000;
     }
 
     @Test
