@@ -14,6 +14,10 @@ Found by: a tester of the connectors.
 
 **A bug of that**, found by another tester: a sun that gives less than the losses was taken for night, and paid 3 to 4% off. A PV port's power now shows it too (`soTheyAreInASunThatGivesLessThanThey`).
 
-**Left.** With model 802 alone such a sun is not seen, and the loss is taken as 2% (`alsoWithNoPortThatShowsTheSun`, expected to fail). In the sun one share stands for all powers and both directions. A unit that has made no such step since its agent started still assumes 2%.
+With model 802 alone such a sun was still missed, for 3 to 14%. It showed at a low power and not at a high one, so baseline and load were split by different rules, and the sun passed for delivery.
+Both are now split anew with each reading, by one rule: the learned share, but with no more sun than twice what either has shown (`alsoWithNoPortThatShowsTheSun`, `whateverTheBatteryDoesForItsHouse`). A sun that neither shows is in both, and cancels.
+
+**Left.** In the sun one share stands for all powers and both directions. A unit that has made no such step since its agent started still assumes 2% (`andIfItHasMadeOnlySmallSteps`, expected to fail).
+The loss in a smaller step is under 0.3% of the rating, which is about the registers' noise.
 
 **Cost.** None.

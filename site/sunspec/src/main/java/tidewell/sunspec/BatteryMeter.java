@@ -13,8 +13,8 @@ enum BatteryMeter {
     STORAGE_PORTS,
     BATTERY_BANK;
 
-    /** The two parts of the power at the AC terminals, and the loss by which they are told apart while there is sun. */
-    record Reading(double batteryWatts, double sunWatts, double lossShare) {}
+    /** The power at the AC terminals and the battery's own, and whether a PV port shows any. */
+    record Reading(double acWatts, double dcWatts, boolean sunShown) {}
 
     private static final int PV_PORT = 0;
     private static final int STORAGE_PORT = 1;
@@ -61,16 +61,15 @@ enum BatteryMeter {
                 .flatMapToDouble(point -> device.get(point).stream())
                 .max()
                 .orElse(Double.POSITIVE_INFINITY);
-        double ac = acWatts.getAsDouble();
-        double watts = this == AC_TERMINALS
-                ? ac
-                : losses.batteryWatts(
-                        ac,
-                        ownWatts.getAsDouble(),
-                        ratedWatts,
-                        this == STORAGE_PORTS && portWatts(device, PV_PORT).orElse(0) > 0);
-        return Optional.of(new Reading(watts, ac - watts, losses.share()))
-                .filter(_ -> Math.abs(watts) <= BEYOND_RATING * ratedWatts);
+        var reading = new Reading(
+                acWatts.getAsDouble(),
+                ownWatts.getAsDouble(),
+                this == STORAGE_PORTS && portWatts(device, PV_PORT).orElse(0) > 0);
+        if (this != AC_TERMINALS) {
+            losses.see(reading, ratedWatts);
+        }
+        return Optional.of(reading)
+                .filter(_ -> Math.abs(losses.batteryWatts(reading, reading)) <= BEYOND_RATING * ratedWatts);
     }
 
     private static OptionalDouble portWatts(Device device, int type) {

@@ -2,6 +2,7 @@ package tidewell.sunspec;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import tidewell.sunspec.BatteryMeter.Reading;
 
 /**
  * Turns a hybrid's DC battery power into its part of the AC power. The sun hides what is lost on the way, but it seldom
@@ -19,36 +20,46 @@ final class Losses {
 
     private static final int STEPS_KEPT = 101;
 
-    private record Pair(double acWatts, double dcWatts) {}
+    /** The sun may be this many times what the least loss leaves of it. */
+    private static final double SUN_MARGIN = 2;
 
-    private final Deque<Pair> readings = new ArrayDeque<>();
+    private final Deque<Reading> readings = new ArrayDeque<>();
     private final Deque<Double> shares = new ArrayDeque<>();
+    private final Median lately = new Median(READINGS_APART + 1);
     private double share = LEAST_SHARE;
+    private double latelySunWatts;
 
-    /** As much of the AC power as the DC power can account for, which is all of it at night. */
-    double batteryWatts(double acWatts, double dcWatts, double ratedWatts, boolean sunShown) {
-        learn(new Pair(acWatts, dcWatts), ratedWatts);
-        double size = Math.abs(dcWatts);
+    void see(Reading reading, double ratedWatts) {
+        learn(reading, ratedWatts);
+        latelySunWatts = lately.with(leastSunWatts(reading)).orElse(0);
+    }
+
+    /**
+     * Without sun the AC meter knows better than any share. A weak sun shows only while the battery loses less than it
+     * gives, so what it showed beside the baseline counts too. Both must be split alike, or it would pass for delivery.
+     */
+    double batteryWatts(Reading reading, Reading atRest) {
+        if (readings.isEmpty()) {
+            return reading.acWatts();
+        }
+        double mostSunWatts = SUN_MARGIN * Math.max(latelySunWatts, leastSunWatts(atRest));
+        double byShareWatts = lessLosses(reading, share);
+        double watts = reading.sunShown() ? byShareWatts : Math.max(byShareWatts, reading.acWatts() - mostSunWatts);
         return Math.clamp(
-                acWatts, dcWatts - MOST_SHARE * size, dcWatts - (sunShown || isSunny() ? share : LEAST_SHARE) * size);
+                Math.min(watts, reading.acWatts()), lessLosses(reading, MOST_SHARE), lessLosses(reading, LEAST_SHARE));
     }
 
-    /** Only the sun makes AC power exceed the battery's for long. Without it the AC meter knows better than any share. */
-    private boolean isSunny() {
-        return 2
-                        * readings.stream()
-                                .filter(each -> each.acWatts() > each.dcWatts())
-                                .count()
-                > readings.size();
+    private static double leastSunWatts(Reading reading) {
+        return Math.max(0, reading.acWatts() - lessLosses(reading, LEAST_SHARE));
     }
 
-    double share() {
-        return share;
+    private static double lessLosses(Reading reading, double share) {
+        return reading.dcWatts() - share * Math.abs(reading.dcWatts());
     }
 
-    private void learn(Pair now, double ratedWatts) {
+    private void learn(Reading now, double ratedWatts) {
         readings.add(now);
-        Pair before = readings.size() > READINGS_APART ? readings.removeFirst() : readings.getFirst();
+        Reading before = readings.size() > READINGS_APART ? readings.removeFirst() : readings.getFirst();
         double stepWatts = Math.abs(now.dcWatts()) - Math.abs(before.dcWatts());
         double shown = (now.dcWatts() - before.dcWatts() - (now.acWatts() - before.acWatts())) / stepWatts;
         if (Math.abs(stepWatts) >= LEAST_STEP_OF_RATING * ratedWatts

@@ -62,9 +62,36 @@ class HybridTest {
     }
 
     @Test
-    @ExpectedToFail("S5e")
     void alsoWithNoPortThatShowsTheSun() {
         assertPaidRightInAWeakSun(802);
+    }
+
+    /** The sun shows only while the battery gives little, which may be at rest, under the setpoint, or never. */
+    @ParameterizedTest
+    @CsvSource({"4000, -3800", "4000, -2000", "3500, 1000", "-4000, 4000", "-4000, 1500", "0, -4000", "0, 4000"})
+    void whateverTheBatteryDoesForItsHouse(int ownWatts, int watts) {
+        device.lossShare = 0.06;
+        device.ownWatts = ownWatts;
+        Bench bench = inTheSun(802, true);
+        device.sunWatts = 150;
+        bench.pass(20_000);
+        double beforeJoules = device.trueJoules;
+        bench.keep(watts, 60_000);
+        bench.pass(12_000);
+
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules - beforeJoules, withinPercentage(1));
+    }
+
+    /** A change of the sun as small as its losses would show the same. */
+    @Test
+    @ExpectedToFail("S5e")
+    void andIfItHasMadeOnlySmallSteps() {
+        device.lossShare = 0.06;
+        Bench bench = inTheSun(714, true);
+        bench.keep(200, 60_000);
+        bench.pass(12_000);
+
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(1));
     }
 
     private void assertPaidRightInAWeakSun(int model) {
