@@ -353,6 +353,11 @@ final class UnitEditor {
         if ((planned || (pending && edit.hasOwnerFromUs())) && !edit.hasOwner() && !restores(edit)) {
             throw refusal(edit, "has owner_from and no owner. Name the new owner too.");
         }
+        if (edit.hasFormerOwner() && !edit.hasOwnerFromUs()) {
+            tally.warn(String.valueOf(
+                    refusal(edit, "has a former_owner, which was passed over. Give owner and owner_from too.")
+                            .getMessage()));
+        }
         boolean same = edit.getOwner().equals(unit.getOwner());
         if (!planned && (!edit.hasOwner() || (same && !pending))) {
             return unit;

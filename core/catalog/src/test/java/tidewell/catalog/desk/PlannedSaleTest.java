@@ -66,6 +66,11 @@ class PlannedSaleTest extends DeskFixture {
                 .contains("former_owner Ada -> Cy");
     }
 
+    @Test
+    void aSellerWithNoTimeIsNotPassedOverInSilence() {
+        assertThat(change("former_owner=Cy", "charge_kw=5")).contains("warning", "former_owner", "1 unchanged");
+    }
+
     private String change(String first, String second) {
         return run("units", "change", "u1", first, second);
     }
