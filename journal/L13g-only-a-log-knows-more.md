@@ -12,6 +12,6 @@ It does the same if the fleet lacks a slot that the record has, which covers a w
 
 **Tests.** `StartOfAllTest.nothingIsConfirmedOrSaved...`, `WholeBackupTest.aFleetThatLacksUnits...`.
 
-**Limit.** A pool that was created in the lost versions is on no list, so its log is not asked. That takes a node whose `catalog` folder is older than its `pools` folder, as does most of the above.
+**Left out at first:** [a pool that is on no list](L13i-pool-on-no-list.md).
 
 **Cost.** After most members restart together, a pool that stays without a coordinator holds up all changes until `tidewell vouch` is run for the members.

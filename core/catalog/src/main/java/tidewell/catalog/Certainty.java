@@ -65,10 +65,12 @@ final class Certainty {
         // What follows on from version 0 is another founding, which the nodes of this one ignore.
         if (directory.version() > 0 && 2 * unsure.size() > voters.size()) {
             List<String> unheard = silent.isEmpty() ? unheardLogs(directory, census.get()) : List.of();
-            if (!silent.isEmpty() || !unheard.isEmpty()) {
+            List<String> unlisted = silent.isEmpty() ? unlistedPools(directory, census.get()) : List.of();
+            if (!silent.isEmpty() || !unheard.isEmpty() || !unlisted.isEmpty()) {
                 return Optional.of(new Doubt(
                         silent,
                         unheard,
+                        unlisted,
                         unsure.stream().filter(node -> !silent.contains(node)).toList()));
             }
         }
@@ -85,6 +87,16 @@ final class Certainty {
         return directory.poolRows().stream()
                 .map(group -> group.getSettings().getName())
                 .filter(name -> !agreeing.contains(name))
+                .toList();
+    }
+
+    /** No pool is ever deleted, so these were created in versions that are lost. */
+    private static List<String> unlistedPools(Directory directory, Census census) {
+        return census.polls().values().stream()
+                .flatMap(poll -> poll.getUnlistedPoolsList().stream())
+                .filter(pool -> directory.poolRow(pool).isEmpty())
+                .distinct()
+                .sorted()
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import tidewell.protocol.log.PoolSettings;
@@ -26,6 +27,9 @@ public interface PoolHost {
 
     /** Asks this node, if it coordinates the pool, to hand that over. */
     void handOver(String pool, int node);
+
+    /** The pools and shards whose logs were on the disk at the start, and have not been hosted since. */
+    Collection<String> idleLogs();
 
     /** The latest that is known of each running replica, without waiting for any. */
     List<ReplicaView> replicas();

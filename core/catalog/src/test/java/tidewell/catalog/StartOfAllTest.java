@@ -74,7 +74,8 @@ class StartOfAllTest {
     void theLeaderSaysWhatItWaitsForAndStillLists() {
         restartWithoutNode3();
 
-        assertThat(cluster.node(cluster.leader()).catalog.doubt()).contains(new Doubt(List.of(3), List.of(), MEMBERS));
+        assertThat(cluster.node(cluster.leader()).catalog.doubt())
+                .contains(new Doubt(List.of(3), List.of(), List.of(), MEMBERS));
         assertThat(cluster.ask(0, CatalogRequest.newBuilder().setSurvey(true)).getNodesList())
                 .hasSize(4);
     }
@@ -129,6 +130,33 @@ class StartOfAllTest {
 
         cluster.leaderless.clear();
         assertThat(enrol().getProblem()).contains("log of p0", "restore");
+    }
+
+    @Test
+    void norWhileADiskHasTheLogOfAPoolThatNoListHas() {
+        List<Integer> all = List.of(0, 1, 2, 3);
+        List<Runnable> oldDisks = all.stream().map(cluster::copyDisk).toList();
+        cluster.insist(0, Edits.pools(8000, 7000));
+        cluster.logsOnDisk.put(3, List.of("p0", "p1"));
+        restart(all, oldDisks);
+        cluster.run(30_000);
+
+        assertThat(enrol().getProblem()).contains("has lost pools [p1]", "restore");
+        assertThat(cluster.ask(0, CatalogRequest.newBuilder().setSurvey(true).setOnlyIfCertain(true))
+                        .getStatus())
+                .isEqualTo(Status.UNAVAILABLE);
+
+        cluster.vouch(MEMBERS);
+        assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
+    }
+
+    @Test
+    void theLogsOfListedPoolsAndOfTheirShardsRaiseNoDoubt() {
+        cluster.logsOnDisk.put(3, List.of("p0", "p0~1"));
+        cluster.wipe(3);
+        restart(List.of(0, 1, 2, 3), List.of());
+
+        assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
     }
 
     @Test

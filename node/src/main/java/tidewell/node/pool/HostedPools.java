@@ -1,11 +1,14 @@
 package tidewell.node.pool;
 
+import java.nio.file.Files;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +19,8 @@ import tidewell.catalog.Placement;
 import tidewell.catalog.PoolHost;
 import tidewell.catalog.ReplicaView;
 import tidewell.dispatch.PoolStatus;
+import tidewell.input.Folders;
+import tidewell.input.Names;
 import tidewell.node.peer.Message;
 import tidewell.node.peer.Part;
 import tidewell.node.runtime.Tally;
@@ -32,6 +37,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     private final Consumer<NodeAddress> locate;
     private final DroppedLogs dropped;
     private final Map<String, HostedPool> pools = new ConcurrentHashMap<>();
+    private final Set<String> idleLogs = ConcurrentHashMap.newKeySet();
     private final Map<String, UnitIndex> indexByPool = new ConcurrentHashMap<>();
 
     /** {@code locate} is told the address of each node of the cluster. */
@@ -39,6 +45,11 @@ public final class HostedPools implements PoolHost, AutoCloseable {
         this.premises = premises;
         this.locate = locate;
         dropped = new DroppedLogs(premises.logs().resolveSibling("dropped"));
+        Folders.list(premises.logs(), "").stream()
+                .filter(Files::isDirectory)
+                .map(folder -> folder.getFileName().toString())
+                .filter(name -> Names.poolProblem(Shards.poolOf(name)).isEmpty())
+                .forEach(idleLogs::add);
         for (Part part : List.of(Part.RAFT, Part.DISPATCH, Part.LEDGER, Part.SHARES)) {
             premises.peers().on(part, this::receive);
         }
@@ -88,6 +99,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
 
     @Override
     public void host(Placement placement) {
+        idleLogs.remove(placement.pool());
         HostedPool running = pools.get(placement.pool());
         if (running != null && placement.continues(running.placement(), premises.node())) {
             running.place(placement);
@@ -120,6 +132,11 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     @Override
     public void handOver(String pool, int node) {
         find(pool).ifPresent(hosted -> hosted.run(replica -> replica.dispatch().handOver(node)));
+    }
+
+    @Override
+    public Collection<String> idleLogs() {
+        return idleLogs;
     }
 
     @Override

@@ -35,14 +35,15 @@ class HostedPoolsTest {
     private final Sockets sockets = new Sockets("test", 1, null);
     private final Path logs;
     private final Archive archive;
+    private final Premises premises;
     private final HostedPools pools;
 
     HostedPoolsTest(@TempDir Path folder) {
         logs = folder.resolve("pools");
         archive = new Archive(folder.resolve("archive"), 0, Duration.ZERO);
         var peers = new Peers("c", 0, sockets, clock, tally);
-        pools = new HostedPools(
-                new Premises(0, logs, clock, peers, archive, new NoticeBoard(clock, (_, _) -> {}), tally), _ -> {});
+        premises = new Premises(0, logs, clock, peers, archive, new NoticeBoard(clock, (_, _) -> {}), tally);
+        pools = new HostedPools(premises, _ -> {});
     }
 
     @AfterEach
@@ -123,7 +124,23 @@ class HostedPoolsTest {
         assertThat(dropped).isEmptyDirectory();
     }
 
+    @Test
+    void aLogOnTheDiskIsIdleUntilItIsHosted() throws Exception {
+        for (String folder : List.of("a", "b~1", "lost+found")) {
+            Files.createDirectories(logs.resolve(folder));
+        }
+        try (var restarted = new HostedPools(premises, _ -> {})) {
+            assertThat(restarted.idleLogs()).containsExactlyInAnyOrder("a", "b~1");
+            host(restarted, "a");
+            assertThat(restarted.idleLogs()).containsExactly("b~1");
+        }
+    }
+
     private HostedPool host(String name) {
+        return host(pools, name);
+    }
+
+    private static HostedPool host(HostedPools pools, String name) {
         var settings = Pools.defaults(name, 100_000);
         var layout = new Layout(1, List.of(new Layout.Holder(0, "127.0.0.1:1")));
         pools.host(new Placement(settings, layout, List.of(0), List.of(0), List.of()));
