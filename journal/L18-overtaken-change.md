@@ -15,4 +15,4 @@ The age counts only with a word that the leader gave before it was read, so time
 
 **Cost.** One more round trip for a change, and three optional fields. A table that takes seconds to send is refused if a change of the same kind overtakes it, and so can be one that waits through an election.
 
-**Limits.** For time before a request reaches a node's machine, see [L18b](L18b-held-in-the-clients-link.md). A node of 0.4.0 gives no age, and as leader asks for none. A later request that changed nothing is forgotten with its leader, so the next one takes a request of up to 9 s before its term.
+**Limits.** For time before a request reaches a node's machine, see [L18b](L18b-held-in-the-clients-link.md). A node of 0.4.0 gives no age, and as leader asks for none. A later request that changed nothing is [logged too](L18c-forgotten-with-its-leader.md).

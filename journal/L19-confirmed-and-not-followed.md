@@ -1,4 +1,4 @@
-# L19: A confirmed change was not followed by a pool that was cut off
+# L19: A confirmed change was not followed by a pool that was cut off (partly open)
 
 Found by: a tester of the promises (the partition), and a tester of the connectors (the sign).
 
@@ -19,7 +19,8 @@ Two changes are not even stored, since what is done without them cannot be put r
 
 **Not taken.** Refusing every change for a pool that is not heard: one pool that is down would block a table of all pools' awards, and a suspension is best stored at once. Stopping a pool that does not hear the catalog: dispatch must not need it.
 
-**Limits.** If a cut begins in the 2 s before such a change, it is stored and answered 503. The record then names the former owner until the pool has it, and a repeat does not wait for a node that has fallen silent.
-A leader of 0.4.0 confirms as before.
+**Still open.** If a cut begins within about 2 s of such a change, it is stored and answered 503. The record then names the former owner until the pool has it. `ConfirmedChangeTest.aSaleIsEither...` is expected to fail.
+Asking the pool first would only shorten that time: one of two logs has the change before the other, and the link can fail between. Taking it back is no better, since the pool may have it.
+A repeat [waits for those that lack it](L19e-repeat-of-a-change-of-sign.md). A leader of 0.4.0 confirms as before.
 
 **Cost.** These changes take one to two seconds longer. While a pool or one of its shards is down, changes that name it get 503.

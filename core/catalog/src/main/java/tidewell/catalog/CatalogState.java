@@ -18,12 +18,17 @@ final class CatalogState implements StateMachine {
         void applied(ByteString entry, boolean changed);
     }
 
+    /** An entry that changes nothing, in any release: it follows on from no version. */
+    static final ByteString TRACE =
+            entries(Delta.newBuilder().setSince(-1).build()).getFirst();
+
     private final Contents founding;
     private final Listener listener;
     /** The entries of a change whose last part has not come. The first part of the next change discards them. */
     private final List<ByteString> staged = new ArrayList<>();
 
     private Contents contents;
+    private long steps;
 
     CatalogState(Contents founding, Listener listener) {
         this.founding = founding;
@@ -49,6 +54,11 @@ final class CatalogState implements StateMachine {
         return contents;
     }
 
+    /** Rises with each entry and snapshot that is applied. */
+    long steps() {
+        return steps;
+    }
+
     @Override
     public void appended(long term, ByteString entry) {}
 
@@ -56,6 +66,7 @@ final class CatalogState implements StateMachine {
     public void apply(long term, ByteString entry) {
         long before = contents.directory().version();
         take(entry);
+        steps++;
         listener.applied(entry, contents.directory().version() > before);
     }
 
@@ -70,6 +81,7 @@ final class CatalogState implements StateMachine {
     public void restore(List<ByteString> chunks) {
         contents = founding;
         chunks.forEach(this::take);
+        steps++;
         listener.applied(ByteString.EMPTY, true);
     }
 

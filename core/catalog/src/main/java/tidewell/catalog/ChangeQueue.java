@@ -80,7 +80,7 @@ final class ChangeQueue {
         }
         verdict.entries().remove();
         if (verdict.entries().isEmpty()) {
-            finish(changed ? verdict.outcome() : deposed());
+            finish(changed || entry.equals(CatalogState.TRACE) ? verdict.outcome() : deposed());
         } else {
             propose(verdict);
         }
@@ -107,9 +107,10 @@ final class ChangeQueue {
             var delta = draft.delta();
             outcome.setVersion(
                     delta.map(Delta::getVersion).orElse(base.directory().version()));
+            List<ByteString> otherwise = draft.leavesTrace() ? List.of(CatalogState.TRACE) : List.of();
             return new Verdict(
                     outcome.build(),
-                    new ArrayDeque<>(delta.map(CatalogState::entries).orElse(List.of())));
+                    new ArrayDeque<>(delta.map(CatalogState::entries).orElse(otherwise)));
         } catch (InputException refusal) {
             var outcome = Outcome.newBuilder()
                     .setStatus(Outcome.Status.INVALID)

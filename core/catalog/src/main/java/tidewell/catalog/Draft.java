@@ -28,6 +28,8 @@ final class Draft {
     private final Set<String> withNewOwners = new TreeSet<>();
 
     private Optional<Delta> regained = Optional.empty();
+    private long versionForAllNodes;
+    private boolean leavesTrace;
 
     Draft(Contents base) {
         this.base = base;
@@ -108,6 +110,25 @@ final class Draft {
         return concerned;
     }
 
+    /** A request sets how every node reads targets, by this version. It too may be a repeat. */
+    void concernsAllNodes(long version) {
+        versionForAllNodes = Math.max(versionForAllNodes, version);
+    }
+
+    /** 0 if there is none. */
+    long versionForAllNodes() {
+        return versionForAllNodes;
+    }
+
+    /** The log gets an entry even if nothing changes, so that the next leader knows of the request. See {@link Overtaking}. */
+    void leaveTrace() {
+        leavesTrace = true;
+    }
+
+    boolean leavesTrace() {
+        return leavesTrace;
+    }
+
     Set<String> withNewOwners() {
         return withNewOwners;
     }
@@ -149,6 +170,8 @@ final class Draft {
         openPages.clear();
         concerned.clear();
         withNewOwners.clear();
+        versionForAllNodes = 0;
+        leavesTrace = false;
     }
 
     /** The directory as it would be. */

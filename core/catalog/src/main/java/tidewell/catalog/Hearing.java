@@ -29,7 +29,10 @@ final class Hearing {
             premature = true;
             return refuse(draft, obstacle.get());
         }
-        uptake = Uptake.of(draft);
+        uptake = Uptake.of(draft, census);
+        if (Overtaking.canOvertake(request)) {
+            draft.leaveTrace();
+        }
         if (doubt.isEmpty()) {
             draft.sign(author);
         }

@@ -31,7 +31,7 @@ final class Overtaking {
     /** Asks in the order in which requests are judged. {@code askedMillis} is the earliest that the client can have sent it. */
     boolean admits(CatalogRequest request, long askedMillis, long receivedMillis) {
         Optional<Subject> subject = subjectOf(request);
-        if (subject.isEmpty() || request.getDryRun()) {
+        if (subject.isEmpty()) {
             return true;
         }
         if (lastMillis.getOrDefault(subject.get(), askedMillis) > askedMillis + TOGETHER_MILLIS) {
@@ -41,7 +41,14 @@ final class Overtaking {
         return true;
     }
 
+    static boolean canOvertake(CatalogRequest request) {
+        return subjectOf(request).isPresent();
+    }
+
     private static Optional<Subject> subjectOf(CatalogRequest request) {
+        if (request.getDryRun()) {
+            return Optional.empty();
+        }
         return switch (request.getKindCase()) {
             case POOLS, SCHEDULE, ENERGY_SCHEDULE -> Optional.of(Subject.POOLS);
             case UNITS -> Optional.of(Subject.UNITS);

@@ -189,6 +189,12 @@ final class PoolEditor {
                             .formatted(present, Shards.MAX_AT_ONCE, Shards.MAX_AT_ONCE / present * present));
         }
         differences.note("shards", shards, Math.max(shards, edit.getShards()));
+        if (address != pool.getCommonAddress() || settings.getOfftakePositive() != old.getOfftakePositive()) {
+            draft.pool(old.getName()).setUnspreadVersion(draft.version());
+            draft.concernsAllNodes(draft.version());
+        } else if (edit.hasCommonAddress() || PoolSetting.OFFTAKE_POSITIVE.givenIn(edit)) {
+            draft.concernsAllNodes(pool.getUnspreadVersion());
+        }
         if (differences.none()) {
             tally.unchanged();
             return;

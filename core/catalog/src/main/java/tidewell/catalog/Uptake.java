@@ -25,7 +25,7 @@ record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version
     /** A large pool needs more, to fetch and log its units. */
     private static final int SLOTS_PER_MILLI = 25;
 
-    static Uptake of(Draft draft) {
+    static Uptake of(Draft draft, Census census) {
         Directory next = draft.directory();
         var versions = new TreeMap<String, Long>();
         long slots = 0;
@@ -37,14 +37,20 @@ record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version
                 slots = Math.max(slots, pool.getSlots());
             }
         }
-        return new Uptake(versions, readers(draft), draft.version(), PATIENCE_MILLIS + slots / SLOTS_PER_MILLI);
+        long version = draft.versionForAllNodes();
+        return new Uptake(
+                versions,
+                version > 0 ? readers(next, census) : List.of(),
+                version,
+                PATIENCE_MILLIS + slots / SLOTS_PER_MILLI);
     }
 
     /** Why the change must not even be stored: those who miss it would do what cannot be put right later. */
     static Optional<String> obstacle(Draft draft, Census census) {
-        List<Integer> silent =
-                readers(draft).stream().filter(node -> !census.heard(node)).toList();
-        if (!silent.isEmpty()) {
+        List<Integer> silent = readers(draft.base().directory(), census).stream()
+                .filter(node -> !census.heard(node))
+                .toList();
+        if (draft.versionForAllNodes() == draft.version() && !silent.isEmpty()) {
             return Optional.of("every node reads targets by offtake_positive and common_address, and nodes " + silent
                     + " are silent. Nothing was changed. Start or remove them first.");
         }
@@ -60,19 +66,32 @@ record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version
                                 + ", whose record would go on naming the former owners. Nothing was changed. Try again once it has one.");
     }
 
-    /** All nodes, if the change alters which pool a target is for, or what its sign means. */
-    private static List<Integer> readers(Draft draft) {
-        Directory next = draft.directory();
-        boolean altered = draft.concerned().stream().anyMatch(name -> {
-            PoolRow before = draft.base().directory().poolRow(name).orElseThrow();
-            PoolRow after = next.poolRow(name).orElseThrow();
-            return before.getCommonAddress() != after.getCommonAddress()
-                    || before.getSettings().getOfftakePositive()
-                            != after.getSettings().getOfftakePositive();
-        });
-        return next.nodeRows().stream()
-                .filter(node -> altered && node.getState() != NodeRow.State.LEAVING)
+    /** Once every node has a change of sign or address, a repeat of it waits for none. */
+    static void noteSpread(Draft draft, Census census) {
+        Directory directory = draft.base().directory();
+        for (PoolRow pool : directory.poolRows()) {
+            if (pool.getUnspreadVersion() > 0
+                    && behind(readers(directory, census), pool.getUnspreadVersion(), census)
+                            .isEmpty()) {
+                draft.pool(pool.getSettings().getName()).clearUnspreadVersion();
+            }
+        }
+    }
+
+    /** The nodes that take targets. One that is silent and being removed is taken for gone. */
+    private static List<Integer> readers(Directory directory, Census census) {
+        return directory.nodeRows().stream()
+                .filter(node -> node.getState() != NodeRow.State.LEAVING || census.heard(node.getId()))
                 .map(NodeRow::getId)
+                .toList();
+    }
+
+    private static List<Integer> behind(List<Integer> nodes, long version, Census census) {
+        return nodes.stream()
+                .filter(node -> census.polls()
+                                .getOrDefault(node, Poll.getDefaultInstance())
+                                .getVersion()
+                        < version)
                 .toList();
     }
 
@@ -86,12 +105,7 @@ record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version
                 .filter(wanted -> !logged(directory.poolRow(wanted.getKey()).orElseThrow(), wanted.getValue(), census))
                 .map(Map.Entry::getKey)
                 .toList();
-        List<Integer> behind = nodes.stream()
-                .filter(node -> census.polls()
-                                .getOrDefault(node, Poll.getDefaultInstance())
-                                .getVersion()
-                        < version)
-                .toList();
+        List<Integer> behind = behind(nodes, version, census);
         return pools.isEmpty()
                 ? Optional.of("nodes " + behind).filter(_ -> !behind.isEmpty())
                 : Optional.of("pools " + pools);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.Outcome.Status;
 import tidewell.catalog.wire.PoolEdit;
@@ -22,6 +23,7 @@ import tidewell.catalog.wire.ScheduleEdits;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
+import tidewell.testkit.ExpectedToFail;
 
 /** A change is confirmed only once those who act on it have it. Node 3 is no member of the catalog. */
 class ConfirmedChangeTest {
@@ -120,6 +122,45 @@ class ConfirmedChangeTest {
         cluster.run(3_000);
 
         assertThat(cluster.ask(0, change).getProblem()).contains("nodes [3] are silent", "Nothing was changed");
+    }
+
+    @ParameterizedTest
+    @MethodSource("changesOfHowTargetsAreRead")
+    void itsRepeatWaitsForANodeThatHasFallenSilentWithoutIt(CatalogRequest.Builder change) {
+        cluster.cutOff = Set.of(3);
+
+        assertThat(cluster.ask(0, change).getProblem()).contains("is stored", "nodes [3]");
+        assertThat(cluster.ask(0, change).getProblem()).contains("is stored", "nodes [3]");
+        assertThat(cluster.ask(0, Edits.pools(8001)).getStatus()).isEqualTo(Status.DONE);
+
+        cluster.cutOff = Set.of();
+        assertThat(cluster.ask(0, change).getCountsMap()).containsOnlyKeys("unchanged");
+        cluster.run(3_000);
+        cluster.cutOff = Set.of(3);
+        cluster.run(3_000);
+        assertThat(cluster.ask(0, change).getStatus()).as("it has had it").isEqualTo(Status.DONE);
+    }
+
+    @ParameterizedTest
+    @MethodSource("changesOfHowTargetsAreRead")
+    void aNodeThatIsLeavingStillTakesTargetsAndIsWaitedFor(CatalogRequest.Builder change) {
+        cluster.nodes().forEach(node -> node.whole = false);
+        cluster.insist(0, Edits.state(3, NodeRow.State.LEAVING));
+        cluster.cutOff = Set.of(3);
+
+        assertThat(cluster.ask(0, change).getProblem()).contains("is stored", "nodes [3]");
+    }
+
+    /** The pool is heard as the sale is judged, and takes nothing from then on. */
+    @Test
+    @ExpectedToFail("L19")
+    void aSaleIsEitherConfirmedOrNotStored() {
+        long version = cluster.directory().version();
+        cluster.stalled.add("p0");
+
+        Status status = cluster.ask(0, sale("u0")).getStatus();
+
+        assertThat(status == Status.DONE).isEqualTo(cluster.directory().version() > version);
     }
 
     /** Its old pool steers it until that has logged the move. */

@@ -56,6 +56,15 @@ class OvertakenChangeTest {
     }
 
     @Test
+    void alsoIfThatOneChangedNothing() {
+        cluster.insist(1, Edits.pools(500));
+        cluster.kill(cluster.leader());
+
+        assertThat(change(901, 2_000).getStatus()).isEqualTo(UNAVAILABLE);
+        assertThat(soldKw()).isEqualTo(500);
+    }
+
+    @Test
     void oneThatIsOnlyLateIsMade() {
         cluster.insist(1, Edits.fleet(3, 1));
         assertThat(change(901, 6_000).getStatus()).isEqualTo(DONE);
