@@ -19,3 +19,5 @@ So the client had a connection, and its request could not be read. The audit kep
 **Not taken.** The newest first, as for units. A flood of strangers would bury the operator's handshake, and the lobby already bounds this queue.
 
 **Limit.** In two of those runs the audit itself stalled, for 4.7 and 1.7 s. A node that gets no CPU still answers late.
+
+**Cost.** In such a crowd a client takes about twice as long to connect, as the table shows.

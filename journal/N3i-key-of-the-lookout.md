@@ -7,3 +7,5 @@ Found by: a tester of the fix of N3f, by reading.
 **Fix.** No notice of epoch 0 is ever marked, so a lookout takes the numbers that marked ones would have.
 
 **Test.** `AReplicaThatCannotJudgeSaysSoTest.itsAlarmForEpochZeroNeverHasTheKeyOfALookouts`.
+
+**Cost.** None: only the numbers of a lookout's alarms changed.

@@ -9,3 +9,5 @@ Found by: the audit.
 **Fix.** Such a unit counts with the last that it was told, and is no longer asked blind ([P1](P1-substitute-wave.md)). What silent units are asked for in case they hear is still left out, as the docs say ([P1c](P1c-orders-of-silent-units.md)).
 
 **Test.** `AllocatedPowerTest`. In 20 runs with late or lost commands, the worst revision is now a tenth of a band off. The audit's run was not repeated.
+
+**Cost.** That of [P1](P1-substitute-wave.md), whose change it is.

@@ -12,3 +12,5 @@ Each has a data folder from a killed node, a backup, both exports and the digest
 The sample of 0.5.0 is made as `0.4.0-shards` was, and has counters in segments of format 4 and in unsealed entries. Make it again if a format changes before the release.
 
 **What failed.** The test cut off `scheduled_kw` and `carried_on` as newer columns, although the release has them.
+
+**Cost.** Two more samples in the repository, which `ReleasedDataTest` opens.

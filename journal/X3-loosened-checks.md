@@ -28,3 +28,5 @@ Found by: the outside review of 0.4.0.
 **Test.** Every check must fail on a doctored copy of the history that it passed.
 
 **Left as it was.** `4f` excuses a node that was cut off or stopped, since one that never returns can log nothing. `3h` excuses the time for which no stream can be heard.
+
+**Cost.** None to the product.
