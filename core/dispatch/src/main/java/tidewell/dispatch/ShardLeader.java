@@ -232,6 +232,7 @@ final class ShardLeader implements Leader {
         return share.endMillis() - nowMillis >= SHORTEST_WINDOW_MILLIS
                 && Stamp.of(share.epoch(), Stamp.MAX_REVISION) > parts.state().lastStamp()
                 && share.epoch() > parts.state().afterEpoch()
+                && share.epoch() > parts.state().settings().getLeap()
                 && parts.ledger().refusal().isEmpty();
     }
 

@@ -2,64 +2,33 @@ package tidewell.verification.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.ShardTree;
-import tidewell.catalog.wire.PoolRow;
-import tidewell.dispatch.Offer;
 import tidewell.dispatch.PoolReplica;
-import tidewell.dispatch.Surroundings;
 import tidewell.dispatch.UnitLink;
-import tidewell.planner.Planner;
-import tidewell.protocol.Layout;
 import tidewell.protocol.Makers;
-import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Entry;
-import tidewell.protocol.log.PoolSettings;
-import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Reports;
-import tidewell.testkit.NoLedger;
-import tidewell.testkit.SteadyLog;
-import tidewell.testkit.VirtualTime;
 
 /** A unit goes from acme to volta, and acme's cloud hands in its records only after the unit has left that log or slot. */
-class RecordsOfAFormerMakerTest {
-    private static final List<Layout.Holder> HOLDERS = List.of(new Layout.Holder(0, "virtual:0"));
-
+class RecordsOfAFormerMakerTest extends ShardsOnOneNode {
     private record Stored(int log, int slot, long epoch) {}
 
-    private final VirtualTime time = new VirtualTime(0);
-    private final Map<Integer, PoolReplica> replicas = new TreeMap<>();
-    private final List<Unit> units = new ArrayList<>(
-            List.of(PoolWorld.unit(0).toBuilder().setName("u0").setMaker("acme").build()));
     private final List<Stored> stored = new ArrayList<>();
     private final Cloud acme = new Cloud("acme");
     private final Cloud volta = new Cloud("volta");
-    private ShardTree tree = new ShardTree(PoolRow.newBuilder()
-            .setSettings(Pools.defaults("p01", 5_000))
-            .setSlots(1)
-            .build());
-    private long version;
-    private long seq;
-    private long epoch;
-    private long leap;
 
     @BeforeEach
     void commandTheUnit() {
@@ -303,16 +272,6 @@ class RecordsOfAFormerMakerTest {
         return new Stored(Shards.NONE, 0, epoch);
     }
 
-    private int owner() {
-        return tree.ownerOf(units.size() - 1).map(Shard::getNumber).orElse(Shards.NONE);
-    }
-
-    private long target() {
-        replica(Shards.NONE).offer(new Offer(++seq, 3_000, 0), _ -> {});
-        time.pass(5_000);
-        return epoch;
-    }
-
     private void giveTo(String maker) {
         units.set(units.size() - 1, Makers.handOver(units.getLast(), maker).build());
         define();
@@ -326,19 +285,6 @@ class RecordsOfAFormerMakerTest {
         define();
     }
 
-    private void split() {
-        int before = tree.shards().size();
-        tree = tree.split(2);
-        List<Shard> added = tree.shards().subList(before, tree.shards().size());
-        for (Shard shard : added) {
-            tree = tree.with(shard.toBuilder()
-                    .setStage(Shard.Stage.OWNING)
-                    .setAfterEpoch(epoch)
-                    .build());
-        }
-        added.forEach(shard -> start(shard.getNumber()));
-    }
-
     /** The new logs know only what the catalog says. */
     private void restore() {
         List<Integer> logs = List.copyOf(replicas.keySet());
@@ -348,49 +294,11 @@ class RecordsOfAFormerMakerTest {
         logs.forEach(this::start);
     }
 
-    private void start(int log) {
-        var replica = new PoolReplica(
-                new Surroundings(0, ++version, time, time, (_, _) -> {}, _ -> {}),
-                Planner.create(),
-                new NoLedger(() -> leap),
-                log,
-                (_, to, message) -> time.schedule(
-                        () -> Optional.ofNullable(replicas.get(to))
-                                .ifPresent(peer -> peer.receiveFromGroup(0, message)),
-                        1));
-        replicas.put(log, replica);
-        replica.start(new SteadyLog(0, List.of(0), entry -> commit(log, replica, entry)));
-        define();
-    }
-
-    private PoolReplica replica(int log) {
-        return Objects.requireNonNull(replicas.get(log));
-    }
-
-    private void define() {
-        version++;
-        replicas.forEach((log, replica) -> {
-            PoolSettings settings = log == Shards.NONE
-                    ? tree.pool().getSettings()
-                    : tree.settingsOf(tree.shards().get(log));
-            replica.layout(tree.layoutOf(log, version, _ -> HOLDERS));
-            replica.define(version, settings, tree.unitsOf(settings, units));
-        });
-        time.pass(5_000);
-    }
-
-    private void commit(int log, PoolReplica replica, ByteString bytes) {
-        time.execute(() -> replica.appended(SteadyLog.TERM, bytes));
-        time.schedule(() -> replica.apply(SteadyLog.TERM, bytes), 5);
-        try {
-            var entry = Entry.parseFrom(bytes);
-            epoch = Math.max(epoch, entry.getAllocation().getEpoch());
-            var records = entry.getDeliveries();
-            for (int i = 0; i < records.getSlotsCount(); i++) {
-                stored.add(new Stored(log, records.getSlots(i), Stamp.epoch(records.getStamps(i))));
-            }
-        } catch (InvalidProtocolBufferException problem) {
-            throw new AssertionError(problem);
+    @Override
+    void logged(int log, Entry entry) {
+        var records = entry.getDeliveries();
+        for (int i = 0; i < records.getSlotsCount(); i++) {
+            stored.add(new Stored(log, records.getSlots(i), Stamp.epoch(records.getStamps(i))));
         }
     }
 
