@@ -11,4 +11,6 @@ Units refused them, and up to 9 were sealed as `applied` with the record of the 
 
 **Test.** `LeapUnderAStandingTargetTest`.
 
+**Rerun.** The finder's script passes.
+
 **Cost.** One more epoch. A coordinator of 0.4.0 carries nothing on, so under one the shards wait for the next target.
