@@ -169,7 +169,9 @@ final class UnitEditor {
         if (!edited.hasTransfer()
                 || edit.hasStanding()
                 || edit.hasOwner()
-                || !merged(row.getUnit(), edit).equals(row.getUnit())) {
+                || (row.hasTransfer()
+                        ? describesUnit(edit)
+                        : !merged(row.getUnit(), edit).equals(row.getUnit()))) {
             draft.concerns(whereabouts.pool);
         }
         if (edited.equals(row)) {
@@ -178,6 +180,17 @@ final class UnitEditor {
             draft.rewrite(whereabouts.pool, edited);
             describe(whereabouts.pool, row, edited);
         }
+    }
+
+    /** Any such value may be one that the old pool has missed, though its slot here has it. */
+    private static boolean describesUnit(UnitEdit edit) {
+        return edit.hasMaker()
+                || edit.hasDirect()
+                || edit.hasDischargeW()
+                || edit.hasChargeW()
+                || edit.hasCapacityWh()
+                || edit.hasMeterLagMs()
+                || edit.hasCommandGapMs();
     }
 
     private void checkPool(UnitEdit edit) {

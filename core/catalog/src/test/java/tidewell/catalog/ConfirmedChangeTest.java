@@ -189,6 +189,19 @@ class ConfirmedChangeTest {
     }
 
     @Test
+    void norIsARatingConfirmedThatThePoolMissedBeforeTheMove() {
+        cluster.leaderless.add("p0");
+        cluster.run(1_000);
+        var lower = UnitEdit.newBuilder().setName("u0").setDischargeW(1_000);
+        cluster.ask(0, Edits.units(Stream.of(lower)));
+        cluster.insist(0, moveToP1("u0"));
+
+        assertThat(cluster.ask(0, Edits.units(Stream.of(lower))).getProblem()).contains("is stored", "pools [p0]");
+        assertThat(cluster.ask(0, Edits.units(Stream.of(lower.setPool("p1")))).getProblem())
+                .contains("is stored", "pools [p0]");
+    }
+
+    @Test
     void aSaleIsConfirmedWhileUnitsAreEnrolledOneByOne() {
         var outcome = new CompletableFuture<Outcome>();
         for (int unit = 0; unit < 200 && !outcome.isDone(); unit++) {
@@ -199,6 +212,10 @@ class ConfirmedChangeTest {
         }
 
         assertThat(outcome).isCompletedWithValueMatching(done -> done.getStatus() == Status.DONE);
+    }
+
+    private static CatalogRequest.Builder moveToP1(String unit) {
+        return Edits.units(Stream.of(UnitEdit.newBuilder().setName(unit).setPool("p1")));
     }
 
     private static CatalogRequest.Builder sale(String unit) {
