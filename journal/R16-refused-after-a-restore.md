@@ -11,6 +11,6 @@ So a unit's first record in it, which is marked as proving nothing, was not in t
 
 **Test.** `FateAcrossARestoreTest`.
 
-**Left.** A record that was restored and then sealed while a node of 0.4.0 held it keeps the fault.
+**Left out at first:** [a record that 0.4.0 sealed](R16b-sealed-by-the-release-before.md).
 
 **Cost.** Each segment that has some unit's first record after a restore is read by every query of an earlier time, and goes into its exports.

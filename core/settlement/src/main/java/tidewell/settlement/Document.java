@@ -49,8 +49,9 @@ public enum Document {
 
     public void write(Scanner scanner, Question question, Edition edition, OutputStream out) throws IOException {
         switch (this) {
-            case COMMANDS -> CsvExport.commands(scanner.scan(question.selection()), CsvExport.Rows.ALL, edition, out);
-            case PARQUET -> ParquetExport.commands(scanner.scan(question.selection()), edition, out);
+            case COMMANDS ->
+                CsvExport.commands(scanner.scan(edition.of(question.selection())), CsvExport.Rows.ALL, edition, out);
+            case PARQUET -> ParquetExport.commands(scanner.scan(edition.of(question.selection())), edition, out);
             case UNREPORTED ->
                 CsvExport.commands(scanner.scan(question.selection()), CsvExport.Rows.UNHEARD, edition, out);
             case IMPOSSIBLE ->

@@ -1,6 +1,7 @@
 package tidewell.settlement.export;
 
 import java.util.List;
+import tidewell.settlement.query.Selection;
 
 /** The layout of an export's tables. Older ones are still written, so that their exports can be verified. */
 public enum Edition {
@@ -11,7 +12,7 @@ public enum Edition {
     THIRD,
     /** Adds the columns {@code scheduled_kw} and {@code carried_on}. */
     FOURTH,
-    /** Has every notice that was raised in its period, and the column {@code awaiting_meters}. */
+    /** Has every notice that was raised in its period, and the column {@code awaiting_meters}. Heeds leaps. */
     FIFTH,
     /** Adds the column {@code if_heard_kw}. */
     SIXTH;
@@ -21,6 +22,11 @@ public enum Edition {
     /** Whether it has what that one added. */
     boolean includes(Edition other) {
         return compareTo(other) >= 0;
+    }
+
+    /** The selection, with its commands judged as this edition does. */
+    public Selection of(Selection selection) {
+        return includes(FIFTH) ? selection : selection.ignoringLeaps();
     }
 
     /** As {@code export.json} gives it. */

@@ -27,6 +27,7 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.Revisions;
+import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Revision;
 
@@ -125,9 +126,9 @@ public final class ChainScan {
     private void parts(Visitor<Part> visitor) throws IOException {
         Draft unsealed = tail.map(entries -> entries.draft(range(entries))).orElse(null);
         var waiting = new ArrayDeque<>(reaches);
-        NavigableMap<Long, Deliveries> late = new TreeMap<>();
+        NavigableMap<Long, Part.Late> late = new TreeMap<>();
         if (unsealed != null) {
-            late.put(Long.MAX_VALUE, unsealed.evidence().getRecords());
+            late.put(Long.MAX_VALUE, lateIn(unsealed));
         }
         for (long number = first; number <= last; number++) {
             SegmentFile file = open(number);
@@ -135,19 +136,25 @@ public final class ChainScan {
                     && waiting.getFirst().stamp() <= file.link().throughStamp()) {
                 long later = waiting.removeFirst().number();
                 if (later > number) {
-                    late.put(later, open(later).evidence().getRecords());
+                    late.put(later, lateIn(open(later)));
                 }
             }
             if (!late.containsKey(number)) {
-                late.put(number, file.evidence().getRecords());
+                late.put(number, lateIn(file));
             }
             visitor.visit(new Part(file, List.copyOf(late.values()), selection));
             late.remove(number);
             done(number);
         }
         if (unsealed != null) {
-            visitor.visit(new Part(unsealed, List.of(unsealed.evidence().getRecords()), selection));
+            visitor.visit(new Part(unsealed, List.of(lateIn(unsealed)), selection));
         }
+    }
+
+    private Part.Late lateIn(Segment segment) throws IOException {
+        Deliveries records = segment.evidence().getRecords();
+        boolean matters = selection.heedsLeaps() && records.getSlotsCount() > 0;
+        return new Part.Late(records, matters ? segment.contents().getSettings().getLeap() : 0);
     }
 
     private void done(long number) {

@@ -6,7 +6,10 @@ import tidewell.protocol.log.Deliveries;
 import tidewell.settlement.segment.Segment;
 
 /** A segment as a scan meets it, with the late records that may concern it, oldest segment first. */
-public record Part(Segment segment, List<Deliveries> late, Selection selection) {
+public record Part(Segment segment, List<Late> late, Selection selection) {
+    /** @param leap that of the log as it held them */
+    record Late(Deliveries records, long leap) {}
+
     Slice slice(int block) throws IOException {
         return new Slice(segment, block, late, selection.withOwners());
     }

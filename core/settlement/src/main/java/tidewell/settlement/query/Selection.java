@@ -3,27 +3,42 @@ package tidewell.settlement.query;
 import java.util.Optional;
 import tidewell.protocol.Stamp;
 
-/** The commands that a query is about. Time is that of a revision's proposal; {@code toMicros} is left out. */
+/**
+ * The commands that a query is about. Time is that of a revision's proposal; {@code toMicros} is left out.
+ *
+ * @param heedsLeaps a record from after a leap says nothing of the commands before that, whose own records may be lost
+ */
 public record Selection(
-        long fromEpoch, long throughEpoch, long fromMicros, long toMicros, Optional<String> unit, boolean withOwners) {
+        long fromEpoch,
+        long throughEpoch,
+        long fromMicros,
+        long toMicros,
+        Optional<String> unit,
+        boolean withOwners,
+        boolean heedsLeaps) {
     public static final long MAX_EPOCH = Stamp.epoch(Long.MAX_VALUE);
     public static final Selection ALL = period(Long.MIN_VALUE, Long.MAX_VALUE);
 
     public static Selection period(long fromMicros, long toMicros) {
-        return new Selection(0, MAX_EPOCH, fromMicros, toMicros, Optional.empty(), true);
+        return new Selection(0, MAX_EPOCH, fromMicros, toMicros, Optional.empty(), true, true);
     }
 
     public Selection inEpoch(long epoch) {
-        return new Selection(epoch, epoch, fromMicros, toMicros, unit, withOwners);
+        return new Selection(epoch, epoch, fromMicros, toMicros, unit, withOwners, heedsLeaps);
     }
 
     public Selection ofUnit(String name) {
-        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, Optional.of(name), withOwners);
+        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, Optional.of(name), withOwners, heedsLeaps);
     }
 
     /** For a reader who may not know who is paid. */
     public Selection withoutOwners() {
-        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, false);
+        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, false, heedsLeaps);
+    }
+
+    /** As exports before the fifth edition judged commands. */
+    public Selection ignoringLeaps() {
+        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, withOwners, false);
     }
 
     public boolean contains(long stamp, long micros) {
