@@ -139,7 +139,7 @@ public final class BackupCommand extends ClusterCommand {
                         : ", and "
                                 + checkpoint.shards().stream()
                                         .mapToLong(ShardHead::getSegments)
-                                        .sum() + " of its "
+                                        .sum() + " segments in its "
                                 + checkpoint.shards().size() + " shards");
     }
 

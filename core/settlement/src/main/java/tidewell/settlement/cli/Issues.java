@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import tidewell.input.InputException;
 import tidewell.settlement.Document;
 
@@ -23,6 +24,13 @@ record Issues(Path folder) {
         void write(Document table, OutputStream out) throws IOException;
     }
 
+    enum Result {
+        ISSUED,
+        UNCHANGED,
+        /** The record has lost some of what the latest issue rests on, so that one stands. */
+        LACKING
+    }
+
     static Issues of(Path root, String pool, Object period, ZoneId zone) {
         return new Issues(root.resolve(pool).resolve(period + "_" + zone.getId().replaceAll("[/:]", "-")));
     }
@@ -32,15 +40,24 @@ record Issues(Path folder) {
         return numbered(Math.max(0, count() - 1));
     }
 
-    /** Says whether anything had changed. {@code unfinished} says why the period is not over, if it is not. */
-    boolean issue(long asOf, Optional<String> unfinished, Tables tables) throws IOException {
+    /** For a source that may only be old. A shorter chain on a node has been restored. */
+    void requireAsLongAs(long segments) throws IOException {
+        Path latest = latest();
+        if (count() > 0 && segments < basis(latest)) {
+            throw new InputException(latest + " rests on " + basis(latest) + " segments, and this source has only "
+                    + segments + ": read a newer one, or ask a node");
+        }
+    }
+
+    /**
+     * @param unfinished why the period is not over, if it is not
+     * @param ofADay false for sums of other issues
+     */
+    Result issue(long asOf, Optional<String> unfinished, boolean ofADay, Tables tables) throws IOException {
         Path latest = latest();
         boolean first = count() == 0;
-        if (!first && asOf < basis(latest)) {
-            throw new InputException(latest + " rests on " + basis(latest) + " segments, and this source has only "
-                    + asOf + ": read a newer one");
-        }
-        return Outputs.newFolder(numbered(count()), next -> {
+        var lacking = new AtomicBoolean();
+        boolean issued = Outputs.newFolder(numbered(count()), next -> {
             boolean changed = first || (Files.exists(latest.resolve(UNFINISHED)) && unfinished.isEmpty());
             for (Document table : TABLES) {
                 Path file = next.resolve(table.path());
@@ -51,8 +68,10 @@ record Issues(Path folder) {
             if (unfinished.isPresent()) {
                 Outputs.file(next.resolve(UNFINISHED), out -> out.write((unfinished.get() + "\n").getBytes(UTF_8)));
             }
-            return changed;
+            lacking.set(changed && !first && ofADay && Grounds.of(next).lackAnyOf(Grounds.of(latest)));
+            return changed && !lacking.get();
         });
+        return issued ? Result.ISSUED : lacking.get() ? Result.LACKING : Result.UNCHANGED;
     }
 
     private int count() {

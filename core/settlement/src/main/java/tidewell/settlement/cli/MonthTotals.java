@@ -7,20 +7,15 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidewell.input.InputException;
 import tidewell.settlement.Document;
 
 /** Sums the tables that were issued for a month's days: into a row for each day, and into one for each owner. */
@@ -41,8 +36,6 @@ final class MonthTotals {
     private static final int AVAILABLE = SUMMED.indexOf("available_kw_h");
     private static final int DELIVERED_UP = SUMMED.indexOf("delivered_up_kwh");
     private static final int DELIVERED_DOWN = SUMMED.indexOf("delivered_down_kwh");
-    /** The pool, the quarter and its start. None of them holds a comma. */
-    private static final int LEADING_COLUMNS = 3;
 
     private static final int SHARE_DECIMALS = 9;
 
@@ -59,10 +52,10 @@ final class MonthTotals {
         boolean byOwner = table == Document.OWNERS;
         var totals = new TreeMap<String, BigDecimal[]>();
         for (var day : days.entrySet()) {
-            add(
-                    day.getValue().resolve(table.path()),
-                    owner -> byOwner ? owner : day.getKey().toString(),
-                    totals);
+            IssuedRow.forEachIn(day.getValue().resolve(table.path()), row -> {
+                String key = byOwner ? row.owner() : day.getKey().toString();
+                add(row, totals.computeIfAbsent(key, _ -> zeros()));
+            });
         }
         BigDecimal allKwh = totals.values().stream().map(MonthTotals::energy).reduce(BigDecimal.ZERO, BigDecimal::add);
         BigDecimal allAvailable =
@@ -87,28 +80,14 @@ final class MonthTotals {
         text.flush();
     }
 
-    /** An owner's cell is carried over as it is written, with its quotes, so figures are found from the row's end. */
-    private static void add(Path file, UnaryOperator<String> keyOfOwner, Map<String, BigDecimal[]> totals)
-            throws IOException {
-        try (var lines = Files.newBufferedReader(file)) {
-            List<String> header =
-                    List.of(Objects.requireNonNullElse(lines.readLine(), "").split(",", -1));
-            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                List<String> cells = List.of(line.split(",", -1));
-                int commasInOwner = cells.size() - header.size();
-                String owner = String.join(",", cells.subList(LEADING_COLUMNS, LEADING_COLUMNS + 1 + commasInOwner));
-                BigDecimal[] sums = totals.computeIfAbsent(
-                        keyOfOwner.apply(owner),
-                        _ -> Collections.nCopies(SUMMED.size(), BigDecimal.ZERO).toArray(BigDecimal[]::new));
-                for (int i = 0; i < sums.length; i++) {
-                    // A day that an earlier release issued, and that has not changed, lacks the newer columns.
-                    int column = header.indexOf(SUMMED.get(i));
-                    sums[i] = column < 0 ? sums[i] : sums[i].add(new BigDecimal(cells.get(column + commasInOwner)));
-                }
-            }
-        } catch (NumberFormatException | IndexOutOfBoundsException problem) {
-            throw new InputException(file + " has been changed: put it back as it was issued", problem);
+    private static void add(IssuedRow row, BigDecimal[] sums) {
+        for (int i = 0; i < sums.length; i++) {
+            sums[i] = sums[i].add(row.figure(SUMMED.get(i)));
         }
+    }
+
+    private static BigDecimal[] zeros() {
+        return Collections.nCopies(SUMMED.size(), BigDecimal.ZERO).toArray(BigDecimal[]::new);
     }
 
     private static BigDecimal energy(BigDecimal[] sums) {

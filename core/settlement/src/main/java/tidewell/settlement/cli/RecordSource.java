@@ -24,8 +24,9 @@ sealed interface RecordSource extends AutoCloseable {
     /**
      * @param segments the newest that is sealed
      * @param completeUntil the record has all that was commanded before this
+     * @param current no other source can have more
      */
-    record Basis(long segments, Instant completeUntil) {}
+    record Basis(long segments, Instant completeUntil, boolean current) {}
 
     List<String> pools() throws IOException;
 
@@ -48,7 +49,7 @@ sealed interface RecordSource extends AutoCloseable {
         @Override
         public Basis seal(String pool) throws IOException {
             Instant asked = Instant.now();
-            return new Basis(new RemotePool(client, pool).seal().segments(), asked);
+            return new Basis(new RemotePool(client, pool).seal().segments(), asked, true);
         }
 
         @Override
@@ -70,7 +71,7 @@ sealed interface RecordSource extends AutoCloseable {
             var pools = new ArrayList<String>();
             for (SegmentFolder folder : BackupList.poolFolders(root)) {
                 String name = folder.path().getFileName().toString();
-                if (segments(folder) > 0) {
+                if (isPartial(folder) || segments(folder) > 0) {
                     pools.add(name);
                 }
             }
@@ -80,7 +81,7 @@ sealed interface RecordSource extends AutoCloseable {
         @Override
         public Basis seal(String pool) throws IOException {
             Link head = chain(pool).head();
-            return new Basis(head.number(), Times.instant(head.lastMicros()));
+            return new Basis(head.number(), Times.instant(head.lastMicros()), false);
         }
 
         @Override
@@ -103,11 +104,23 @@ sealed interface RecordSource extends AutoCloseable {
             if (list.isEmpty()) {
                 return folder.highest();
             }
-            BackupList.Entry entry = list.get().pools().getOrDefault(pool, BackupList.Entry.NEW);
-            if (entry.uncopied() != null && folder.highest() > 0) {
+            if (isPartial(folder)) {
                 throw new InputException(folder.path() + " has only a part of its record: run `tidewell backup` again");
             }
-            return entry.extent(pool).segments();
+            return list.get()
+                    .pools()
+                    .getOrDefault(pool, BackupList.Entry.NEW)
+                    .extent(pool)
+                    .segments();
+        }
+
+        private boolean isPartial(SegmentFolder folder) throws IOException {
+            return folder.highest() > 0
+                    && BackupList.read(root)
+                            .map(list ->
+                                    list.pools().get(folder.path().getFileName().toString()))
+                            .filter(entry -> entry.uncopied() != null)
+                            .isPresent();
         }
 
         private SegmentFolder folder(String pool) {

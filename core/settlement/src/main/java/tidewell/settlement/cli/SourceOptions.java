@@ -18,6 +18,8 @@ final class SourceOptions {
     private NodeOptions node;
 
     RecordSource open() {
-        return archive == null ? new RecordSource.Cluster(node.client()) : new RecordSource.Folder(archive);
+        return archive == null
+                ? new RecordSource.Cluster(node.client().givingUpOnce())
+                : new RecordSource.Folder(archive);
     }
 }

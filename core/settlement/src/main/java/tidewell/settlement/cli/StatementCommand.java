@@ -63,6 +63,9 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
+    private final Attempts attempts = new Attempts();
+    private final List<String> problems = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         List<Quarters> days = days();
@@ -73,10 +76,20 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
             if (names.isEmpty()) {
                 throw new InputException("there is no pool with a record here: check --node or --archive");
             }
-            List<RecordSource.Basis> bases = Parallel.map(names, records::seal);
+            List<Optional<RecordSource.Basis>> bases =
+                    Parallel.map(names, pool -> attempts.of(pool, () -> records.seal(pool)));
             for (int i = 0; i < names.size(); i++) {
-                issue(records, names.get(i), bases.get(i), days);
+                String pool = names.get(i);
+                bases.get(i)
+                        .ifPresent(basis -> attempts.of(pool, () -> {
+                            issue(records, pool, basis, days);
+                            return basis;
+                        }));
             }
+        }
+        attempts.problems().forEach((pool, problem) -> problems.add("pool " + pool + ": " + problem));
+        if (!problems.isEmpty()) {
+            throw new InputException(String.join("\n", problems));
         }
         return 0;
     }
@@ -109,7 +122,7 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
             if (month == null || Times.instant(each.fromMicros()).isBefore(basis.completeUntil())) {
                 Question question = question(each.day()).with("as_of", basis.segments());
                 var issues = Issues.of(out, pool, each.day(), each.zone());
-                issue(issues, basis, each, (table, stream) -> records.write(pool, table, question, stream));
+                issue(issues, basis, each, true, (table, stream) -> records.write(pool, table, question, stream));
                 issued.put(each.day(), issues.latest());
             }
         }
@@ -118,17 +131,27 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
                     Issues.of(out, pool, month, days.getLast().zone()),
                     basis,
                     days.getLast(),
+                    false,
                     new MonthTotals(pool, issued)::write);
         }
     }
 
-    private void issue(Issues issues, RecordSource.Basis basis, Quarters lastDay, Issues.Tables tables)
+    private void issue(Issues issues, RecordSource.Basis basis, Quarters lastDay, boolean ofADay, Issues.Tables tables)
             throws IOException {
         Instant end = Times.instant(lastDay.toMicros());
         Optional<String> unfinished = Optional.of("Unfinished: the period ends at " + end + ", and the record at "
                         + basis.completeUntil().truncatedTo(ChronoUnit.SECONDS) + ". Run this again later.")
                 .filter(_ -> basis.completeUntil().isBefore(end.plus(LAST_RECORDS)));
-        String outcome = issues.issue(basis.segments(), unfinished, tables) ? "Issued " : "Nothing has changed since ";
+        if (!basis.current()) {
+            issues.requireAsLongAs(basis.segments());
+        }
+        Issues.Result result = issues.issue(basis.segments(), unfinished, ofADay, tables);
+        if (result == Issues.Result.LACKING) {
+            problems.add(issues.latest() + " stands, since it rests on more than this record has, as after a restore."
+                    + " To issue that day from what is left, move " + issues.folder() + " away");
+            return;
+        }
+        String outcome = result == Issues.Result.ISSUED ? "Issued " : "Nothing has changed since ";
         spec.commandLine()
                 .getOut()
                 .println(outcome + issues.latest() + "."

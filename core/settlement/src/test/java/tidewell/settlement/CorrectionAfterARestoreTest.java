@@ -1,0 +1,114 @@
+package tidewell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.protocol.Pools;
+import tidewell.protocol.unit.Report;
+
+/** A restore or a vouch has put another chain in the place of the one that a statement was issued from. */
+class CorrectionAfterARestoreTest {
+    @TempDir
+    Path root;
+
+    private int records;
+
+    @Test
+    void aShorterChainThatKnowsMoreOfTheDayCorrectsIt() throws IOException {
+        issue(record(3, 2, true));
+
+        Desk.Run run = issue(record(3, 3, false));
+
+        assertThat(run.text()).contains("correction-1");
+        assertThat(run.status()).isZero();
+    }
+
+    @Test
+    void aChainThatLacksCommandsOrRecordsTakesNothingBackHoweverLongItIs() throws IOException {
+        issue(record(4, 3, false));
+
+        for (Books restored : List.of(record(3, 3, true), record(4, 2, true))) {
+            Desk.Run run = issue(restored);
+            assertThat(run.text()).contains("stands");
+            assertThat(run.status()).isEqualTo(2);
+        }
+        assertThat(root.resolve("out/p01/2027-01-15_UTC/correction-1")).doesNotExist();
+    }
+
+    @Test
+    void norOneThatLacksAvailability() throws IOException {
+        issue(available(300));
+
+        assertThat(issue(available(120)).text()).contains("stands");
+    }
+
+    @Test
+    void aMonthSumsTheStatementThatStands() throws IOException {
+        issue(record(4, 4, false));
+
+        try (var desk = new Desk(record(2, 2, false).replicas)) {
+            desk.run("backup", root.resolve("backup"));
+        }
+        Desk.Run run = Desk.offline(
+                "statement", "--month=2027-01", "--archive", root.resolve("backup"), "--out", root.resolve("out"));
+
+        assertThat(run.text()).contains("stands");
+        assertThat(root.resolve("out/p01/2027-01_UTC/statement/owners.csv"))
+                .content()
+                .contains(",4,0,0,0,");
+    }
+
+    @Test
+    void onePoolsFailureStopsNoOther() throws IOException {
+        var other = new Books(root.resolve("other"), Pools.defaults("p00", 100_000), "Ash");
+        other.command(1, 0, 4_000, 1_000);
+        Files.writeString(Files.createDirectories(root.resolve("out")).resolve("p00"), "not a folder");
+        try (var desk = new Desk(List.of(other.replicas, record(1, 1, false).replicas), List.of(), null)) {
+            Desk.Run run =
+                    desk.run("statement", "--pool=gone,p00,p01", "--day=2027-01-15", "--out", root.resolve("out"));
+
+            assertThat(run.text()).contains("pool gone:", "pool p00:");
+            assertThat(run.status()).isEqualTo(2);
+        }
+        assertThat(root.resolve("out/p01/2027-01-15_UTC/statement")).exists();
+    }
+
+    private Books record(int commands, int reported, boolean aSegmentEach) {
+        var books = new Books(root.resolve("record" + ++records), Books.POOL, "Ash");
+        for (int epoch = 1; epoch <= commands; epoch++) {
+            books.command(epoch, epoch * 2_000L, 4_000, 1_000);
+            if (epoch <= reported) {
+                books.report(0, epoch, 1_000, 2_000);
+            }
+            if (aSegmentEach) {
+                books.replicas.sealAll();
+            }
+        }
+        return books;
+    }
+
+    private Books available(int seconds) {
+        Books books = record(1, 1, false);
+        var report = Report.newBuilder()
+                .setDischargeLimitW(6_000)
+                .setChargeLimitW(6_000)
+                .build();
+        for (int second = 0; second < seconds; second += 2) {
+            List.of(0, 1, 2).forEach(node -> books.replicas.ledger(node).heard(report));
+            books.replicas.pass(2_000);
+        }
+        books.command(2, 400_000, 4_000, 1_000);
+        return books;
+    }
+
+    private Desk.Run issue(Books books) throws IOException {
+        try (var desk = new Desk(books.replicas)) {
+            return desk.run("statement", "--pool=p01", "--day=2027-01-15", "--out", root.resolve("out"));
+        }
+    }
+}
