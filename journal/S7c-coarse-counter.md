@@ -8,7 +8,7 @@ Found by: a developer, while fixing or checking related bugs.
 
 **Fix.** While the readings stand in and show power, a difference of less than the counter's smallest step is left alone. Such a counter is now within 1%.
 
-A counter that was 2 s late still lost up to 6% at reversals. `CounterLag` now learns the delay that best explains the counter's steps, and the counter corrects only what that delay and its digit do not explain.
+A counter that was 2 s late still lost up to 6% at reversals. `CounterFit` now learns the delay that best explains the counter's steps, and the counter corrects only what that delay and its digit do not explain.
 A battery that takes a second to follow lost up to 10%, since a reading counted only up to the setpoint in force. It now counts up to those of the last 5 s.
 
 | error of both directions together, six seeds, counter of 1 Wh | before | now |
@@ -19,9 +19,29 @@ A battery that takes a second to follow lost up to 10%, since a reading counted 
 | counter 2 s late, readings 5% high | -3.2 to +1.1% | +3.7 to +5.5% |
 | counter 2 s late, readings 5% low | -7.2 to -4.0% | -4.3 to -2.5% |
 
-**Tests.** `CoarseCounterTest`, and `test_agent.py`.
+That made readings which are 5% high worse, since two errors had cancelled. Four more changes followed:
 
-**Open.** The readings now give the shape, so their errors show in both directions, though up less down is right. A counter with steps of 10 Wh is up to 4% off over ten minutes, mostly by its first step, which is believed.
-Such records are marked `doubtful_counters`. `norDoLateReadingsBesideIt` and `norDoStepsOfTenWattHours` are expected to fail. The SunSpec agent has no counter, and the simulator a fine one.
+- `CounterFit` learns the readings' gain too, by a line through both totals. A step down crosses the edge above the value that it shows, and the fit allows for that.
+- It judges each step 3 s later, so the readings may be the later of the two.
+- A step that is larger than all setpoints since the last explain makes the counter suspect at once. The first of 10 Wh had been believed. Its digit is the common divisor of its steps.
+- A statement pays bridged records by their counters. Their mean is of the same readings, and cancels at a reversal if those are late.
 
-**Cost.** A kilobyte for an agent whose counter has stood still. If counter and reading freeze together, a setpoint that was replaced is claimed for 5 s more.
+| error of what is paid in the first ten minutes, 30 seeds, counter 2 s late | before | now |
+| --- | --- | --- |
+| exact readings | -0.3 to +0.2% | -0.8 to +0.8% |
+| battery with a lag | -4.1 to -0.9% | -1.1 to +0.4% |
+| readings 1 s late | -9.0 to -2.5% | -1.0 to +0.8% |
+| readings 1 s late, counter prompt | -5.8 to -0.1% | +0.1 to +1.6% |
+| readings 5% high | +3.2 to +5.2% | -0.3 to +1.4% |
+| readings 5% low | -4.5 to -2.3% | -1.4 to +0.2% |
+| steps of 10 Wh | -0.7 to +3.8% | -0.3 to +0.5% |
+| steps of 10 Wh, readings 5% high | +3.6 to +8.6% | +0.6 to +2.5% |
+
+**Tests.** `CoarseCounterTest`, `CountersTest.bridgedCountersAreMarkedAndPaid`, and `test_agent.py`.
+
+**Tried.** A gain from fading sums with no mean taken off: an early error stayed in them, and exact readings were paid up to 4.8% too much.
+
+**Open.** The gain shows only after some steps, and the records before that are final (`alsoBeforeTheCounterHasShownThatShare`, expected to fail). One under 2% is not told from the fit's own error.
+Such records are marked `doubtful_counters`. The SunSpec agent has no counter, and the simulator a fine one.
+
+**Cost.** Three kilobytes for an agent whose counter has stood still, and the first row above. If counter and reading freeze together, a setpoint that was replaced is claimed for 5 s more.

@@ -79,29 +79,57 @@ class Absent(Battery):
         return pb.Report(withdrawn=True)
 
 
-class CounterLag:
-    """Learns how far an energy counter is behind the power readings: by the delay that best explains its steps."""
+class CounterFit:
+    """Learns the delay and the gain by which the power readings best explain an energy counter's steps."""
 
-    TICK_MS, LAGS = 250, 41
+    TICK_MS, LAGS = 250, 53
+    WAITED_TICKS = 12  # a step is judged this much later, since the readings may be the later of the two
 
     def __init__(self) -> None:
-        self.tick, self.total_j = 0, 0.0
+        self.tick, self.total_j, self.best = 0, 0.0, self.WAITED_TICKS
         self.totals = [0.0] * self.LAGS  # of the readings at the last ticks, newest first
+        self.waiting = [0.0] * self.WAITED_TICKS  # the counter's steps, likewise
         self.at_last_step, self.misses = self.totals[:], self.totals[:]  # by lag
+        # A line through both totals, less their fading means. One step is too coarse to show a gain.
+        self.read_sums, self.squares, self.products = self.totals[:], self.totals[:], self.totals[:]
+        self.step_sum = self.weight = self.digit_j = 0.0
+        self.edge_j = math.nan  # the edge that the counter last crossed, above what it shows
 
     def read(self, joules: float, now_ms: int) -> None:
         ticks, self.tick = now_ms // self.TICK_MS - self.tick, now_ms // self.TICK_MS
         self.total_j += joules
-        newer = [self.total_j - joules * back / ticks for back in range(min(ticks, self.LAGS))]
-        self.totals = (newer + self.totals)[:self.LAGS]
+        for back in reversed(range(min(ticks, self.LAGS))):
+            self.totals = [self.total_j - joules * back / ticks, *self.totals[:-1]]
+            self.waiting.insert(0, 0.0)
+            if moved_j := self.waiting.pop():
+                self.judge(moved_j)
 
-    def lead_after(self, moved_j: float) -> float:
+    def lead_after(self, moved_j: float, digit_j: float) -> float:
         """Takes a step of the counter, and gives what the readings have shown and a counter so late has yet to."""
-        totals = [self.total_j, *self.totals[1:]]
-        self.misses = [0.99 * miss + (moved_j - total + before) ** 2
-                       for miss, total, before in zip(self.misses, totals, self.at_last_step)]
-        self.at_last_step = totals
-        return self.total_j - totals[self.misses.index(min(self.misses))]
+        self.waiting[0], self.digit_j = self.waiting[0] + moved_j, digit_j
+        return self.gain() * (self.total_j - self.at_last_step[self.best]) - sum(self.waiting)
+
+    def gain(self) -> float:
+        """What a joule by the readings is by the counter. An error under 2% may be the fit's own."""
+        error = (self.products[self.best] + 50_000 ** 2) / (self.squares[self.best] + 50_000 ** 2) - 1
+        return 1 if abs(error) < 0.02 else 1 + max(-0.1, min(error, 0.1))
+
+    def judge(self, moved_j: float) -> None:
+        edge_j = self.digit_j if moved_j < 0 else 0
+        crossed_j, self.edge_j = moved_j + edge_j - self.edge_j, edge_j
+        reads_j = [total - before for total, before in zip(self.totals, self.at_last_step)]
+        self.at_last_step = self.totals
+        if math.isnan(crossed_j):  # the first step may have come after any part of a digit
+            return
+        self.misses = [0.99 * miss + (crossed_j - read_j) ** 2 for miss, read_j in zip(self.misses, reads_j)]
+        self.best = min(self.best, *range(self.LAGS), key=self.misses.__getitem__)
+        sound = abs(crossed_j - reads_j[self.best]) <= 2 * Tally.STEP_J + 0.1 * abs(crossed_j)
+        self.weight = 0.99 * self.weight + 1 if sound else 1  # a faulty step begins a new line
+        kept, step_sum = 1 - 1 / self.weight, self.step_sum + crossed_j
+        sums = [before + read_j for before, read_j in zip(self.read_sums, reads_j)]
+        self.squares = [0.99 * before + kept * each * each for before, each in zip(self.squares, sums)]
+        self.products = [0.99 * before + kept * each * step_sum for before, each in zip(self.products, sums)]
+        self.read_sums, self.step_sum = [kept * each for each in sums], kept * step_sum
 
 
 class Tally:
@@ -110,7 +138,7 @@ class Tally:
     """
 
     STEP_J = 3_600  # the last digit of a usual counter
-    LATEST_COUNTER_S, FADING_MS = 10, 5_000
+    LATEST_COUNTER_S, FADING_MS, SUSPECT_MS = 10, 5_000, 600_000
 
     def __init__(self) -> None:
         self.setpoint_w = self.steered_span_w = self.rated_span_w = self.watts = 0
@@ -119,16 +147,18 @@ class Tally:
         self.read_j, self.bridging = 0.0, False  # what the readings have shown since, and whether that counts
         self.readings_used = False
         self.ahead_j = 0.0  # what the total has, and a counter that is only late may still show
-        self.digit_j: float = 10 * self.STEP_J  # the smallest step that the counter has made
-        self.lag = CounterLag()
+        self.digit_j: float = 10 * self.STEP_J  # the largest amount of which all its steps were multiples
+        self.asked_j = 0.0  # the most that the setpoints explain since it last moved
+        self.fit = CounterFit()
         self.fading: list[tuple[int, int]] = []  # setpoints that were replaced, and until when each may show
 
     def sum(self, now_ms: int) -> None:
         self.fading = [each for each in self.fading if now_ms < each[1]]
         asked_w = [0, self.setpoint_w, *(watts for watts, _ in self.fading)]
         new_j = max(min(asked_w), min(self.watts, max(asked_w))) * (now_ms - self.summed_ms) / 1000
-        self.read_j, self.summed_ms = self.read_j + new_j, now_ms
-        self.lag.read(new_j, now_ms)
+        self.asked_j += max(map(abs, asked_w)) * (now_ms - self.summed_ms) / 1000
+        self.read_j, self.summed_ms = self.read_j + new_j * self.fit.gain(), now_ms
+        self.fit.read(new_j, now_ms)
 
     def metered(self, readings: pb.Report, now_ms: int) -> None:
         self.sum(now_ms)
@@ -141,10 +171,10 @@ class Tally:
             return
         if count != self.count:
             self.take(count - self.count, now_ms)
-            self.count, self.moved_ms, self.read_j, self.bridging = count, now_ms, 0.0, False
+            self.count, self.moved_ms, self.read_j, self.asked_j, self.bridging = count, now_ms, 0.0, 0.0, False
         elif abs(self.read_j) > self.STEP_J:
             # It may only be coarse, and its next step is then no more to be believed.
-            self.bridging, self.suspect_until_ms = True, now_ms + 600_000
+            self.bridging, self.suspect_until_ms = True, now_ms + self.SUSPECT_MS
             warn("the energy counter stands still, so the power readings are used")
         self.counted_ms = now_ms
 
@@ -152,12 +182,15 @@ class Tally:
         if not self.possible(moved_j, now_ms):
             self.joules, self.readings_used = self.joules + self.read_j, True
             return
+        self.learn_digit(abs(moved_j))
+        if self.digit_j > 1.25 * self.asked_j + self.STEP_J:
+            # A coarse counter can step after any part of a digit, before it was seen to stand still.
+            self.suspect_until_ms = now_ms + self.SUSPECT_MS
         new_j = moved_j - sorted((0, moved_j - self.read_j, self.ahead_j))[1]
         suspect = now_ms < self.suspect_until_ms or (self.bridging and self.read_j)
         if suspect and abs(new_j - self.read_j) > self.STEP_J + 0.1 * abs(self.read_j):
             new_j, self.readings_used = self.read_j, True
-        self.digit_j = min(self.digit_j, abs(moved_j))
-        off_j = self.ahead_j + self.read_j - moved_j - self.lag.lead_after(moved_j)
+        off_j = self.ahead_j + self.read_j - moved_j - self.fit.lead_after(moved_j, self.digit_j)
         if suspect and (self.read_j or abs(off_j) <= self.digit_j):
             # Following a counter's rounding or its lateness would move energy between the directions.
             new_j = self.read_j - math.copysign(min(max(0, abs(off_j) - self.digit_j), 0.1 * abs(self.read_j)), off_j)
@@ -165,9 +198,17 @@ class Tally:
         most_j = self.steered_span_w / 2 * self.LATEST_COUNTER_S
         self.ahead_j = max(-most_j, min(self.ahead_j + new_j - moved_j, most_j))
 
+    def learn_digit(self, step_j: float) -> None:
+        if self.digit_j == 10 * self.STEP_J:
+            self.digit_j = min(self.digit_j, step_j)
+            return
+        slack_j = max(1, 0.02 * min(self.digit_j, step_j))  # a counter may have been scaled, or be kept as a float
+        while step_j > slack_j:
+            self.digit_j, step_j = step_j, abs(math.remainder(self.digit_j, step_j))
+
     def possible(self, moved_j: float, now_ms: int) -> bool:
         most_j = 1.25 * max(self.rated_span_w, self.steered_span_w) * min(now_ms - self.moved_ms, MAX_HOLD_MS) / 1000
-        if abs(moved_j) > most_j + self.STEP_J:
+        if abs(moved_j) > most_j + max(self.STEP_J, self.digit_j):
             warn("the energy counter jumped, so the power readings are used")
             return False
         return not math.isnan(moved_j)

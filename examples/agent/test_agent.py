@@ -133,14 +133,23 @@ class AgentTest(unittest.TestCase):
                                totals[-1], delta=1_000)
 
     def test_a_late_counter_of_watt_hours_moves_no_energy_between_the_directions(self) -> None:
-        bench, gross_j = Bench(counter=lambda total: total // 3_600 * 3_600), 0.0
+        self.expect_both_directions(3_600, 1, 2_000)
+
+    def test_nor_does_one_of_ten_watt_hours(self) -> None:
+        self.expect_both_directions(36_000, -0.5, 2_000)
+
+    def test_nor_do_readings_that_are_high_beside_it(self) -> None:
+        self.expect_both_directions(3_600, 2, 10_000, given=0.95)
+
+    def expect_both_directions(self, digit_j: int, scale: float, steps: int, given: float = 1) -> None:
+        bench, gross_j = Bench(counter=lambda total: total * given // digit_j * digit_j), 0.0
         with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms), mock.patch.object(agent, "warn"), \
                 mock.patch.object(os, "fdatasync"):
             unit, totals = agent.Agent(bench, self.path(), pool="north"), [0.0] * 20
-            for step in range(2_000):
+            for step in range(steps):
                 unit.expire(bench.now_ms)
                 if step % 20 == 0:
-                    watts = (2_600, -900, 0, 1_700, -2_200)[step // 60 % 5] * (step < 1_800)
+                    watts = int(scale * (2_600, -900, 0, 1_700, -2_200)[step // 60 % 5]) * (step < steps - 200)
                     unit.handle(1, (step + 1, 0), pb.Command(boot_id=unit.boot_id, apply_by_ms=bench.now_ms + 1,
                                                              setpoint_w=watts, hold_ms=2_500))
                 unit.report(0)
@@ -148,7 +157,7 @@ class AgentTest(unittest.TestCase):
                 bench.now_ms, bench.joules, gross_j = bench.now_ms + 100, totals[-20], gross_j + abs(bench.watts) / 10
         records = unit.journal.records.values()
         self.assertAlmostEqual(sum(abs(record.delivered_w) * record.in_force_ms / 1000 for record in records),
-                               gross_j, delta=0.01 * gross_j)
+                               given * gross_j, delta=0.01 * gross_j)
 
     def test_counters_have_each_direction_and_the_fall_and_outlast_a_restart(self) -> None:
         bench, path = Bench(), self.path()

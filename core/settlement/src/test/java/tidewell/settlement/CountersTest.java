@@ -103,7 +103,7 @@ class CountersTest {
 
     @ParameterizedTest
     @CsvSource({
-        "bridged, 7, 6400, 400, 0",
+        "bridged and stuck halfway, 7, 3000, 0, 0",
         "reset, 5, 0, 0, 0",
         "stuck halfway, 5, 3000, 0, 0",
         "jumped both ways, 5, 906000, 900000, 0",
@@ -120,6 +120,23 @@ class CountersTest {
             expectJoules(books, document, "delivered_up_kwh", 6_000);
             expectJoules(books, document, "delivered_down_kwh", 0);
             expectJoules(books, document, "modelled_kwh", 6_000);
+        }
+    }
+
+    /** Their mean is of the same readings, and has lost what went both ways. */
+    @Test
+    void bridgedCountersAreMarkedAndPaid() {
+        Books books = books();
+        books.command(1, 0, 10_000, 2_000);
+        books.report(0, 1, 2_000, 3_000, true, new Counted(CUT_SHORT | 2, 0, 6_400, 400, 0, 0));
+
+        expectJoules(books, OWNERS, "delivered_up_kwh", 6_400);
+        expectJoules(books, OWNERS, "delivered_down_kwh", 400);
+        double poolDownJoules = books.sum(STATEMENT, "delivered_down_kwh") * 3.6e6;
+        expectJoules(books, STATEMENT, "delivered_up_kwh", 6_000 + poolDownJoules);
+        for (Document document : List.of(OWNERS, STATEMENT)) {
+            assertThat(books.sum(document, "doubtful_counters")).isOne();
+            expectJoules(books, document, "modelled_kwh", 0);
         }
     }
 

@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class EnergyTally {
     /** One watt-hour, the last digit of a usual counter. */
-    private static final double STEP_JOULES = 3_600;
+    static final double STEP_JOULES = 3_600;
+
+    private static final double COARSEST_JOULES = 10 * STEP_JOULES;
+    /** Of a digit. A counter may have been scaled, or be kept as a float. */
+    private static final double DIGIT_SLACK = 0.02;
     /** Meters err, and inverters overshoot. */
     private static final double MARGIN = 1.25;
     /** The share by which a counter that stood still may then differ from the readings, and be taken for only slow. */
@@ -60,14 +64,17 @@ final class EnergyTally {
     /** What the readings have shown since then, and whether that is part of the total. */
     private double readJoules;
 
+    /** The most that the setpoints explain of that time. It has no sign. */
+    private double askedJoules;
+
     /** What the total has and the counter has not shown, as far as a counter that is only late may still show it. */
     private double aheadJoules;
 
-    /** The smallest step that the counter has made. */
-    private double digitJoules = 10 * STEP_JOULES;
+    /** The largest amount of which all its steps were multiples. */
+    private double digitJoules = COARSEST_JOULES;
 
     /** From when the counter first stood still. */
-    private @Nullable CounterLag lag;
+    private @Nullable CounterFit fit;
 
     private boolean bridging;
     private boolean readingsUsed;
@@ -103,15 +110,19 @@ final class EnergyTally {
             take(counter - count, nowMillis);
             count = counter;
             movedMillis = nowMillis;
-            readJoules = 0;
+            readJoules = askedJoules = 0;
             bridging = false;
         } else if (Math.abs(readJoules) > STEP_JOULES) {
             bridging = true;
-            suspectUntilMillis = nowMillis + SUSPECT_MILLIS;
-            lag = lag == null ? new CounterLag(readJoules, movedMillis, nowMillis) : lag;
+            suspect(nowMillis);
             warnings.failed("follow the energy counter", "it stands still, so the power readings are used");
         }
         countedMillis = nowMillis;
+    }
+
+    private void suspect(long nowMillis) {
+        suspectUntilMillis = nowMillis + SUSPECT_MILLIS;
+        fit = fit == null ? new CounterFit(readJoules, movedMillis, nowMillis) : fit;
     }
 
     /** One record ends here, or begins. */
@@ -134,6 +145,11 @@ final class EnergyTally {
             readingsUsed = true;
             return;
         }
+        learnDigit(Math.abs(movedJoules));
+        if (digitJoules > MARGIN * askedJoules + STEP_JOULES) {
+            // A coarse counter can step after any part of a digit, before it was seen to stand still.
+            suspect(nowMillis);
+        }
         double caughtUpJoules =
                 Math.clamp(movedJoules - readJoules, Math.min(0, aheadJoules), Math.max(0, aheadJoules));
         double newJoules = movedJoules - caughtUpJoules;
@@ -143,21 +159,35 @@ final class EnergyTally {
             readingsUsed = true;
         }
         // Following a counter's rounding or its lateness would move energy between the directions.
-        digitJoules = Math.min(digitJoules, Math.abs(movedJoules));
-        double offJoules = aheadJoules + readJoules - movedJoules - (lag == null ? 0 : lag.leadAfter(movedJoules));
+        double offJoules =
+                aheadJoules + readJoules - movedJoules - (fit == null ? 0 : fit.leadAfter(movedJoules, digitJoules));
         if (suspect && (readJoules != 0 || Math.abs(offJoules) <= digitJoules)) {
             double mostJoules = AGREEMENT * Math.abs(readJoules);
             double beyondJoules = offJoules - Math.clamp(offJoules, -digitJoules, digitJoules);
             newJoules = readJoules - Math.clamp(beyondJoules, -mostJoules, mostJoules);
         }
         joules += newJoules;
-        double mostAheadJoules = steeredSpanWatts / 2 * CounterLag.LONGEST_SECONDS;
+        double mostAheadJoules = steeredSpanWatts / 2 * CounterFit.LONGEST_SECONDS;
         aheadJoules = Math.clamp(aheadJoules + newJoules - movedJoules, -mostAheadJoules, mostAheadJoules);
+    }
+
+    private void learnDigit(double stepJoules) {
+        if (digitJoules == COARSEST_JOULES) {
+            digitJoules = Math.min(digitJoules, stepJoules);
+            return;
+        }
+        double slackJoules = Math.max(1, DIGIT_SLACK * Math.min(digitJoules, stepJoules));
+        for (double rest = stepJoules; rest > slackJoules; ) {
+            double divisor = rest;
+            rest = Math.abs(Math.IEEEremainder(digitJoules, rest));
+            digitJoules = divisor;
+        }
     }
 
     private boolean isPossible(double movedJoules, long nowMillis) {
         double seconds = Math.min(nowMillis - movedMillis, Agent.MAX_HOLD_MILLIS) / 1_000.0;
-        if (Math.abs(movedJoules) > MARGIN * Math.max(ratedSpanWatts, steeredSpanWatts) * seconds + STEP_JOULES) {
+        if (Math.abs(movedJoules)
+                > MARGIN * Math.max(ratedSpanWatts, steeredSpanWatts) * seconds + Math.max(STEP_JOULES, digitJoules)) {
             warnings.failed("follow the energy counter", "it jumped, so the power readings are used");
             return false;
         }
@@ -169,9 +199,10 @@ final class EnergyTally {
         double lowestWatts = Math.min(setpointWatts, -fadingDown.watts(nowMillis));
         double highestWatts = Math.max(setpointWatts, fadingUp.watts(nowMillis));
         double newJoules = Math.max(lowestWatts, Math.min(watts, highestWatts)) * (Math.max(0, millis) / 1_000.0);
-        readJoules += newJoules;
-        if (lag != null) {
-            lag.read(newJoules, nowMillis);
+        readJoules += fit == null ? newJoules : fit.gain() * newJoules;
+        askedJoules += Math.max(highestWatts, -lowestWatts) * ((nowMillis - summedMillis) / 1_000.0);
+        if (fit != null) {
+            fit.read(newJoules, nowMillis);
         }
         summedMillis = nowMillis;
     }

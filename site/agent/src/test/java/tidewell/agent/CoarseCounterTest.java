@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Report;
@@ -16,6 +18,8 @@ import tidewell.testkit.ExpectedToFail;
 class CoarseCounterTest implements Inverter {
     private final List<Double> wattsByStep = new ArrayList<>();
     private int readingsLateSteps;
+    private double readingsGain = 1;
+    private double givenShare = 1;
     private int aimWatts;
     private double watts;
     private double shownJoules;
@@ -44,9 +48,8 @@ class CoarseCounterTest implements Inverter {
         }
     }
 
-    /** Its first step may come after any part of a step, and is believed. */
+    /** Its first step may come after any part of a step. */
     @Test
-    @ExpectedToFail("S7c")
     void norDoStepsOfTenWattHours() {
         for (int seed = 0; seed < 6; seed++) {
             Run run = run(seed, 2_000, 36_000, 1);
@@ -54,17 +57,45 @@ class CoarseCounterTest implements Inverter {
         }
     }
 
-    /** Readings that are a second late are recorded a second late, and a record's mean cancels that at a reversal. */
+    /** Late readings are recorded late, and a record's mean cancels that at a reversal. So its counters are paid. */
     @Test
-    @ExpectedToFail("S7c")
     void norDoLateReadingsBesideIt() {
         readingsLateSteps = 10;
-        for (int seed = 0; seed < 6; seed++) {
-            expectBothDirections(seed, 2_000);
-        }
+        expectCounted(2_000, 3_600, 1);
     }
 
-    private record Run(double recordedJoules, double grossJoules) {}
+    @Test
+    void andLittleIfTheyAreLaterThanTheCounter() {
+        readingsLateSteps = 10;
+        expectCounted(0, 3_600, 1.7);
+    }
+
+    /** A reading counts only up to its setpoint, so one that is too high shows on a battery that gives less. */
+    @ParameterizedTest
+    @CsvSource({"1.05, 0.95", "0.95, 1"})
+    void orIfTheyAreOffByAShare(double gain, double given) {
+        readingsGain = gain;
+        givenShare = given;
+        expectCounted(2_000, 3_600, 1.5);
+    }
+
+    /** The gain shows only after some steps, and what was recorded by then is final. */
+    @Test
+    @ExpectedToFail("S7c")
+    void alsoBeforeTheCounterHasShownThatShare() {
+        readingsGain = 1.05;
+        givenShare = 0.95;
+        expectCounted(2_000, 36_000, 1);
+    }
+
+    private record Run(double recordedJoules, double countedJoules, double grossJoules) {}
+
+    private void expectCounted(int lateMillis, int digitJoules, double percent) {
+        for (int seed = 0; seed < 6; seed++) {
+            Run run = run(seed, lateMillis, digitJoules, 1);
+            assertThat(run.countedJoules()).isCloseTo(run.grossJoules(), withinPercentage(percent));
+        }
+    }
 
     private void expectBothDirections(int seed, int lateMillis) {
         Run run = run(seed, lateMillis, 3_600, 1);
@@ -98,7 +129,7 @@ class CoarseCounterTest implements Inverter {
                         .setHoldMs(10_000);
                 agent.handle(1, Stamp.of(nowMillis + 1, 0), command.build(), nowMillis);
             }
-            watts += (aimWatts - watts) * followedShare;
+            watts += (givenShare * aimWatts - watts) * followedShare;
             wattsByStep.add(watts);
             agent.look(nowMillis);
             if (nowMillis % Agent.REPORT_PERIOD_MILLIS == 0 && agent.takeTurn(nowMillis)) {
@@ -111,6 +142,10 @@ class CoarseCounterTest implements Inverter {
         return new Run(
                 journal.records().stream()
                         .mapToDouble(record -> Math.abs(record.getDeliveredW()) * (record.getInForceMs() / 1_000.0))
+                        .sum(),
+                journal.records().stream()
+                        .mapToDouble(record -> record.getCounters().getUpJ()
+                                + record.getCounters().getDownJ())
                         .sum(),
                 grossJoules);
     }
@@ -128,6 +163,8 @@ class CoarseCounterTest implements Inverter {
     @Override
     public void read(Report.Builder report) {
         double shownWatts = wattsByStep.get(Math.max(0, wattsByStep.size() - 1 - readingsLateSteps));
-        report.setDeliveredW((int) shownWatts).setDischargeLimitW(5_000).setChargeLimitW(5_000);
+        report.setDeliveredW((int) (readingsGain * shownWatts))
+                .setDischargeLimitW(5_000)
+                .setChargeLimitW(5_000);
     }
 }

@@ -93,14 +93,14 @@ record Command(
     /** Whether its counters may be paid: they agree with its mean, and the unit's ratings allow them. */
     boolean hasSoundCounters() {
         return counted.isPresent()
-                && !counted.isBridged()
                 && counted.fitsMean(deliveredWatts, inForceMillis)
                 && counted.inForce().gross() <= mostWattMillis(inForceMillis)
                 && counted.fall().gross() <= mostWattMillis(Commanding.LONGEST_HOLD_MILLIS);
     }
 
+    /** Bridged ones are paid all the same, since the mean is made of the same readings and cancels at a reversal. */
     boolean hasDoubtfulCounters() {
-        return counted.isPresent() && !hasSoundCounters();
+        return counted.isPresent() && (counted.isBridged() || !hasSoundCounters());
     }
 
     private long mostWattMillis(double millis) {
