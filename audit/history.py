@@ -71,6 +71,8 @@ class Attempt(NamedTuple):
     # That of its epoch, once it has been looked up in the record.
     scheduled_kw: float = 0
     outdated: bool = False
+    # How long the audit itself took from working out `age_ms` to writing it. No node can see that time.
+    unwritten_s: float = 0
 
     @property
     def sum_kw(self) -> float:

@@ -13,6 +13,7 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | D13 | 8207, 8310 | The statement left out a part of the schedule while all nodes were down. | [M13b](M13b-schedule-in-an-outage.md) |
 | D5 | 8311 | `requested_up_kwh` was 2.2% high. | [M14](M14-due-too-early.md) |
 | D5 | 8513 | Requested energy was 1.1% high. | [M14b](M14b-due-before-a-revision.md) |
+| D5 | 8704 | Requested energy seemed 1.05% low. | [M16b](M16b-an-age-that-was-written-late.md) |
 | D5, D6, D18 | 8502, 8505, 8512 | PJM's scores seemed 0.12 low, requested energy 2.9% high, and shortfall 4% off. | [M16](M16-the-audits-own-figures.md) |
 | D18 | 8303 | One modelled sample in a spike made PJM's scores 0.1 too high. | [M7b](M7b-time-in-band.md) |
 | A9 | 8308, 8311, 8312 | 3 of 5,574 notices were not in the record. | [N15b](N15b-warnings-of-a-dropped-replica.md) |
@@ -37,7 +38,6 @@ None of these has a fix or a test.
 | C19 | market seed 9200023 | A schedule's step to -23.2 kW overshot to -24.8 kW, which the checker took for an old target's return. | 410dd84d does the same. It may be the checker's mistake. |
 | F1 | a tester's split | `status` said "30 of 30" units and "All is well" in a pool of 60. | Seen once. |
 | D15 | `moves`, real, 8701 | 26 units that reported throughout are `silent` in `availability.csv`, for the minute that ended in their handover to a shard. | By reading, a roll call counts units that its log does not hear yet. Their availability is too low. |
-| D5 | `answers`, real, 8704 | Requested energy was 1.05% off. | One target is dated 0.43 s later than the audit dates it. |
 | C27 | `local`, real, 8712 | Five revisions in a new coordinator's first second stated up to 21 kW other than units were told. | Nothing more. |
 | C9, B10 | `upgrade`, 8705 | A notice's size, and an IEC 104 setpoint that was not taken. | 0.4.0 still ran on some node. |
 | none | 8704, 8706, 8711 | The audit's checks `3o`, `restated` and `1h` failed. | Each seems to be a fault of that check, and none was changed. |

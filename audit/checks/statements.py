@@ -109,9 +109,17 @@ def requests(history: History, pool: str) -> Iterator[tuple[float, float, float]
 
 
 def _nearest(stated: float, history: History, own: Callable[..., float], *arguments: object) -> float:
-    """The audit's own figure. A change of the keep counts from some moment between its request and its answer."""
+    """
+    The audit's own figure. A change of the keep counts from some moment between its request and its answer. A target
+    may count from as much later as the audit took to write its age.
+    """
     soonest = replace(history, keeps=[each._replace(confirmed=each.asked or each.confirmed) for each in history.keeps])
-    return median([own(history, *arguments), stated, own(soonest, *arguments)])
+    tries = grouped(history.attempts, lambda each: (each.pool, each.seq))
+    as_written = replace(history, attempts=[
+        each._replace(due=each.due + max(one.unwritten_s for one in tries[each.pool, each.seq]))
+        for each in history.attempts])
+    figures = [own(each, *arguments) for each in (history, soonest, as_written)]
+    return median([min(figures), stated, max(figures)])
 
 
 def _requested_kwh(history: History, pool: str, sign: int) -> float:

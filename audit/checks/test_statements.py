@@ -55,6 +55,12 @@ class OwnFigures(unittest.TestCase):
         self.assertEqual([5], self.allowed_kwh(standing((10, 50, 50), (300, 51, 51))))
         self.assertEqual([5, 6], self.allowed_kwh(standing((10, 50, 60))))
 
+    def test_a_target_may_count_from_as_much_later_as_the_audit_took_to_write_it(self) -> None:
+        history = standing()
+        self.assertEqual([10], self.allowed_kwh(history))
+        history.attempts[0] = history.attempts[0]._replace(unwritten_s=10)
+        self.assertEqual([9, 10], self.allowed_kwh(history))
+
     @staticmethod
     def allowed_kwh(history: History) -> list[int]:
         return [kwh for kwh in range(12) if passes(requested_energy_is_true, history, requested_up_kwh=kwh)]

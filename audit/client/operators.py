@@ -124,7 +124,8 @@ class Operators:
         answer = said.get("answer", "refused" if reply.status == NOT_SENT else "unknown")
         self.history.attempts.append(Attempt(*target, sent, now(), node, answer, said.get("epoch", 0), reply.status,
                                              "" if reply.status == 200 else reply.body.decode(),
-                                             outdated=said.get("outdated", False)))
+                                             outdated=said.get("outdated", False),
+                                             unwritten_s=max(0, reply.written - sent)))
         if reply.status in (200, 409):
             settled.set()
 

@@ -36,6 +36,8 @@ def await_true(condition: Callable[[], object], limit_s: float) -> bool:
 class Reply(NamedTuple):
     status: int
     body: bytes
+    # When the request had been written, if it was.
+    written: float = 0
 
     def json(self) -> Any:
         return json.loads(self.body)
@@ -82,14 +84,16 @@ class Web:
             connection = self._connection(address, timeout_s)
         except WEB_ERRORS as error:
             return Reply(NOT_SENT, repr(error).encode())
+        written = 0.0
         try:
             connection.sock.settimeout(timeout_s)
             connection.request(method, path, body and body.encode(), headers)
+            written = now()
             response = connection.getresponse()
-            reply = Reply(response.status, response.read())
+            reply = Reply(response.status, response.read(), written)
         except WEB_ERRORS as error:
             connection.close()
-            return Reply(NO_ANSWER, repr(error).encode())
+            return Reply(NO_ANSWER, repr(error).encode(), written)
         if not response.will_close:
             self.idle[address].append((now(), connection))
         if reply.status == 307:
