@@ -42,6 +42,7 @@ That made readings which are 5% high worse, since two errors had cancelled. Four
 **Tried.** A gain from fading sums with no mean taken off: an early error stayed in them, and exact readings were paid up to 4.8% too much.
 
 **Open.** The gain shows only after some steps, and the records before that are final (`alsoBeforeTheCounterHasShownThatShare`, expected to fail). One under 2% is not told from the fit's own error.
+Readings that are 3 s later than a coarse counter leave up to 6% (`alsoIfTheyAreThreeSecondsLaterThanIt`, expected to fail). Judging steps 6 s later did not help.
 Such records are marked `doubtful_counters`. The SunSpec agent has no counter, and the simulator a fine one.
 
 **Cost.** Three kilobytes for an agent whose counter has stood still, and the first row above. If counter and reading freeze together, a setpoint that was replaced is claimed for 5 s more.

@@ -149,6 +149,7 @@ class Tally:
         self.ahead_j = 0.0  # what the total has, and a counter that is only late may still show
         self.digit_j: float = 10 * self.STEP_J  # the largest amount of which all its steps were multiples
         self.asked_j = 0.0  # the most that the setpoints explain since it last moved
+        self.missed_j = 0.0  # what of the readings the one in force does: late ones go on after a sound counter
         self.fit = CounterFit()
         self.fading: list[tuple[int, int]] = []  # setpoints that were replaced, and until when each may show
 
@@ -156,7 +157,8 @@ class Tally:
         self.fading = [each for each in self.fading if now_ms < each[1]]
         asked_w = [0, self.setpoint_w, *(watts for watts, _ in self.fading)]
         new_j = max(min(asked_w), min(self.watts, max(asked_w))) * (now_ms - self.summed_ms) / 1000
-        self.asked_j += max(map(abs, asked_w)) * (now_ms - self.summed_ms) / 1000
+        self.missed_j += sorted((0, self.watts, self.setpoint_w))[1] * (now_ms - self.summed_ms) / 1000
+        self.asked_j += max(abs(each) for each in asked_w) * (now_ms - self.summed_ms) / 1000
         self.read_j, self.summed_ms = self.read_j + new_j * self.fit.gain(), now_ms
         self.fit.read(new_j, now_ms)
 
@@ -171,8 +173,9 @@ class Tally:
             return
         if count != self.count:
             self.take(count - self.count, now_ms)
-            self.count, self.moved_ms, self.read_j, self.asked_j, self.bridging = count, now_ms, 0.0, 0.0, False
-        elif abs(self.read_j) > self.STEP_J:
+            self.count, self.moved_ms, self.bridging = count, now_ms, False
+            self.read_j = self.asked_j = self.missed_j = 0.0
+        elif abs(self.missed_j) > self.STEP_J:
             # It may only be coarse, and its next step is then no more to be believed.
             self.bridging, self.suspect_until_ms = True, now_ms + self.SUSPECT_MS
             warn("the energy counter stands still, so the power readings are used")

@@ -141,6 +141,17 @@ class AgentTest(unittest.TestCase):
     def test_nor_do_readings_that_are_high_beside_it(self) -> None:
         self.expect_both_directions(3_600, 2, 10_000, given=0.95)
 
+    def test_late_readings_do_not_stand_in_for_a_counter_that_has_rightly_stopped(self) -> None:
+        tally = agent.Tally()
+        tally.change_to(5_000, 0)
+        for now_ms in range(0, 20_000, 500):
+            if now_ms == 10_000:
+                tally.sum(now_ms)
+                tally.change_to(0, now_ms)
+            tally.metered(pb.Report(delivered_w=5_000 * (3_000 <= now_ms < 13_000)), now_ms)
+            tally.counted(5 * min(now_ms, 10_000), now_ms)
+        self.assertEqual(tally.total(20_000)[0], 50_000)
+
     def expect_both_directions(self, digit_j: int, scale: float, steps: int, given: float = 1) -> None:
         bench, gross_j = Bench(counter=lambda total: total * given // digit_j * digit_j), 0.0
         with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms), mock.patch.object(agent, "warn"), \

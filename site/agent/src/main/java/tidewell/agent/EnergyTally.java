@@ -64,6 +64,9 @@ final class EnergyTally {
     /** What the readings have shown since then, and whether that is part of the total. */
     private double readJoules;
 
+    /** The part of it that the setpoint in force explains. Late readings go on after a sound counter has stopped. */
+    private double missedJoules;
+
     /** The most that the setpoints explain of that time. It has no sign. */
     private double askedJoules;
 
@@ -110,9 +113,9 @@ final class EnergyTally {
             take(counter - count, nowMillis);
             count = counter;
             movedMillis = nowMillis;
-            readJoules = askedJoules = 0;
+            readJoules = missedJoules = askedJoules = 0;
             bridging = false;
-        } else if (Math.abs(readJoules) > STEP_JOULES) {
+        } else if (Math.abs(missedJoules) > STEP_JOULES) {
             bridging = true;
             suspect(nowMillis);
             warnings.failed("follow the energy counter", "it stands still, so the power readings are used");
@@ -198,7 +201,9 @@ final class EnergyTally {
         long millis = Math.min(nowMillis, wattsMillis + Agent.MAX_PERIOD_MILLIS) - summedMillis;
         double lowestWatts = Math.min(setpointWatts, -fadingDown.watts(nowMillis));
         double highestWatts = Math.max(setpointWatts, fadingUp.watts(nowMillis));
-        double newJoules = Math.max(lowestWatts, Math.min(watts, highestWatts)) * (Math.max(0, millis) / 1_000.0);
+        double seconds = Math.max(0, millis) / 1_000.0;
+        double newJoules = Math.max(lowestWatts, Math.min(watts, highestWatts)) * seconds;
+        missedJoules += Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * seconds;
         readJoules += fit == null ? newJoules : fit.gain() * newJoules;
         askedJoules += Math.max(highestWatts, -lowestWatts) * ((nowMillis - summedMillis) / 1_000.0);
         if (fit != null) {

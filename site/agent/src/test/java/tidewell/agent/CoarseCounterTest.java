@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Report;
@@ -86,6 +87,22 @@ class CoarseCounterTest implements Inverter {
         readingsGain = 1.05;
         givenShare = 0.95;
         expectCounted(2_000, 36_000, 1);
+    }
+
+    /** The counter steps before the readings show anything, and both are believed until it has taken that back. */
+    @Test
+    @ExpectedToFail("S7c")
+    void alsoIfTheyAreThreeSecondsLaterThanIt() {
+        readingsLateSteps = 30;
+        expectCounted(0, 3_600, 1.7);
+    }
+
+    /** It rightly stands still after a load, while the readings still show that. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 30, 80})
+    void lateReadingsNeverStandInForAFineAndPromptOne(int lateSteps) {
+        readingsLateSteps = lateSteps;
+        expectCounted(0, 1, 0.1);
     }
 
     private record Run(double recordedJoules, double countedJoules, double grossJoules) {}
