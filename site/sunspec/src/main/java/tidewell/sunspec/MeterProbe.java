@@ -16,6 +16,7 @@ final class MeterProbe {
     /** How long a step of power may take to show. */
     private final long patienceMillis;
 
+    private final boolean mayNudge;
     private final Stillness stillness = new Stillness(QUIET_MILLIS);
 
     private double shownWatts = Double.NaN;
@@ -31,7 +32,9 @@ final class MeterProbe {
 
     private boolean steered;
 
-    MeterProbe(long settleMillis) {
+    /** Without nudges a release is the only probe, which a still value gets as soon as it is taken for frozen. */
+    MeterProbe(long settleMillis, boolean mayNudge) {
+        this.mayNudge = mayNudge;
         patienceMillis = Math.max(settleMillis, QUIET_MILLIS);
     }
 
@@ -64,7 +67,7 @@ final class MeterProbe {
 
     private void stood(long millis, double claimedWatts) {
         stillness.stood(millis);
-        if (claimedWatts != 0 || (steered && !hasMovedSinceRest)) {
+        if (claimedWatts != 0 || (mayNudge && steered && !hasMovedSinceRest)) {
             stillMillis += millis;
         } else if (!steered && stage() > 0) {
             // A nudge that a rest cut short shows nothing of a slow battery.
@@ -110,7 +113,9 @@ final class MeterProbe {
         askedMillis = nextWatts == askedWatts ? askedMillis : seenMillis;
         askedWatts = nextWatts;
         double way = Math.signum(deliveredWatts);
-        if (way == 0) {
+        if (!mayNudge) {
+            return askedWatts;
+        } else if (way == 0) {
             return stage() > 0 && !hasMovedSinceRest ? lessThanShown(untriedWay()) : askedWatts;
         } else if (stage() < 0) {
             return askedWatts;

@@ -104,7 +104,8 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
                 new ModbusTcp(address("--inverter", server, MODBUS_PORT), modbusId, timeoutMillis),
                 clockMillis,
                 settleMillis,
-                !wsetWithoutSun);
+                !wsetWithoutSun,
+                commandGapMillis > 0);
         try {
             awaitBaseline(inverter);
         } catch (IOException unfit) {

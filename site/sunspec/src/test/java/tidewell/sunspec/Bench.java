@@ -9,6 +9,7 @@ import tidewell.agent.MemoryJournal;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.ShardHolders;
@@ -34,8 +35,12 @@ final class Bench {
     }
 
     Bench(ModelledInverter device, boolean setpointHasSun) {
+        this(device, setpointHasSun, false);
+    }
+
+    Bench(ModelledInverter device, boolean setpointHasSun, boolean hasCommandGap) {
         this.device = device;
-        inverter = new SunSpecInverter(device, () -> device.nowMillis, 5_000, setpointHasSun);
+        inverter = new SunSpecInverter(device, () -> device.nowMillis, 5_000, setpointHasSun, hasCommandGap);
         unit = new DirectUnit("u0", inverter, journal, () -> device.nowMillis);
         unit.receive(Downlink.newBuilder()
                 .setWelcome(Welcome.newBuilder()
@@ -92,6 +97,14 @@ final class Bench {
     /** What the battery gave in each step of so long a time until now. */
     List<Integer> latestBatteryWatts(int millis) {
         return batteryWattsByStep.subList(batteryWattsByStep.size() - millis / 20, batteryWattsByStep.size());
+    }
+
+    /** With the falls between the records. */
+    double countedJoules() {
+        return journal.records().stream()
+                .map(DeliveryRecord::getCounters)
+                .mapToDouble(each -> each.getUpJ() + each.getFallUpJ() - each.getDownJ() - each.getFallDownJ())
+                .sum();
     }
 
     double recordedJoules() {

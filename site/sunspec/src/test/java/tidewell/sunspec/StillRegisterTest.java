@@ -1,6 +1,7 @@
 package tidewell.sunspec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Random;
@@ -191,6 +192,33 @@ class StillRegisterTest {
         device.mostWatts = device.ownWatts;
         bench.keep(2_000, 30_000);
         return (bench.recordedJoules() - device.trueJoules) / 2_000;
+    }
+
+    /** A nudge would be a new setpoint. So a release is the only probe, and what is paid stays true. */
+    @ParameterizedTest
+    @ValueSource(ints = {40, 2_000})
+    void oneWhoseMakerDemandsAGapIsNeverNudged(int watts) {
+        Bench bench = withAGap(watts);
+
+        assertThat(bench.latestBatteryWatts(60_000)).isSubsetOf(400, 400 + watts);
+        bench.pass(12_000);
+        assertThat(bench.report.hasDeliveredW()).isTrue();
+        assertThat(bench.countedJoules()).isCloseTo(device.trueJoules, within(3_000.0));
+    }
+
+    @Test
+    @ExpectedToFail("S8c")
+    void andKeepsASteadyLoad() {
+        assertThat(withAGap(2_000).latestBatteryWatts(60_000)).containsOnly(2_400);
+    }
+
+    private Bench withAGap(int watts) {
+        device.meter = shown -> Math.round(shown / 200f) * 200;
+        device.ownWatts = 400;
+        var bench = new Bench(device, true, true);
+        bench.pass(8_000);
+        bench.keep(watts, 60_000);
+        return bench;
     }
 
     @Test

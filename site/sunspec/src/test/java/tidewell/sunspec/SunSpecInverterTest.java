@@ -46,7 +46,7 @@ class SunSpecInverterTest {
     }
 
     private SunSpecInverter polled(Bus bus) throws IOException {
-        var inverter = new SunSpecInverter(bus, () -> nowMillis, 5_000, true);
+        var inverter = new SunSpecInverter(bus, () -> nowMillis, 5_000, true, false);
         inverter.poll();
         return inverter;
     }

@@ -174,6 +174,36 @@ class TrueDeliveryTest {
         assertRecordsAreTrue(bench);
     }
 
+    /** Each load has ended before the meter shows it, or its last step. */
+    @ParameterizedTest
+    @CsvSource({"3000, 0, 2500", "3000, 0, -2500", "2000, 0, 200", "4000, 1000, 3000", "3000, 2000, -2000"})
+    void whatALateMeterShowsAfterAReleaseIsDelivery(int lateMillis, int firstWatts, int lastWatts) {
+        var bench = Bench.ready(device);
+        device.meter = _ -> bench.latestBatteryWatts(lateMillis).getFirst();
+        for (int load = 0; load < 4; load++) {
+            bench.keep(firstWatts, 8_000);
+            bench.command(lastWatts, 1_500);
+            bench.pass(10_000);
+        }
+        bench.keep(0, 2_000);
+        bench.pass(4_000);
+
+        assertThat(bench.countedJoules()).isCloseTo(device.trueJoules, withinPercentage(2));
+    }
+
+    /** It has not shown how late it is, and no setpoint explains the change. */
+    @Test
+    void butNotAHouseThatChangesAfterASmallLoad() {
+        device.ownWatts = 2_300;
+        var bench = Bench.ready(device);
+        bench.keep(-40, 2_000);
+        bench.command(0, 10_000);
+        bench.pass(1_000);
+        device.ownWatts = 300;
+
+        assertRecordsAreTrue(bench);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {714, 802})
     void theSunIsNoDelivery(int model) {
