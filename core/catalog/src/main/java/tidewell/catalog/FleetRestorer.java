@@ -18,12 +18,13 @@ import tidewell.input.Names;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.saved.BackupMark;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 
 /**
  * Loads a backup's pools and units, as they were and by no rule of today's. A pool that has units keeps all that the
- * catalog has of it, which is no older than the backup. Each log with a record is marked, and so takes no target until
+ * catalog has of it, which must be no older than the backup. Each log with a record is marked, and so takes no target until
  * its segments are back.
  */
 final class FleetRestorer {
@@ -105,6 +106,10 @@ final class FleetRestorer {
         if (!startsWith(shards, savedShards) && !(empty && startsWith(savedShards, shards))) {
             return Optional.of("it has other shards on this cluster than in the backup: restore into a new cluster");
         }
+        if (!isToBeFilled(saved) && wasFilledFromAnOlderBackup(pool, saved.getOrigin())) {
+            return Optional.of(
+                    "it has its settings and units from a restore of an older backup: restore into a new cluster");
+        }
         List<String> names = draft.base()
                 .units(pool, 0)
                 .map(unit -> unit.getRow().getUnit().getName())
@@ -115,6 +120,12 @@ final class FleetRestorer {
             return Optional.of("it has other units on this cluster than in the backup: restore into a new cluster");
         }
         return Optional.empty();
+    }
+
+    /** A backup that was taken since that restore has its leap, and knows nothing that the catalog lacks. */
+    private static boolean wasFilledFromAnOlderBackup(PoolRow pool, BackupMark backup) {
+        return backup.getSavedUs() > pool.getFilledFrom().getSavedUs()
+                && backup.getLeap() < pool.getFilledFrom().getLeap();
     }
 
     /** A folder keeps the pools that its cluster no longer has. */
@@ -186,6 +197,7 @@ final class FleetRestorer {
                         .setAfterEpoch(shard.getAfterEpoch() > 0 ? shard.getAfterEpoch() : leap));
         present.getShardsList().stream().skip(settings.getShardsCount()).forEach(settings::addShards);
         pool.setSettings(settings)
+                .setFilledFrom(saved.getOrigin().toBuilder().setLeap(leap))
                 .setWantedShards(Math.max(pool.getWantedShards(), saved.getWantedShards()))
                 .setDefinitionVersion(draft.version())
                 .setSplitVersion(draft.version());

@@ -921,7 +921,7 @@ paths:
       responses:
         "200":
           description: For `tidewell restore`.
-          content: {application/json: {schema: {type: object, properties: {blank: {type: boolean}, lost: {type: boolean}, restored_from: {type: string}, whole: {type: boolean}}}}}
+          content: {application/json: {schema: {type: object, properties: {blank: {type: boolean}, lost: {type: boolean}, restored_from: {type: string}, whole: {type: boolean}, segments: {type: integer}}}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/segments/{number}/restore:

@@ -3,6 +3,7 @@ package tidewell.settlement.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import tidewell.input.InputException;
 import tidewell.protocol.Shards;
+import tidewell.protocol.saved.BackupMark;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.Leap;
 import tidewell.settlement.Question;
@@ -85,11 +87,24 @@ final class PoolRestore {
             leap = Math.max(leap, Leap.after(each, now));
         }
         return fleet.toBuilder()
+                .setOrigin(BackupMark.newBuilder()
+                        .setSavedUs(savedMicros())
+                        .setLeap(fleet.getSettings().getLeap()))
                 .setSettings(fleet.getSettings().toBuilder()
                         .setLeap(leap)
                         .clearRecordedLogs()
                         .addAllRecordedLogs(waiting))
                 .build();
+    }
+
+    /** A backup of 0.4.0 or earlier does not say when it was taken, so its last record stands for that. */
+    private long savedMicros() {
+        return backup.entry().savedUs() > 0
+                ? backup.entry().savedUs()
+                : reached.stream()
+                        .mapToLong(each -> ChronoUnit.MICROS.between(Instant.EPOCH, each.at()))
+                        .max()
+                        .orElse(0);
     }
 
     private void survey(SavedPool running) throws IOException {
@@ -106,6 +121,9 @@ final class PoolRestore {
         });
         LogState own = states.firstEntry().getValue();
         Extent saved = backup.entry().extent(pool());
+        if (own.blank()) {
+            states.forEach(this::checkNotFromAnOlderBackup);
+        }
         if (own.blank() || own.restoredFrom().equals(saved.head())) {
             return;
         }
@@ -115,6 +133,15 @@ final class PoolRestore {
         if (saved.segments() > 0
                 && !remote.link(pool(), saved.segments()).hash().toString().equals(saved.head())) {
             throw new InputException("this backup is of another cluster");
+        }
+    }
+
+    /** An earlier restore may have ended between the shards and the pool's own log. */
+    private void checkNotFromAnOlderBackup(int number, LogState state) {
+        if (!state.restoredFrom().isEmpty() && state.segments() < extent(number).segments()) {
+            throw new InputException(
+                    "%s was restored from an older backup: move its log and archive away on each node, and restore again"
+                            .formatted(log(number).name()));
         }
     }
 

@@ -62,7 +62,8 @@ final class RestoreRoutes {
                 view.isBlank(),
                 view.isLost(),
                 link.isEmpty() ? "" : Link.parse(link).hash().toString(),
-                ledger.whole()));
+                ledger.whole(),
+                view.head().number()));
     }
 
     private Response upload(Request request) throws IOException, InterruptedException {

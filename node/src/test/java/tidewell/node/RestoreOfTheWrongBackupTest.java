@@ -1,0 +1,99 @@
+package tidewell.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tidewell.input.Folders;
+import tidewell.settlement.cli.BackupCommand;
+import tidewell.settlement.cli.RestoreCommand;
+import tidewell.settlement.cli.VerifyCommand;
+import tidewell.web.Json;
+
+/** A restore of an older backup ends before the pool's own log has its record. The newer one is then restored. */
+@Timeout(180)
+class RestoreOfTheWrongBackupTest extends BackupFixture {
+    private static final String[] LOGS = {"a", "a~0", "a~1"};
+
+    private Path older;
+    private Path newer;
+
+    @BeforeEach
+    void backUpTwice() throws Exception {
+        older = folder.resolve("older");
+        newer = folder.resolve("newer");
+        apply("pools", "pool,sold_kw,shards\na,100,2\n");
+        apply("units", UNITS + units("a", 0, 6));
+        backUpAfterATarget(older);
+        apply("units", "unit,standing\na-1,suspended\n");
+        backUpAfterATarget(newer);
+    }
+
+    @Test
+    void itIsRefusedWhileTheFleetIsTheOlderOnes() throws Exception {
+        loseEverything();
+        succeed(new RestoreCommand(), older);
+        lose(LOGS);
+
+        assertRefused("its settings and units from a restore of an older backup");
+        succeed(new RestoreCommand(), older);
+    }
+
+    @Test
+    void aBackupThatWasTakenSinceARestoreIsTaken() throws Exception {
+        loseEverything();
+        succeed(new RestoreCommand(), older);
+        backUpAfterATarget(backup());
+        lose(LOGS);
+
+        succeed(new RestoreCommand(), backup());
+    }
+
+    @Test
+    void itIsRefusedWhileAShardIsTheOlderOnesAndTakenOnceThatIsMovedAway() throws Exception {
+        lose(LOGS);
+        succeed(new RestoreCommand(), older);
+        lose("a");
+
+        assertRefused("a~0 was restored from an older backup");
+        lose(LOGS);
+        succeed(new RestoreCommand(), newer);
+        succeed(new BackupCommand(), backup());
+        succeed(new VerifyCommand(), backup(), "--checkpoint=" + newer.resolve("a/checkpoint.txt"));
+    }
+
+    private void backUpAfterATarget(Path into) throws Exception {
+        long before = segmentsOfAShard();
+        Eventually.holds("the shard has sealed a target", () -> {
+            target("a");
+            succeed(new BackupCommand(), into);
+            return segmentsOfAShard() > before;
+        });
+    }
+
+    private long segmentsOfAShard() throws Exception {
+        return Json.MAPPER
+                .readTree(read("/v1/pools/a~0/restoration"))
+                .path("segments")
+                .asLong();
+    }
+
+    private void lose(String... logs) throws Exception {
+        cluster.stop(0);
+        Path data = NodeConfig.read(cluster.config(0)).data();
+        for (String log : logs) {
+            Folders.delete(data.resolve("pools/" + log));
+            Folders.delete(data.resolve("archive/" + log));
+        }
+        cluster.start(0);
+        Eventually.holds("it is lost", () -> read("/v1/status").contains("on none of its replicas"));
+    }
+
+    private void assertRefused(String reason) {
+        Run run = run(new RestoreCommand(), newer);
+        assertThat(run.text()).contains(reason).doesNotContain("Restored.");
+        assertThat(run.status()).isOne();
+    }
+}
