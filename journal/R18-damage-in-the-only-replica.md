@@ -14,4 +14,4 @@ Found by: a tester of the operator's tools.
 
 **Rerun.** After the vouch the pool delivered, and the sound segment was kept. The script's `restore`, which leaves out the runbook's new step, is still refused.
 
-**Cost.** That vouch needs the catalog's majority. One optional field in its requests, which a leader of 0.4.0 ignores. A target in the moment before the log has taken the leap can still get an old epoch.
+**Cost.** That vouch needs the catalog's majority. One optional field in its requests, which a leader of 0.4.0 ignores. Targets are [refused until the log has taken the leap](R18e-target-before-the-leap.md).

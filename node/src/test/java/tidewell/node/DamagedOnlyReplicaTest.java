@@ -54,6 +54,9 @@ class DamagedOnlyReplicaTest extends BackupFixture {
         Eventually.holds(
                 "it is vouched for", () -> run(new VouchCommand(), 0).text().contains("no longer waits"));
 
+        if (damaged.equals("a")) {
+            assertThat(target("a")).as("the very first epoch").isGreaterThan(lastEpoch + 1_000_000);
+        }
         Eventually.holds("epochs have leapt", () -> target("a") > lastEpoch + 1_000_000);
         seal();
         assertAllThatWasSealedIsKept(damaged);

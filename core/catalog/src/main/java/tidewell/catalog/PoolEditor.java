@@ -190,6 +190,9 @@ final class PoolEditor {
         }
         differences.note("shards", shards, Math.max(shards, edit.getShards()));
         if (address != pool.getCommonAddress() || settings.getOfftakePositive() != old.getOfftakePositive()) {
+            settings = settings.toBuilder()
+                    .setReadingChanges(old.getReadingChanges() + 1)
+                    .build();
             draft.pool(old.getName()).setUnspreadVersion(draft.version());
             draft.concernsAllNodes(draft.version());
         } else if (edit.hasCommonAddress() || PoolSetting.OFFTAKE_POSITIVE.givenIn(edit)) {

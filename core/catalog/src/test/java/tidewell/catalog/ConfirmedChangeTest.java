@@ -117,6 +117,18 @@ class ConfirmedChangeTest {
 
     @ParameterizedTest
     @MethodSource("changesOfHowTargetsAreRead")
+    void thePoolsLogCountsSuchChanges(CatalogRequest.Builder change) {
+        cluster.insist(0, change);
+        cluster.insist(0, change);
+
+        var row = cluster.directory().poolRow("p0").orElseThrow();
+        assertThat(row.getSettings().getReadingChanges()).isOne();
+        assertThat(row.getDefinitionVersion())
+                .isGreaterThan(cluster.directory().poolRow("p1").orElseThrow().getDefinitionVersion());
+    }
+
+    @ParameterizedTest
+    @MethodSource("changesOfHowTargetsAreRead")
     void thatIsNotChangedWhileANodeIsSilent(CatalogRequest.Builder change) {
         cluster.cutOff = Set.of(3);
         cluster.run(3_000);

@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import tidewell.protocol.log.PoolSettings;
 
 /** An operator's attempt at a target, which is answered exactly once and in bounded time. */
 final class Attempt {
@@ -46,6 +47,14 @@ final class Attempt {
     /** See {@link Offer}. */
     long slackMillis() {
         return offer.slackMillis();
+    }
+
+    long reading() {
+        return offer.reading();
+    }
+
+    boolean wasMisread(PoolSettings current) {
+        return offer.wasMisread(current);
     }
 
     long latestDueMillis() {

@@ -47,6 +47,7 @@ final class Forwarder {
                 .setId(nextId++)
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
+                .setReading(attempt.reading())
                 .setSetpointId(attempt.setpointId())
                 .setAgeMs(clock.getClockMs() - attempt.dueMillis());
         echo.ifPresent(forward::setEcho);
@@ -69,7 +70,8 @@ final class Forwarder {
                         forward.getTargetW(),
                         forward.getAgeMs(),
                         forward.getSetpointId(),
-                        forward.getSlackMs())
+                        forward.getSlackMs(),
+                        forward.getReading())
                 .afterWayOfAtMost(
                         transitMillis, forward.getSentUs(), world.clock().wallMicros());
         return Optional.of(new Attempt(offer, nowMillis, Math.max(0, transitMillis), reply));

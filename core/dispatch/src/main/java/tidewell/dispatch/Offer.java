@@ -10,8 +10,9 @@ import tidewell.protocol.log.PoolSettings;
  * @param ageMillis how long ago it was due
  * @param setpointId tells one IEC 104 setpoint from another with the same seq and value. It is above 0, or one of the constants
  * @param slackMillis how much later it was most likely due than its deadline assumes. Only the record uses that
+ * @param reading which of the pool's signs and addresses it was read by, counted from 1, or 0 if that is not known
  */
-public record Offer(long seq, long targetWatts, long ageMillis, long setpointId, long slackMillis) {
+public record Offer(long seq, long targetWatts, long ageMillis, long setpointId, long slackMillis, long reading) {
     /** Release 0.4.0 neither sends nor logs an id, whichever way a target came. */
     public static final long UNKNOWN_ORIGIN = 0;
 
@@ -26,7 +27,20 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId,
     }
 
     public Offer(long seq, long targetWatts, long ageMillis, long setpointId) {
-        this(seq, targetWatts, ageMillis, setpointId, 0);
+        this(seq, targetWatts, ageMillis, setpointId, 0, 0);
+    }
+
+    /** Its sign, and for IEC 104 its pool, were worked out from this node's copy of the settings, which may be old. */
+    public Offer readBy(PoolSettings pool) {
+        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis, readingOf(pool));
+    }
+
+    boolean wasMisread(PoolSettings current) {
+        return reading > 0 && reading < readingOf(current);
+    }
+
+    private static long readingOf(PoolSettings pool) {
+        return pool.getReadingChanges() + 1L;
     }
 
     /** Why this value makes no sense for the pool, if it does not. */
@@ -47,7 +61,7 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId,
     }
 
     public Offer olderBy(long millis) {
-        return new Offer(seq, targetWatts, ageMillis + millis, setpointId, slackMillis);
+        return new Offer(seq, targetWatts, ageMillis + millis, setpointId, slackMillis, reading);
     }
 
     /**
@@ -57,6 +71,6 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId,
      */
     public Offer afterWayOfAtMost(long mostMillis, long sentMicros, long nowMicros) {
         long doubtMillis = Math.clamp(mostMillis - (nowMicros - sentMicros) / 1_000, 0, Math.max(0, mostMillis));
-        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis + doubtMillis);
+        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis + doubtMillis, reading);
     }
 }

@@ -59,7 +59,7 @@ public final class TargetRoute {
             return Reply.response(new Answer.Refused(Answer.Cause.UNAVAILABLE, Whereabouts.UNINFORMED));
         }
         long watts = OperatorSign.of(placement.settings()).toWatts(target.targetKw());
-        var offer = new Offer(target.seq(), watts, Math.round(ageMillis), Offer.OWN_SEQ);
+        var offer = new Offer(target.seq(), watts, Math.round(ageMillis), Offer.OWN_SEQ).readBy(placement.settings());
         return Reply.response(targets.offer(placement, offer, request.waitedMillis()));
     }
 }

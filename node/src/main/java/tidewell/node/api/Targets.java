@@ -49,7 +49,8 @@ public final class Targets {
             long setpointId,
             ReplicaClocks.Reading due,
             long ageMillis,
-            long sentMicros) {}
+            long sentMicros,
+            long reading) {}
 
     /** Half the longest round trip between nodes, for a target whose receiver's clock is not known yet. */
     private static final long LONGEST_WAY_MILLIS = 500;
@@ -142,7 +143,13 @@ public final class Targets {
                 ? CompletableFuture.completedFuture(unavailable("node " + calls.self() + " has just restarted"))
                 : offerHere(
                         target.pool(),
-                        new Offer(target.seq(), target.targetWatts(), ageMillis.getAsLong(), target.setpointId())
+                        new Offer(
+                                        target.seq(),
+                                        target.targetWatts(),
+                                        ageMillis.getAsLong(),
+                                        target.setpointId(),
+                                        0,
+                                        target.reading())
                                 .afterWayOfAtMost(
                                         ageMillis.getAsLong() - target.ageMillis(),
                                         target.sentMicros(),
@@ -184,7 +191,8 @@ public final class Targets {
                                 offer.setpointId(),
                                 due,
                                 offer.ageMillis() + waitedMillis,
-                                clock.wallMicros()),
+                                clock.wallMicros(),
+                                offer.reading()),
                         patience))
                 .orElseGet(() -> calls.ask(node, FORWARD, undated, patience))
                 .thenApply(Reply::toAnswer)

@@ -1,0 +1,50 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.log.PoolSettings;
+
+/** No target is taken by settings that are known to have been replaced. Node 0 coordinates. */
+class OutdatedSettingsTest {
+    private final Bench bench = new Bench();
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void oneThatANodeReadByAnEarlierSignOrAddressIsRefused(int node) {
+        PoolSettings changed = Bench.POOL.toBuilder().setReadingChanges(1).build();
+        define(changed);
+
+        assertThat(answer(node, new Offer(1, 5_000, 0).readBy(Bench.POOL)).toString())
+                .contains("sign or address");
+        assertThat(bench.allocations()).isEmpty();
+        assertThat(answer(node, new Offer(1, -5_000, 0).readBy(changed))).isInstanceOf(Answer.Accepted.class);
+        assertThat(answer(node, new Offer(2, -5_000, 0))).as("from 0.4.0").isInstanceOf(Answer.Accepted.class);
+    }
+
+    @Test
+    void aLogThatHasLostItsEndTakesNoneBeforeItsLeap() {
+        bench.run(2_000);
+        bench.node(0).replica.awaitLeap(1_000);
+        assertThat(bench.answer(0, 1, 5_000)).isInstanceOf(Answer.Refused.class);
+
+        bench.tokenBase = 1_000;
+        define(Bench.POOL.toBuilder().setLeap(1_000).build());
+        assertThat(bench.answer(0, 1, 5_000)).isInstanceOf(Answer.Accepted.class);
+    }
+
+    private void define(PoolSettings settings) {
+        bench.nodes.forEach(node -> node.replica.define(2, settings, Bench.UNITS));
+        bench.run(2_000);
+    }
+
+    private Answer answer(int node, Offer offer) {
+        var answers = new ArrayList<Answer>();
+        bench.node(node).replica.offer(offer, answers::add);
+        bench.run(500);
+        return answers.getFirst();
+    }
+}
