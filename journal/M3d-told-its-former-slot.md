@@ -13,8 +13,6 @@ Shards number an epoch's revisions apart, so when one retires a slot under a sta
 
 **Tests.** `RecordsOfAFormerSlotTest.alsoIfItIsToldItsFormerSlotAgain` and `aStandingTargetGoesOnAsANewEpochForTheNewSlot`.
 
-**Limit, by reading.** No new epoch begins under a standing target of zero, or for a slot of the pool's own log during a split. Stamps may then fail to tell slots of two logs apart.
+**Gaps, since closed.** [M3e](M3e-two-slots-under-a-target-of-zero.md), [M3f](M3f-two-slots-in-a-first-split.md), [M3g](M3g-told-its-former-slot-for-a-whole-cut.md) and [M3h](M3h-a-retired-slot-that-changes-shards.md).
 
-**Gaps.** [M3e](M3e-two-slots-under-a-target-of-zero.md), [M3f](M3f-two-slots-in-a-first-split.md) and [M3h](M3h-a-retired-slot-that-changes-shards.md).
-
-**Cost.** Such a unit follows no command until it is told again, which takes up to 5 s. With shards, a node that is cut off goes on naming the retired slot, so it can take the whole cut: of 64 units, 22 were unheard after 6 s, and 2 after 55 s. A snapshot has a few bytes for each retired slot, in a field that 0.4.0 ignores.
+**Cost.** Such a unit follows no command until it is told again, which takes up to 5 s. A snapshot has a few bytes for each retired slot, in a field that 0.4.0 ignores.

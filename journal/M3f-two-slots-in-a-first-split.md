@@ -6,8 +6,8 @@ Found by: a tester of the fix of M3d, by reading.
 
 **Cause.** As in [M3e](M3e-two-slots-under-a-target-of-zero.md), no new epoch began. The coordinator hears of retirements from its shards, and did not look at those of its own log.
 
-**Fix.** Beginning one when its own log retires a unit whose heir still waits. By reading, a retirement after the heir has begun to drain begins none: see M3h.
+**Fix.** Beginning one when its own log retires a unit, or hands one over, while a shard steers. The first fix left handovers out, and so lost the records of a unit that was retired during its handover.
 
-**Test.** `RecordsOfAFormerSlotTest.norWhileThePoolsOwnLogHasItInASplit`.
+**Test.** `RecordsOfAFormerSlotTest.norWhileThePoolsOwnLogHasItInASplit` and `norIfItIsRetiredAsItIsHandedOver`.
 
-**Cost.** One more `carried_on` epoch at such a retirement.
+**Cost.** One more `carried_on` epoch at such a retirement or handover, under a standing target.

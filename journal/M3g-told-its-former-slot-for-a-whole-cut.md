@@ -1,15 +1,16 @@
-# M3g: With shards, a unit that is enrolled again can stay unheard for a whole cut (open)
+# M3g: A unit that was enrolled again could stay unheard for a whole cut
 
 Found by: a tester of the fix of M3d.
 
-**Shows.** One node of three was cut off while 64 units got new slots. 22 were not answering 6 s after those were due, 6 after 30 s, and 2 after 55 s. No record was lost, and all targets were met.
+**Showed.** One node of three was cut off while 64 units got new slots. 22 were not answering 6 s after those were due, 6 after 30 s, and 2 after 55 s. No record was lost, and all targets were met.
 
-**Cause.** Each node that hears a unit in a retired slot looks its present one up every 5 s, and tells it. A node that cannot reach the new slot's shard finds only the retired slot, and names that (`Switchboard.admit`).
-An agent takes the slot of the last `Welcome`.
+**Cause.** A node that is cut off knows only the former slot, and named it at each reminder and on each new link. An agent takes the slot of the last `Welcome`, unless that has a lower `layout_version`.
 
-**Tried.** Naming a retired slot only if every shard has answered. In one run of the first case all units were heard within the first cut, but 2 of 59 in one pool were not at the end of the second.
-By reading, a node that is cut off with a replica of every shard takes its own answers for complete. The change is not in this release.
+**Fix.** A node that may be behind admits units at the lowest version since the restore (`Layout.unsureWelcome`). A unit with no slot takes that, and one that has its slot from a current node keeps it. No agent needs a change.
+With shards, a retired slot is named only if a ready replica of every shard has answered.
 
-**Next.** Add that a reminder never names a retired slot, since its unit is there already.
+**Tried.** Only that last rule, with any replica's answer. 2 of 59 units were still unheard at the end of a cut: a node with a replica of every shard took its own answers for complete.
 
-**Test.** `NewSlotOutOfReachTest`, marked. It has the shard that does not answer, and not the replica that is behind.
+**Tests.** `NewSlotOutOfReachTest`, `RetiredSlotsTest.aReplicaThatIsCutOffCannotTakeAUnitBackToItsFormerSlot`.
+
+**Cost.** While a shard has no ready replica, a retired unit that asks gets no slot, and an unknown name no refusal. Both ask again.

@@ -1,12 +1,12 @@
-# M3h: A retired slot that has changed shards takes a later slot's records (open)
+# M3h: A retired slot that had changed shards took a later slot's records
 
 Found by: a tester of the fix of M3d, by reading.
 
-**Shows.** In a test that holds a split half way. A unit returns in a shard that already steers, and falls silent with records. An heir takes its retired slot over, and the unit then reports there.
-Five of the new slot's records are stored under both slots. None is lost.
+**Showed.** In a test that holds a split half way. A unit returns in a shard that already steers, and falls silent with records. An heir takes its retired slot over, and the unit then reports there.
+Five of the new slot's records were stored under both slots. None was lost.
 
-**Cause, by reading.** An heir knows nothing of commands up to its `after_epoch`, so M3d's guard lets those records through to the parent. The parent knows the slot's last stamp, but `RecordRouter.store` does not ask.
+**Cause.** An heir knows nothing of commands up to its `after_epoch`, so M3d's guard let those records through to the parent. The parent knows the slot's last stamp, but did not ask.
 
-**No fix was tried.** That path also carries the rightful records of a former slot, which a guard must not stop.
+**Fix.** A log takes no handed record from after a slot's end (`RecordRouter.takeHanded`). The heir tells such a unit its present slot, and takes off no load that it reports, since that zero would be one more record of the wrong slot.
 
-**Test.** `RecordsOfAFormerSlotTest.norOnceAnHeirHasTakenItOver`, marked.
+**Test.** `RecordsOfAFormerSlotTest.norOnceAnHeirHasTakenItOver`.

@@ -12,7 +12,6 @@ import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Welcome;
-import tidewell.testkit.ExpectedToFail;
 
 /** Each of three shards is on a node of its own. The unit p-0 leaves the slot 0, and returns in the slot 4 of shard 1. */
 @Timeout(120)
@@ -29,7 +28,6 @@ class NewSlotOutOfReachTest extends BackupFixture {
 
     /** An agent takes the slot of any Welcome, so this one undoes those of the nodes that know better. */
     @Test
-    @ExpectedToFail(value = "M3g", with = ToldItsRetiredSlot.class)
     void aNodeThatCannotReachTheNewSlotsShardDoesNotNameTheRetiredOne() throws Exception {
         apply("pools", "pool,sold_kw,shards,replicas\np,10,3,1\n");
         apply("units", UNITS + units("p", 0, 4));

@@ -52,4 +52,12 @@ public record Layout(long version, List<Holder> replicas, List<Holder> poolRepli
         }
         return welcome;
     }
+
+    /**
+     * For admissions by a node that may be behind, since their units may have later slots by now. It has the lowest
+     * version since the restore, so it replaces no slot that a current node has given.
+     */
+    public Welcome.Builder unsureWelcome(long leap) {
+        return welcome(leap).setLayoutVersion(leap);
+    }
 }

@@ -13,7 +13,6 @@ import tidewell.dispatch.wire.AcceptedTarget;
 import tidewell.dispatch.wire.FormerMaker;
 import tidewell.dispatch.wire.PoolSnapshot;
 import tidewell.protocol.EnergySchedule;
-import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
@@ -191,11 +190,12 @@ final class PoolState {
         return retirements;
     }
 
-    /** In a split, the pool's own log has retired a unit in this epoch, and not just to hand it over. */
-    boolean hasRetiredAheadOfHeirIn(long epoch) {
-        return settings().getShardsList().stream()
-                .filter(heir -> heir.getParent() == Shards.NONE && heir.getStage() == Shard.Stage.WAITING)
-                .anyMatch(heir -> retirements.endedSince(epoch).anyMatch(slot -> Shards.owns(heir, slot)));
+    /** Whether a retired slot's report shows a load that is not this log's to take off: it has ended, or another log sent it. */
+    boolean showsBygoneLoad(Report report) {
+        return retirements.has(report.getSlot())
+                && report.getHoldLeftMs() > 0
+                && (report.getEpoch() <= afterEpoch()
+                        || Stamp.of(report.getEpoch(), report.getRevision()) <= storedThrough(report.getSlot()));
     }
 
     /** Whether this slot is retired, and the command with this stamp must have gone to a later slot of its unit. */

@@ -134,12 +134,17 @@ final class RecordRouter {
 
     /** Returns the stamp of their receipt. */
     private long takeHanded(int slot, List<DeliveryRecord> records, String maker, boolean hasLaterSlot) {
+        long restoredEpoch = parts.ledger().epochBase();
+        // An heir hands on all records from before its time, since only this log knows when the slot ended.
+        List<DeliveryRecord> own = records.stream()
+                .takeWhile(record -> !state.isOfLaterSlot(slot, stampOf(record), restoredEpoch))
+                .toList();
         var handed = HandedRecords.sort(
-                Report.newBuilder().setSlot(slot).addAllRecords(records).build(),
+                Report.newBuilder().setSlot(slot).addAllRecords(own).build(),
                 maker,
                 hasLaterSlot,
                 state,
-                parts.ledger().epochBase());
+                restoredEpoch);
         take(handed.next().getReport(), handed.next().getMaker(), hasLaterSlot);
         return handed.storedThrough();
     }

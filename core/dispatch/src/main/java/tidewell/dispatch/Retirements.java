@@ -3,7 +3,6 @@ package tidewell.dispatch;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
@@ -45,12 +44,6 @@ final class Retirements {
 
     long newestEpoch() {
         return Stamp.epoch(newestStamp);
-    }
-
-    IntStream endedSince(long epoch) {
-        return newestEpoch() < epoch
-                ? IntStream.empty()
-                : retired.stream().filter(slot -> Stamp.epoch(lastStamps[slot]) >= epoch);
     }
 
     boolean any() {

@@ -36,10 +36,7 @@ final class StatusReader {
                 log.members(),
                 log.leader(),
                 parts.ledger().tokenBase() + log.term(),
-                log.caughtUp()
-                        && log.keepsUp()
-                        && parts.peers().inReach(log.leader())
-                        && parts.peers().majorityInReach(),
+                isReady(),
                 last.getEpoch(),
                 last.getRevision(),
                 state.hasHadTarget(),
@@ -59,6 +56,14 @@ final class StatusReader {
                 state.hasHadTarget() && target.isFollowed(nowMillis),
                 last.getEpoch() == 0 || Rest.hasBegun(parts, last, epochAgeMillis, nowMillis),
                 world.clock().wallSeconds()));
+    }
+
+    boolean isReady() {
+        ReplicatedLog log = parts.log();
+        return log.caughtUp()
+                && log.keepsUp()
+                && parts.peers().inReach(log.leader())
+                && parts.peers().majorityInReach();
     }
 
     Optional<LastTarget> lastTarget() {

@@ -10,7 +10,6 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 class RetirementTest {
     private static final PoolSettings POOL = Pools.defaults("north", 5_000);
@@ -65,9 +64,8 @@ class RetirementTest {
         assertThat(commandedAfterALateReportOfBoot(2)).doesNotContain(0);
     }
 
-    /** Boot ids have no order, so a planner that never heard that boot takes it for a new one. */
+    /** Boot ids have no order, so a planner that never heard that boot cannot tell it from a new one. */
     @Test
-    @ExpectedToFail("P18")
     void norIfItHasRebootedSince() {
         assertThat(commandedAfterALateReportOfBoot(1)).doesNotContain(0);
     }

@@ -63,7 +63,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
         return indexByPool.computeIfAbsent(pool, _ -> new UnitIndex());
     }
 
-    /** The pool's shards here that have enrolled all that the catalog has given them. */
+    /** The pool's shards here that are ready, and have enrolled all that the catalog has given them. */
     List<Integer> shardsWithWholeRosters(String pool) {
         return pools.values().stream()
                 .filter(hosted -> Shards.poolOf(hosted.placement().pool()).equals(pool) && hosted.hasWholeRoster())

@@ -17,8 +17,14 @@ import tidewell.protocol.unit.Welcome;
  * @param groupByBucket empty for a pool with one log
  * @param unfinishedPool the pool's own log, while it still has units to hand over to its shards
  */
-record Routes(long version, Welcome directions, List<String> groupByBucket, Optional<String> unfinishedPool) {
-    static final Routes UNKNOWN = new Routes(-1, Welcome.getDefaultInstance(), List.of(), Optional.empty());
+record Routes(
+        long version,
+        Welcome directions,
+        Welcome unsureDirections,
+        List<String> groupByBucket,
+        Optional<String> unfinishedPool) {
+    static final Routes UNKNOWN =
+            new Routes(-1, Welcome.getDefaultInstance(), Welcome.getDefaultInstance(), List.of(), Optional.empty());
 
     static Routes of(long version, Placement pool) {
         List<String> groups = pool.settings().getShardsCount() == 0
@@ -27,7 +33,11 @@ record Routes(long version, Welcome directions, List<String> groupByBucket, Opti
                         .map(bucket -> Shards.group(pool.pool(), bucket.shard()))
                         .toList();
         return new Routes(
-                version, pool.directions(), groups, Optional.of(pool.pool()).filter(groups::contains));
+                version,
+                pool.directions(),
+                pool.layout().unsureWelcome(pool.settings().getLeap()).build(),
+                groups,
+                Optional.of(pool.pool()).filter(groups::contains));
     }
 
     boolean sharded() {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,12 +28,24 @@ final class SlotFinder {
     private static final long GATHERING_MILLIS = 100;
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-    /** @param complete every shard has answered, so a name that is not listed is not enrolled */
-    record Found(Map<String, Listing> listings, boolean complete) {}
+    /**
+     * @param serving those that a ready replica has in service
+     * @param complete a ready replica of every shard has answered, so a name that is not listed is not enrolled
+     */
+    record Found(Map<String, Listing> listings, Set<Listing> serving, boolean complete) {
+        /** A retired slot is left out while a shard that has not answered may have a later one. */
+        Optional<Listing> of(String name) {
+            return Optional.ofNullable(listings.get(name)).filter(listing -> complete || !listing.retired());
+        }
+
+        boolean isSure(Listing listing) {
+            return complete || serving.contains(listing);
+        }
+    }
 
     private record Question(String pool, List<String> names) {}
 
-    /** @param shards those of which the node has the whole roster */
+    /** @param shards those of which the node is ready, and has the whole roster */
     private record Reply(List<Listing> listings, List<Integer> shards) {}
 
     private record Round(List<String> names, List<Consumer<Found>> askers) {}
@@ -108,11 +121,16 @@ final class SlotFinder {
 
     private static Found merge(List<Reply> replies, List<Placement> shards) {
         var listings = new HashMap<String, Listing>();
+        var serving = new HashSet<Listing>();
         var answered = new HashSet<Integer>();
         for (Reply reply : replies) {
             reply.listings().forEach(listing -> listings.merge(listing.name(), listing, Listing::orNewer));
+            reply.listings().stream()
+                    .filter(listing -> !listing.retired() && reply.shards().contains(listing.shard()))
+                    .forEach(serving::add);
             answered.addAll(reply.shards());
         }
-        return new Found(listings, shards.stream().allMatch(shard -> answered.contains(Shards.numberOf(shard.pool()))));
+        return new Found(
+                listings, serving, shards.stream().allMatch(shard -> answered.contains(Shards.numberOf(shard.pool()))));
     }
 }

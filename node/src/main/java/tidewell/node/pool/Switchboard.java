@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tidewell.catalog.Directory;
 import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.Uplink;
@@ -90,23 +91,25 @@ public final class Switchboard implements Uplink {
     }
 
     private void admit(ClientLink link, List<String> names, SlotFinder.Found found) {
-        Welcome.Builder welcome = routes(link.pool()).directions().toBuilder();
+        Routes routes = routes(link.pool());
+        Welcome.Builder sure = routes.directions().toBuilder();
+        Welcome.Builder unsure = routes.unsureDirections().toBuilder();
         for (String name : names) {
-            Listing listing = found.listings().get(name);
+            Listing listing = found.of(name).orElse(null);
             var admission = Admission.newBuilder().setUnit(name);
             if (listing != null
                     && link.speaksFor(Unit.newBuilder()
                             .setName(name)
                             .setMaker(listing.maker())
                             .build())) {
-                welcome.addUnits(admission.setSlot(listing.slot()));
+                (found.isSure(listing) ? sure : unsure).addUnits(admission.setSlot(listing.slot()));
             } else if (found.complete()) {
-                welcome.addUnits(admission.setRefusal(Shards.NOT_ENROLLED));
+                sure.addUnits(admission.setRefusal(Shards.NOT_ENROLLED));
             }
         }
-        if (welcome.getUnitsCount() > 0) {
-            send(link, welcome.build());
-        }
+        Stream.of(sure, unsure)
+                .filter(welcome -> welcome.getUnitsCount() > 0)
+                .forEach(welcome -> send(link, welcome.build()));
     }
 
     @Override

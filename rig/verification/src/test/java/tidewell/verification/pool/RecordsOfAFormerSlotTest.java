@@ -40,7 +40,6 @@ import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.NoLedger;
 import tidewell.testkit.SteadyLog;
 import tidewell.testkit.VirtualTime;
@@ -128,9 +127,29 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         assertAllAreStoredInTheEnd(1);
     }
 
+    /** To its parent, a unit that is being handed over is retired already. */
+    @Test
+    void norIfItIsRetiredAsItIsHandedOver() {
+        beginHalfSplit();
+        standOneMinute(3_000);
+        moveFirstHeirTo(Shard.Stage.DRAINING, 0);
+        returnInSlotOne();
+        reportInTheFormerSlot();
+        assertAllAreStoredInTheEnd(1);
+    }
+
+    /** No new epoch begins then, and none is needed. */
+    @Test
+    void aTargetOfZeroThatHasRunOutBringsTheNewSlotNoCommand() {
+        standOneMinute(0);
+        pass(90_500, false);
+        returnInSlotOne();
+
+        assertThat(epochsIn(1)).isEmpty();
+    }
+
     /** The heir takes all records up to its first epoch for its parent's. */
     @Test
-    @ExpectedToFail("M3h")
     void norOnceAnHeirHasTakenItOver() {
         beginHalfSplit();
         enrolAgain(1, false);
@@ -140,18 +159,26 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         long epoch = epochsIn(1).max().orElseThrow();
         for (var stage : List.of(Shard.Stage.DRAINING, Shard.Stage.RELEASED, Shard.Stage.CLOSED, Shard.Stage.OWNING)) {
             boolean closed = stage == Shard.Stage.CLOSED || stage == Shard.Stage.OWNING;
-            shape = shape.with(shape.shards().getFirst().toBuilder()
-                    .setStage(stage)
-                    .setAfterEpoch(closed ? epoch : 0)
-                    .build());
-            define();
-            pass(3_000, false);
+            moveFirstHeirTo(stage, closed ? epoch : 0);
         }
         replicas.forEach((shard, replica) -> replica.layout(shape.layoutOf(shard, 2, _ -> HOLDERS)));
         speaks = true;
         hears = true;
+        greeted = false;
         reportInTheFormerSlot();
+        boolean reminded = greeted;
+
         assertAllAreStoredInTheEnd(1);
+        assertThat(reminded).isTrue();
+    }
+
+    private void moveFirstHeirTo(Shard.Stage stage, long afterEpoch) {
+        shape = shape.with(shape.shards().getFirst().toBuilder()
+                .setStage(stage)
+                .setAfterEpoch(afterEpoch)
+                .build());
+        define();
+        pass(3_000, false);
     }
 
     /** Shard 1 has had its turn, and slot 0 is still with the pool's own log. */
@@ -166,11 +193,19 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
                 .build());
     }
 
-    /** Ends as the unit applies its first command in slot 1. */
     private void returnUnderAStandingTarget(int targetWatts) {
+        standOneMinute(targetWatts);
+        returnInSlotOne();
+    }
+
+    private void standOneMinute(int targetWatts) {
         startWithOneUnit();
         replica(Shards.NONE).offer(new Offer(++seq, targetWatts, 0), _ -> {});
         pass(60_000, false);
+    }
+
+    /** Ends as the unit applies its first command there. */
+    private void returnInSlotOne() {
         units.set(0, unit(0, "u0").setStanding(Unit.Standing.RETIRED).build());
         define();
         pass(14_000, false);
