@@ -15,8 +15,13 @@ public interface Ledger {
     /** Asked of the coordinator about once a second. What it gives may come back as an entry's {@code ledger}. */
     Optional<ByteString> proposal();
 
-    /** Takes each fresh report of a unit that this log steers. */
+    /** Takes each fresh report of one of this log's units. */
     default void heard(Report report) {}
+
+    /** Whether it has something to file that needs a revision, which a log with no units left makes only on request. */
+    default boolean awaitsRevision() {
+        return false;
+    }
 
     /** Why the pool must take no new target, while its record has no room for one. */
     default Optional<String> refusal() {

@@ -133,7 +133,10 @@ public record ShardTree(PoolRow pool) {
                 .limit(Shards.slotsAmong(slots, slotsKnownTo(number)))
                 .map(unit -> owning && !ownedByAny(heirs, Shards.poolSlot(slots, unit.getSlot()))
                         ? unit
-                        : unit.toBuilder().setStanding(Unit.Standing.RETIRED).build())
+                        : unit.toBuilder()
+                                .setStanding(Unit.Standing.RETIRED)
+                                .setHandedOver(owning && unit.getStanding() == Unit.Standing.ACTIVE)
+                                .build())
                 .toList();
     }
 

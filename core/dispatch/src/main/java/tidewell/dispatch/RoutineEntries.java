@@ -33,9 +33,10 @@ final class RoutineEntries {
         return router;
     }
 
-    /** A restored log has been given a record, and has no revision yet to store it under. */
+    /** A restored log has been given a record, or the ledger has a roll call, with no revision to store it under. */
     boolean awaitsRevision() {
-        return records.wasOffered() && state.lastStamp() == Stamp.NONE && ledger.epochBase() > 0;
+        return (records.wasOffered() && state.lastStamp() == Stamp.NONE && ledger.epochBase() > 0)
+                || ledger.awaitsRevision();
     }
 
     void log(Notice notice) {

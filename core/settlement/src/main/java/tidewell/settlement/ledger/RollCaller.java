@@ -3,6 +3,7 @@ package tidewell.settlement.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -26,18 +27,18 @@ final class RollCaller {
     private static final int COLUMNS = 6;
 
     /** What a segment's builder needs to know of its roll calls. */
-    record Summary(List<ByteString> encoded, long firstMicros, long lastMicros, boolean beyondRatings) {
+    record Summary(List<ByteString> encoded, long firstMicros, long lastMicros, boolean needsNewestFormat) {
         static final Summary NONE = new Summary(List.of(), Long.MAX_VALUE, Long.MIN_VALUE, false);
 
         static Summary of(Cut cut) throws InvalidProtocolBufferException {
             var micros = new LongSummaryStatistics();
-            boolean beyondRatings = false;
+            boolean newest = false;
             for (ByteString encoded : cut.getRollCallsList()) {
                 RollCall call = RollCall.parseFrom(encoded);
                 micros.accept(call.getMinute() * MINUTE_MICROS);
-                beyondRatings |= call.getBeyondRatingsWCount() > 0;
+                newest |= call.getBeyondRatingsWCount() > 0 || call.getHandedStatesCount() > 0;
             }
-            return new Summary(cut.getRollCallsList(), micros.getMin(), micros.getMax(), beyondRatings);
+            return new Summary(cut.getRollCallsList(), micros.getMin(), micros.getMax(), newest);
         }
     }
 
@@ -45,7 +46,13 @@ final class RollCaller {
     /** By slot: its values in the order of {@link RollCall}. Empty while not listening. */
     private int[] heard = {};
 
+    /** The slots that were in service as the listening began. Any other may not have been able to reach this log. */
+    private final BitSet served = new BitSet();
+
     private long minute;
+    /** The newest in which it has heard a unit that it was handing over. */
+    private long handedMinute = Long.MIN_VALUE;
+
     private long lastMicros;
 
     void heard(Report report) {
@@ -78,6 +85,9 @@ final class RollCaller {
         } else if (lastMicros < listenMicros && nowMicros >= listenMicros) {
             minute = nowMicros / MINUTE_MICROS;
             heard = new int[roster.size() * COLUMNS];
+            for (int slot = 0; slot < roster.size(); slot++) {
+                served.set(slot, roster.unit(slot).getStanding() == Unit.Standing.ACTIVE);
+            }
         }
         waiting.removeIf(taken -> taken.getMinute() < nowMicros / MINUTE_MICROS - Margins.MAX_ROLL_CALLS_IN_A_CUT
                 || taken.getMinute() > nowMicros / MINUTE_MICROS);
@@ -89,7 +99,10 @@ final class RollCaller {
         boolean anyBeyond = false;
         for (int at = 0; at < heard.length; at += COLUMNS) {
             Unit unit = roster.unit(at / COLUMNS);
-            boolean serves = unit.getStanding() == Unit.Standing.ACTIVE;
+            boolean isHeard = heard[at] != RollCall.State.SILENT_VALUE;
+            boolean serves = unit.getStanding() == Unit.Standing.ACTIVE && (isHeard || served.get(at / COLUMNS));
+            boolean handed = unit.getHandedOver() && isHeard;
+            handedMinute = handed ? minute : handedMinute;
             long beyondWatts = beyond(heard[at + 3], unit.getDischargeW()) + beyond(heard[at + 4], unit.getChargeW());
             anyBeyond |= beyondWatts > 0;
             call.addStatesValue(serves ? heard[at] : RollCall.State.OUT_OF_SERVICE_VALUE)
@@ -98,13 +111,21 @@ final class RollCaller {
                     .addDischargeLimitW(heard[at + 3])
                     .addChargeLimitW(heard[at + 4])
                     .addMissing(heard[at + 5])
-                    .addBeyondRatingsW(beyondWatts);
+                    .addBeyondRatingsW(beyondWatts)
+                    .addHandedStatesValue(handed ? heard[at] : RollCall.State.SILENT_VALUE);
+        }
+        if (handedMinute != minute) {
+            call.clearHandedStates();
         }
         return (anyBeyond ? call : call.clearBeyondRatingsW()).build().toByteString();
     }
 
     private static long beyond(int limitWatts, int ratingWatts) {
         return Math.max(0, Integer.toUnsignedLong(limitWatts) - Integer.toUnsignedLong(ratingWatts));
+    }
+
+    boolean hasHandedWaiting() {
+        return waiting.stream().anyMatch(taken -> taken.getMinute() == handedMinute);
     }
 
     Optional<LoggedRollCall> oldestWaiting() {

@@ -103,7 +103,7 @@ final class SegmentBuilder {
         boolean newest = mayBeNewest
                 && (!earlier.isEmpty()
                         || hasCounters
-                        || calls.beyondRatings()
+                        || calls.needsNewestFormat()
                         || tail.roster.changesHands(namesFrom, Math.min(micros.getMin(), namesThrough))
                         || tail.roster.changesHands(lastMicros, namesThrough));
         boolean scheduled = format == Segment.FORMAT && EnergySchedule.exists(tail.settings());

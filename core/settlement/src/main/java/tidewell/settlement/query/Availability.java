@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
@@ -34,7 +36,11 @@ public final class Availability {
         }
 
         public RollCall.State state() {
-            return call.getStates(slot);
+            return isHandedOver() ? call.getHandedStates(slot) : call.getStates(slot);
+        }
+
+        boolean isHandedOver() {
+            return Availability.isHandedOver(call, slot);
         }
 
         /** Its two limits together, each within its rating. Older roll calls know only the sum of the ratings. */
@@ -69,10 +75,43 @@ public final class Availability {
     /** Roll calls, with the units as a segment or a tail has them. */
     private record Source(List<ByteString> calls, Blocks blocks, Spans spans, boolean hasOwners) {}
 
+    private record UnitMinute(String unit, long minute) {
+        UnitMinute(Row row) {
+            this(row.unit(), row.call().getMinute());
+        }
+    }
+
     private Availability() {}
 
+    private static boolean isHandedOver(RollCall call, int slot) {
+        return slot < call.getHandedStatesCount() && call.getHandedStates(slot) != RollCall.State.SILENT;
+    }
+
+    /**
+     * By log, and last the minutes in which only a unit's former log heard it. A parent is listed before its heirs, whose
+     * reports are the later ones.
+     */
+    static void read(PoolRecord record, Selection selection, Scan.Visitor<Row> visitor) throws IOException {
+        Map<UnitMinute, Row> handed = new LinkedHashMap<>();
+        for (String log : record.logs()) {
+            if (record.concerns(log, selection)) {
+                read(record.log(log), selection, row -> {
+                    if (row.isHandedOver()) {
+                        handed.put(new UnitMinute(row), row);
+                    } else {
+                        Row parents = handed.isEmpty() ? null : handed.remove(new UnitMinute(row));
+                        visitor.visit(parents != null && row.state() == RollCall.State.SILENT ? parents : row);
+                    }
+                });
+            }
+        }
+        for (Row row : handed.values()) {
+            visitor.visit(row);
+        }
+    }
+
     /** By segment, then minute, then slot. */
-    static void read(LogRecord log, Selection selection, Scan.Visitor<Row> visitor) throws IOException {
+    private static void read(LogRecord log, Selection selection, Scan.Visitor<Row> visitor) throws IOException {
         var period = new ChainScan(log, Selection.period(selection.fromMicros(), selection.toMicros()));
         NavigableSet<Long> needed = period.selected();
         for (long number : near(log.chain(), selection)) {
@@ -132,7 +171,7 @@ public final class Availability {
                     unit++) {
                 String name = names.getUnits(unit);
                 int slot = block * Block.MAX_UNITS + unit;
-                if (call.getStates(slot) != RollCall.State.OUT_OF_SERVICE
+                if ((call.getStates(slot) != RollCall.State.OUT_OF_SERVICE || isHandedOver(call, slot))
                         && selection.unit().map(name::equals).orElse(true)) {
                     String owner = withOwners
                             ? Owners.at(

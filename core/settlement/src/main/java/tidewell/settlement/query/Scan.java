@@ -99,11 +99,7 @@ public final class Scan {
     }
 
     public void availability(Visitor<Availability.Row> visitor) throws IOException {
-        for (String log : record.logs()) {
-            if (record.concerns(log, selection)) {
-                Availability.read(record.log(log), selection, visitor);
-            }
-        }
+        Availability.read(record, selection, visitor);
     }
 
     /** Shards raise none. */
