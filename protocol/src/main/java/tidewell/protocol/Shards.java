@@ -80,6 +80,11 @@ public final class Shards {
                         .toList();
     }
 
+    /** Whether any of the pool's shards has yet to take its units over. */
+    public static boolean isBeingSplit(PoolSettings pool) {
+        return pool.getShardsList().stream().anyMatch(shard -> shard.getStage() != Shard.Stage.OWNING);
+    }
+
     public static boolean owns(Shard shard, int poolSlot) {
         return poolSlot % shard.getModulus() == shard.getResidue();
     }

@@ -22,7 +22,7 @@ public final class Handover {
     private long committedMillis;
 
     public static boolean isUnderWay(ShardTree tree) {
-        return takingOver(tree).isPresent();
+        return Shards.isBeingSplit(tree.pool().getSettings());
     }
 
     private static Optional<Shard> takingOver(ShardTree tree) {

@@ -110,6 +110,12 @@ final class Diagnosis {
                     "It is starting, behind or cut off. The list of nodes shows where.",
                     pool.pool()));
         }
+        if (Shards.isBeingSplit(pool.settings())) {
+            found.add(Finding.warning(
+                    "a split is under way, and units on their way to a shard are neither steered nor counted as answering",
+                    "It takes about 35 s for each new shard. If it lasts longer, see that all nodes run.",
+                    pool.pool()));
+        }
         best.filter(_ -> !pool.settings().hasShard()).ifPresent(this::checkDelivery);
         return best;
     }

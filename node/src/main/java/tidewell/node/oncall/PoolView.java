@@ -5,6 +5,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tidewell.catalog.Directory;
+import tidewell.catalog.wire.PoolRow;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.Lack;
 import tidewell.dispatch.PoolStatus;
@@ -16,6 +18,7 @@ import tidewell.planner.Rebalance;
 import tidewell.protocol.Award;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.replication.ReplicaStatus;
 
@@ -116,7 +119,7 @@ public record PoolView(
         }
     }
 
-    static PoolView of(HostedPool hosted, long nowMillis) {
+    static PoolView of(HostedPool hosted, Directory directory, long nowMillis) {
         Optional<Sighting> seen = hosted.sighting();
         Optional<ReplicaStatus> log = seen.map(Sighting::log);
         Optional<PoolStatus> status = seen.flatMap(Sighting::pool);
@@ -142,7 +145,7 @@ public record PoolView(
                 log.map(ReplicaStatus::voters).orElse(List.of()),
                 seen.filter(Sighting::whole).isPresent(),
                 status.map(PoolStatus::enrolmentVersion).orElse(0L),
-                figures.units(),
+                Math.max(figures.units(), unitsInASplit(settings.getName(), directory)),
                 figures.answering(),
                 status.map(PoolStatus::unstoredUnits).orElse(0),
                 log.map(ReplicaStatus::term).orElse(0L),
@@ -167,6 +170,15 @@ public record PoolView(
                 Direction.of(figures.down(), award.downWatts(), status, -1),
                 figures.makers(),
                 figures.suspects().stream().map(Suspect::of).toList());
+    }
+
+    /** No log counts a unit that is on its way to a shard, so during a split only the catalog has them all. */
+    private static int unitsInASplit(String pool, Directory directory) {
+        return directory
+                .poolRow(pool)
+                .filter(row -> Shards.isBeingSplit(row.getSettings()))
+                .map(PoolRow::getUnits)
+                .orElse(0);
     }
 
     boolean is(Condition condition) {

@@ -65,7 +65,7 @@ public final class SelfCheck {
         subject.pools().refresh().join();
         long nowMillis = premises.clock().nowMillis();
         List<PoolView> views = subject.pools().all().stream()
-                .map(pool -> PoolView.of(pool, nowMillis))
+                .map(pool -> PoolView.of(pool, subject.catalog().directory(), nowMillis))
                 .toList();
         List<Finding> findings = findings(nowMillis);
         long folderBytes = usage.folderBytes();

@@ -1,0 +1,11 @@
+# I10b: During a split, the status left units out and called all well
+
+Found by: a tester of the fixes of restore.
+
+**Showed.** "All is well", with 30 of 30 units answering, in a pool of 60.
+
+**Cause.** A pool's count was the sum of its logs', and no log has a unit in service while it is handed over, or while its shard waits.
+
+**Fix.** During a split `units` is the catalog's count, and the split is a finding that says why fewer answer. Makers' counts still leave those units out, so that a split raises no alarm of a maker's outage.
+
+**Test.** `StatusInASplitTest`.
