@@ -8,7 +8,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
 import tidewell.scenario.Recipe;
-import tidewell.testkit.ExpectedToFail;
 
 class WindDownTest {
     /** A jump shortly before the operator falls silent leaves slow and quick units loaded against each other. */
@@ -33,9 +32,8 @@ class WindDownTest {
         assertThat(worstLack(Sharding.of(3, 3, -1))).isLessThan(0.03);
     }
 
-    /** The parent lets its units go, and an heir that winds down takes no load. */
+    /** The parent lets its units go, so an heir must take load while the pool winds down. */
     @Test
-    @ExpectedToFail("P2i")
     void andSoDoesAPoolThatIsBeingSplit() {
         assertThat(DoubleStream.of(2, 8, 14).map(seconds -> worstLack(Sharding.of(3, 3, seconds))))
                 .allMatch(lack -> lack < 0.03);

@@ -99,7 +99,8 @@ public final class Targets {
 
     void add(Target target) {
         newestAmended = targets.removeIf(known -> known.epoch >= target.epoch);
-        firstWatts = newestAmended ? firstWatts : target.watts;
+        boolean raised = target.watts * firstWatts >= 0 && Math.abs(target.watts) > Math.abs(firstWatts);
+        firstWatts = newestAmended && !raised ? firstWatts : target.watts;
         lastSign = target.watts == 0 ? lastSign : target.watts > 0 ? 1 : -1;
         if (targets.isEmpty()) {
             // Before its first target a pool is at rest, so the way up from there is inside the corridor.
@@ -127,7 +128,7 @@ public final class Targets {
         return newestAmended;
     }
 
-    /** The newest aim before it was amended. */
+    /** The newest aim before it was lowered. A share can have been raised first. */
     double firstWatts() {
         return firstWatts;
     }
