@@ -2,6 +2,7 @@ package tidewell.node.pool;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,9 +11,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import tidewell.catalog.Placement;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.UnitIndex.Listing;
@@ -55,6 +58,8 @@ final class SlotFinder {
     private final Calls calls;
     private final Function<String, List<Placement>> shardsOf;
     private final Map<String, Round> gathering = new HashMap<>();
+    /** By pool: how many rounds were not complete. A replica can be in reach and yet be cut off from its leader. */
+    private final Map<String, Integer> turns = new ConcurrentHashMap<>();
 
     SlotFinder(HostedPools pools, Calls calls, Function<String, List<Placement>> shardsOf) {
         this.calls = calls;
@@ -92,7 +97,11 @@ final class SlotFinder {
     private void ask(String pool) {
         Round round = close(pool);
         List<Placement> shards = shardsOf.apply(pool);
-        var replies = nodesCovering(shards).stream()
+        var replies = nodesCovering(
+                        shards.stream().map(Placement::replicas).toList(),
+                        turns.getOrDefault(pool, 0),
+                        calls::nearestFirst)
+                .stream()
                 .map(node -> calls.ask(node, FIND, new Question(pool, round.names()), PATIENCE)
                         .exceptionally(_ -> new Reply(List.of(), List.of())))
                 .toList();
@@ -105,15 +114,22 @@ final class SlotFinder {
                                             .map(CompletableFuture::join)
                                             .toList(),
                                     shards);
+                            if (!found.complete()) {
+                                turns.merge(pool, 1, Integer::sum);
+                            }
                             round.askers().forEach(asker -> asker.accept(found));
                         }));
     }
 
-    private Set<Integer> nodesCovering(List<Placement> shards) {
+    /** Each turn begins with the next replica of each shard. */
+    static Set<Integer> nodesCovering(
+            List<List<Integer>> replicasByShard, int turn, UnaryOperator<List<Integer>> nearestFirst) {
         var nodes = new HashSet<Integer>();
-        for (Placement shard : shards) {
-            if (shard.replicas().stream().noneMatch(nodes::contains)) {
-                nodes.add(calls.nearestFirst(shard.replicas()).getFirst());
+        for (List<Integer> replicas : replicasByShard) {
+            if (replicas.stream().noneMatch(nodes::contains)) {
+                var inTurn = new ArrayList<>(replicas);
+                Collections.rotate(inTurn, -turn);
+                nodes.add(nearestFirst.apply(inTurn).getFirst());
             }
         }
         return nodes;
