@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Notice;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.export.Edition;
 import tidewell.settlement.ledger.CutRule;
@@ -125,6 +126,16 @@ final class Replicas {
 
     synchronized void commit(Entry entry) {
         ledgers.forEach(ledger -> ledger.record(entry, entry.toByteString()));
+    }
+
+    /** Logs a `short`, so that the record reaches this time with no revision. */
+    void warn(long epoch, long atMicros) {
+        commit(Entry.newBuilder()
+                .setNotice(Notice.newBuilder()
+                        .setEpoch(epoch)
+                        .setKind(Notice.Kind.SHORT)
+                        .setRaisedUs(atMicros))
+                .build());
     }
 
     void sealAll() {

@@ -103,6 +103,7 @@ class StatementTest {
         revise(replicas, target, target.getDueUs());
         replicas.sealAll();
         revise(replicas, target.setRevision(1), midnightMicros);
+        replicas.warn(1, midnightMicros + 3 * HOUR_MICROS);
 
         assertThat(requestedOnTheNextDay(replicas)).containsExactly("100 3600 ");
     }
@@ -115,6 +116,7 @@ class StatementTest {
         revise(replicas, target, target.getDueUs());
         target.setEpoch(2).setDueUs(midnightMicros + HOUR_MICROS).setKeptMs(3_600_000);
         revise(replicas, target, target.getDueUs());
+        replicas.warn(2, midnightMicros + 3 * HOUR_MICROS);
 
         assertThat(requestedOnTheNextDay(replicas)).containsExactly("200 7200 ");
     }
@@ -172,6 +174,7 @@ class StatementTest {
                         .setScheduledW(50_000)
                         .setDueUs(midnightMicros),
                 midnightMicros);
+        replicas.warn(1, midnightMicros + 3 * HOUR_MICROS);
 
         assertThat(requestedOnTheNextDay(replicas)).containsExactly("200 7200 ");
         assertThat(sql("select sum(shortfall_kwh)::int from '%s'"

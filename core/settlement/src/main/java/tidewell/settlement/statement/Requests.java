@@ -41,6 +41,7 @@ final class Requests {
 
     private final Map<Long, Latest> byEpoch = new HashMap<>();
     private long epoch;
+    private long lastNoticeMicros;
     /** The place of the last target's first request. New settings and the pool's own epochs made those after it. */
     private int targetsFirst;
 
@@ -100,14 +101,24 @@ final class Requests {
         all.set(place, request.endingAt(Math.max(request.fromMicros(), toMicros)));
     }
 
-    /** Last of all. Where a change of the keep has no time, as with 0.4.0, only the notice shows that a target ran out. */
+    /** After the keep's changes. Where a change of the keep has no time, as with 0.4.0, only the notice shows that a target ran out. */
     void add(Notice notice) {
+        lastNoticeMicros = Math.max(lastNoticeMicros, notice.getRaisedUs());
         Latest latest = byEpoch.get(notice.getEpoch());
         if (notice.getKind() == Notice.Kind.OPERATOR_SILENT
                 && latest != null
                 && notice.getRaisedUs() > latest.proposedMicros() + Revisions.CLOCK_STEP_MICROS) {
             Request request = all.get(latest.request());
             all.set(latest.request(), request.endedBy(Math.max(request.fromMicros(), notice.getRaisedUs())));
+        }
+    }
+
+    /** Last of all. What a target asks beyond the record's end, and the holds that outlast it, may not have come yet. */
+    void endWithTheRecord(long lastProposedMicros) {
+        if (!all.isEmpty()) {
+            Request last = all.getLast();
+            long endMicros = Math.max(last.fromMicros(), Math.max(lastProposedMicros, lastNoticeMicros));
+            all.set(all.size() - 1, last.endedBy(endMicros + ScheduledPower.LONGEST_HOLD_MICROS));
         }
     }
 
