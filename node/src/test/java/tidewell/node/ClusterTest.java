@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import tidewell.catalog.desk.NodesCommand;
 import tidewell.node.oncall.StatusCommand;
 import tidewell.node.oncall.VouchCommand;
 import tidewell.protocol.unit.Hello;
@@ -107,6 +108,22 @@ class ClusterTest {
             JsonNode changed =
                     listener.until(ofThePool.and(event -> event.toString().contains("short")));
             assertThat(changed.path("epoch").asLong()).isPositive();
+        }
+    }
+
+    @Test
+    void aListenerIsToldWhenThePoolHasLeftItsNode() throws Exception {
+        int node = replicas("up").getFirst();
+        try (var listener = new NoticeListener(new NodeClient(cluster.address(node), null), "/v1/conditions", null)) {
+            Predicate<JsonNode> ofThePool =
+                    event -> event.path("pool").asString().equals("up");
+            assertThat(listener.until(ofThePool).path("conditions")).isNotEmpty();
+
+            assertThat(new CommandLine(new NodesCommand())
+                            .execute("drain", "" + node, "--node=" + cluster.address(node)))
+                    .isZero();
+
+            listener.until(ofThePool.and(event -> event.path("conditions").isEmpty()));
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,17 +55,27 @@ public final class ConditionRoute {
                 request -> streams.open(request, out -> listen(request.identity(), out)));
     }
 
+    private static void tell(OutputStream out, Event event) throws IOException {
+        write(out, "data: " + Json.MAPPER.writeValueAsString(event) + "\n\n");
+    }
+
     private void listen(Identity listener, OutputStream out) throws IOException, InterruptedException {
         Map<String, List<String>> told = new HashMap<>();
         while (true) {
+            var gone = new HashSet<>(told.keySet());
             for (HostedPool hosted : pools.all()) {
                 String pool = hosted.placement().pool();
                 if (!hosted.placement().settings().hasShard() && listener.mayRead(pool)) {
+                    gone.remove(pool);
                     Event event = Event.of(pool, hosted.current());
                     if (!event.conditions().equals(told.put(pool, event.conditions()))) {
-                        write(out, "data: " + Json.MAPPER.writeValueAsString(event) + "\n\n");
+                        tell(out, event);
                     }
                 }
+            }
+            for (String pool : gone) {
+                told.remove(pool);
+                tell(out, new Event(pool, 0, List.of(), 0));
             }
             write(out, ":\n\n");
             out.flush();

@@ -91,7 +91,7 @@ paths:
       summary: Follows the conditions of the pools that this node replicates, such as a reserve that is being spent
       description: >-
         An event for each pool at once, and another whenever its conditions change. Each has `pool`, `epoch`,
-        `conditions` and `uncovered_kw`, as in the status.
+        `conditions` and `uncovered_kw`, as in the status. `conditions` is empty once the replica has left this node.
       responses:
         "200":
           description: Server-sent events, without end.
