@@ -15,6 +15,7 @@ import re
 import secrets
 import signal
 import sqlite3
+import ssl
 import struct
 import sys
 import threading
@@ -575,8 +576,21 @@ class Unit:
 
     def link(self, address: str) -> mqtt.Client:
         client = mqtt.Client(client_id=self.client_id, protocol=mqtt.MQTTv5)
-        if tls := self.options.tls:
-            client.tls_set(str(tls / "ca.pem"), str(tls / "cert.pem"), str(tls / "key.pem"))
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+
+        def read_certificates() -> None:
+            if tls := self.options.tls:
+                context.load_verify_locations(tls / "ca.pem")
+                context.load_cert_chain(tls / "cert.pem", tls / "key.pem")
+
+        def lost(warning: str) -> None:
+            warn(warning)
+            with going_on("read the certificates again"):  # they may have been renewed
+                read_certificates()
+
+        if self.options.tls:
+            read_certificates()
+            client.tls_set_context(context)
 
         def answered(_client: object, _data: object, _flags: object, code: object, terms: object) -> None:
             if client.is_connected():
@@ -586,14 +600,14 @@ class Unit:
 
         def ended(_client: object, _data: object, _code: object, terms: object = None) -> None:
             if address in self.links:
-                warn(f"{address} closed the connection: {getattr(terms, 'ReasonString', 'it gave no reason')}")
+                lost(f"{address} closed the connection: {getattr(terms, 'ReasonString', 'it gave no reason')}")
 
         def heard(_client: object, _data: object, message: mqtt.MQTTMessage) -> None:
             with going_on("take a message"):
                 self.receive(pb.Downlink.FromString(message.payload))
 
         client.on_connect, client.on_disconnect = answered, ended
-        client.on_connect_fail = lambda *_: warn(f"{address} cannot be reached, or its certificate is not trusted")
+        client.on_connect_fail = lambda *_: lost(f"{address} cannot be reached, or its certificate is not trusted")
         client.on_message = heard
         client.reconnect_delay_set(1, 2 + secrets.randbelow(3))
         host, port = address.rsplit(":", 1)

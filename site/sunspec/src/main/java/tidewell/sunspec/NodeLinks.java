@@ -11,7 +11,9 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Reports;
+import tidewell.web.identity.Credentials;
 
 /** A unit's MQTT connections. It belongs to the site's thread, and no call blocks. */
 final class NodeLinks {
@@ -32,8 +35,8 @@ final class NodeLinks {
             String pool,
             String unit,
             String clientId,
-            @Nullable MqttClientSslConfig tls) {
-        Caller(String pool, String unit, @Nullable MqttClientSslConfig tls) {
+            @Nullable Credentials tls) {
+        Caller(String pool, String unit, @Nullable Credentials tls) {
             this(pool, unit, unit, tls);
         }
 
@@ -103,7 +106,9 @@ final class NodeLinks {
                 .identifier(caller.clientId())
                 .serverAddress(InetSocketAddress.createUnresolved(
                         address.substring(0, colon), Integer.parseInt(address.substring(colon + 1))))
-                .sslConfig(caller.tls())
+                .sslConfig(Optional.ofNullable(caller.tls())
+                        .map(NodeLinks::sslConfig)
+                        .orElse(null))
                 .addDisconnectedListener(ended -> {
                     if (ended.getSource() != MqttDisconnectSource.USER) {
                         complaints.accept(
@@ -114,6 +119,15 @@ final class NodeLinks {
         // The client asks for more only as this thread takes them, and drops what then piles up.
         client.publishes(MqttGlobalPublishFilter.ALL, message -> receive(address, message.getPayloadAsBytes()), thread);
         return client;
+    }
+
+    /** As the files last stood, so each new connection shows a renewed certificate. */
+    private static MqttClientSslConfig sslConfig(Credentials credentials) {
+        return MqttClientSslConfig.builder()
+                .keyManagerFactory(credentials.keyManagers())
+                .trustManagerFactory(credentials.trustManagers())
+                .protocols(List.of("TLSv1.3"))
+                .build();
     }
 
     private void receive(String address, byte[] payload) {

@@ -1,6 +1,5 @@
 package tidewell.sunspec;
 
-import com.hivemq.client.mqtt.MqttClientSslConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -13,6 +12,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -99,7 +100,7 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         checkOptions();
-        var caller = new NodeLinks.Caller(pool, unit, tls == null ? null : tlsOf(Credentials.load(tls)));
+        var caller = new NodeLinks.Caller(pool, unit, tls == null ? null : follow(tls));
         var inverter = new SunSpecInverter(
                 new ModbusTcp(address("--inverter", server, MODBUS_PORT), modbusId, timeoutMillis),
                 clockMillis,
@@ -175,12 +176,20 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
         }
     }
 
-    private static MqttClientSslConfig tlsOf(Credentials credentials) {
-        return MqttClientSslConfig.builder()
-                .keyManagerFactory(credentials.keyManagers())
-                .trustManagerFactory(credentials.trustManagers())
-                .protocols(List.of("TLSv1.3"))
-                .build();
+    /** On a thread of its own, since a slow flash must not hold up the end of a setpoint. */
+    private Credentials follow(Path folder) {
+        Credentials credentials = Credentials.load(folder);
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().daemon().factory())
+                .scheduleWithFixedDelay(
+                        () -> {
+                            credentials.refresh();
+                            credentials.problem().ifPresent(this::complain);
+                        },
+                        1,
+                        1,
+                        TimeUnit.SECONDS);
+        return credentials;
     }
 
     /** Unlike {@link System#nanoTime}, this counts through a suspend. */

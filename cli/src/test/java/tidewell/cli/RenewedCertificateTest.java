@@ -1,0 +1,67 @@
+package tidewell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tidewell.web.identity.Authority;
+import tidewell.web.identity.Credentials;
+import tidewell.web.identity.Identity;
+import tidewell.web.identity.Role;
+
+/** A node hangs up on each connection, as it does once a certificate is revoked. */
+@Timeout(120)
+class RenewedCertificateTest extends RealAgents {
+    private static final Identity UNIT = new Identity(Role.UNIT, "garage", Set.of());
+    private static final int DIALS = 8;
+
+    @Test
+    void theExampleShowsTheNewOneWithNoRestart() throws Exception {
+        renewUnder(example());
+    }
+
+    @Test
+    void andSoDoesSunSpec() throws Exception {
+        renewUnder(sunSpecAgent());
+    }
+
+    private void renewUnder(String[] agent) throws IOException {
+        var authority = Authority.create(folder.resolve("pki"));
+        var node = Credentials.load(authority.issue(Identity.node(0), List.of("127.0.0.1")));
+        Path files = authority.issue(UNIT, List.of());
+        try (var server = (SSLServerSocket)
+                node.sslContext().getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            server.setNeedClientAuth(true);
+            server.setSoTimeout(60_000);
+            startFor(agent, "--nodes=127.0.0.1:" + server.getLocalPort(), "--pool=south", "--tls=" + files);
+            Certificate first = nextShown(server);
+
+            authority.issue(UNIT, List.of());
+
+            Certificate shown = first;
+            for (int dial = 0; dial < DIALS && shown.equals(first); dial++) {
+                shown = nextShown(server);
+            }
+            assertThat(shown).isNotEqualTo(first);
+        }
+    }
+
+    /** A handshake may fail while the files are half written. */
+    private static Certificate nextShown(SSLServerSocket server) throws IOException {
+        while (true) {
+            try (var link = (SSLSocket) server.accept()) {
+                if (link.getSession().isValid()) {
+                    return link.getSession().getPeerCertificates()[0];
+                }
+            }
+        }
+    }
+}
