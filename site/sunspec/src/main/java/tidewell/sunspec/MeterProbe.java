@@ -111,6 +111,10 @@ final class MeterProbe {
     double nudged(double nextWatts, double ratedWatts) {
         this.ratedWatts = ratedWatts;
         askedMillis = nextWatts == askedWatts ? askedMillis : seenMillis;
+        if (isAtStandstill() && (!steered || (nextWatts > shownWatts) != (askedWatts > shownWatts))) {
+            // A battery that is full or empty may well follow this one.
+            stillMillis = Math.min(stillMillis, 0);
+        }
         askedWatts = nextWatts;
         double way = Math.signum(deliveredWatts);
         if (!mayNudge) {

@@ -78,6 +78,14 @@ final class ModelledInverter implements Bus {
         batteryAt = EXTRA + 47;
     }
 
+    void showCharge(int percent) {
+        words[STORAGE + 4] = percent;
+    }
+
+    void showLimits(int watts) {
+        Arrays.fill(words, RATINGS + 27, RATINGS + 45, watts);
+    }
+
     boolean steered() {
         return words[ENABLED] == 1;
     }

@@ -156,6 +156,21 @@ class StillRegisterTest {
         assertThat(bench.latestBatteryWatts(30_000)).containsOnly(Math.min(mostWatts, ownWatts + watts));
     }
 
+    /** No nudge that was due for the load which it could not give takes the place of one that it can. */
+    @ParameterizedTest
+    @CsvSource({"8000, 0", "8000, 4000", "14000, 0", "14000, 4000"})
+    void anEmptyBatteryChargesAtOnce(int askedMillis, int restMillis) {
+        device.ownWatts = device.mostWatts = 0;
+        device.meter = shown -> Math.abs(shown) < 500 ? 0 : shown;
+        var bench = Bench.ready(device);
+        bench.keep(2_000, askedMillis);
+        bench.keep(0, restMillis);
+        bench.command(-2_000, 4_000);
+        bench.pass(100);
+
+        assertThat(device.batteryWatts).isEqualTo(-2_000);
+    }
+
     @Test
     void loadsThatAreTooShortForASlowBatteryDoNotMakeItFrozen() {
         device.lagMillis = 4_000;

@@ -244,6 +244,36 @@ class TrueDeliveryTest {
         assertThat(device.batteryWatts).isEqualTo(3_300);
     }
 
+    /** Its own control would stand still too, and the next setpoint asks for just that. */
+    @ParameterizedTest
+    @CsvSource({"stops, 4000", "charge, 0", "limit, 0"})
+    void aBatteryThatRunsEmptyUnderASetpointLosesItsBaseline(String shownBy, int askedOnMillis) {
+        device.ownWatts = 2_000;
+        var bench = Bench.ready(device);
+        bench.keep(-1_000, 10_000);
+        device.mostWatts = device.ownWatts = 0;
+        switch (shownBy) {
+            case "charge" -> device.showCharge(0);
+            case "limit" -> device.showLimits(0);
+            default -> {}
+        }
+        bench.keep(-1_000, askedOnMillis);
+        bench.keep(-2_000, 30_000);
+        assertThat(bench.report.getBaselineW()).isZero();
+
+        bench.pass(12_000);
+        assertThat(bench.recordedJoules()).as("but for 2 s of 2 kW").isCloseTo(device.trueJoules, within(4_000.0));
+    }
+
+    @Test
+    void oneThatShowsItselfFullAndChargesOnKeepsIt() {
+        device.ownWatts = -2_000;
+        device.showCharge(100);
+        Bench.ready(device).keep(1_000, 30_000);
+
+        assertThat(device.releases).isZero();
+    }
+
     /** One house draws 2 kW more while its inverter still follows, and the other only as it leaves remote control. */
     @Test
     void aHouseThatDrawsMoreShowsInNoReportAndNothingIsReportedOnceControlIsLeft() {
