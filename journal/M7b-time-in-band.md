@@ -20,7 +20,16 @@ Shortfall had been up to half too low, also since it left out the part of a seco
 | tried: also shapes that overshoot, and each change moved in time to fit its counters | -4.1 to +0.3 | -1.7 to +2.6 | -0.7 to +0.4 |
 | tried: the curve smoothed over 1.6 s | -1.7 to +1.2 | -1.6 to +3.6 | -1.2 to +0.3 |
 
-None is within 2% throughout, and the finer models take several times the work for each row. Smoothing only trades one bias for the other. Meters are themselves up to 1% off. Only stored power readings would end it.
+None is within 2% throughout, and the finer models take several times the work for each row. Smoothing only trades one bias for the other. Meters are themselves up to 1% off.
+
+**What finer records would give.** Nine pools of 30 units were judged by their units' energy counters alone, at true times, with even power between two readings:
+
+| counters read every | 0.1 s | 0.5 s | 1 s | 2 s | as stated |
+| --- | --- | --- | --- | --- | --- |
+| error in % of `requested_s` | -0.9 to +1.6 | -0.2 to +1.8 | -0.6 to +2.0 | -2.3 to +3.8 | -6.3 to +1.3 |
+
+So the meters' own errors take most of the 2%, and the rest needs a counter reading of each unit at least each second, and its true time. The record has neither, so no statement made from it can be sure of 2%.
+Storing them would take a new kind of row and a wall clock on site, and was not built.
 
 **Cost.** A pool's statement takes 14 MB more memory. Issued days get a correction.
 

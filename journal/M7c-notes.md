@@ -35,6 +35,8 @@ Half of the way, which is the most that the middle of a round trip could give, l
 
 **Open, and not impossible.**
 - A unit's last fall is modelled if no record follows within ten minutes: up to 19 Wh off for one unit. Only a record can carry it, and none may stand without a command. After a wind-down it is 0.1 to 0.4 Wh on average. On 20,010 falls whose counters did come, the model was 0.21 Wh off on average, and 7% low. Scaling it by the unit's earlier falls left that mean, and made the worst 15 Wh for 11. A fix would take a new kind of row, or a command of zero from a pool at rest.
+  Giving every setpoint of zero the longest hold puts most of a fall into its record. Over ten runs of 120 units the mean error fell from 0.11 to 0.08 Wh, and the worst from 5 to 1.5 Wh, which is within the test's limit.
+  It was not kept: a lease that runs out still leaves its fall, and the change moves every run of the planner, whose promises were not checked with it.
 - Power within a record is modelled: see [M7b](M7b-time-in-band.md). The finer model that was tried there gave +0.5, -0.1, -0.4 and -0.3% for this run, and made another pool worse.
 - Agents without notes or counters keep their errors.
 

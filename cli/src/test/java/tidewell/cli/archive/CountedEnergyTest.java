@@ -76,6 +76,14 @@ class CountedEnergyTest {
                 expectPaid("hardware: " + hardware + ", " + LINKS_DOWN_HALF_THE_TIME, pool -> pool.sealedEvery(6_000)));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void behindMetersThatAreEightSecondsLate(int seed) throws IOException {
+        expectPaid(
+                "hardware: real, seed: " + seed + ", columns: {sim_meter_ms: 5000, sim_meter_lag_ms: 3000}",
+                pool -> pool);
+    }
+
     /** For half of the time commits take ever longer, up to 2 s, so commands are late or refused and leases run out. */
     @Test
     void throughOverload() throws IOException {
@@ -109,10 +117,13 @@ class CountedEnergyTest {
     /** The same cause: with one unit, a few trips in five minutes are over 1%. */
     @Test
     @ExpectedToFail("M7")
-    void anOwnerOfOneUnitThroughTrips() throws IOException {
-        assertThat(expectPaid("hardware: real, " + TRIPS, pool -> pool))
-                .filteredOn(unit -> unit.meteredKwh() > 10 * NOISE_KWH)
-                .allSatisfy(unit -> assertThat(unit.paidKwh()).isCloseTo(unit.meteredKwh(), withinPercentage(1)));
+    void anOwnerOfOneUnitThroughTrips(@TempDir Path folder) throws IOException {
+        for (int seed = 2; seed <= 9; seed++) {
+            archive = Files.createTempDirectory(folder, "run");
+            assertThat(expectPaid("hardware: real, seed: " + seed + ", " + TRIPS, pool -> pool))
+                    .filteredOn(unit -> unit.meteredKwh() > 10 * NOISE_KWH)
+                    .allSatisfy(unit -> assertThat(unit.paidKwh()).isCloseTo(unit.meteredKwh(), withinPercentage(1)));
+        }
     }
 
     /** No counter that the pool gets has a unit's last fall, and its model is far off where the meter is late. */

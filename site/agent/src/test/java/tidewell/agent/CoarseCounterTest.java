@@ -21,6 +21,9 @@ class CoarseCounterTest implements Inverter {
     private int readingsLateSteps;
     private double readingsGain = 1;
     private double givenShare = 1;
+    /** Of each minute. */
+    private int pausesMillis;
+
     private int aimWatts;
     private double watts;
     private double shownJoules;
@@ -105,6 +108,15 @@ class CoarseCounterTest implements Inverter {
         expectCounted(0, 1, 0.1);
     }
 
+    /** Until the readings show that, a counter that sticks looks the same. */
+    @Test
+    @ExpectedToFail("S7c")
+    void norIfTheBatteryStopsByItself() {
+        readingsLateSteps = 30;
+        pausesMillis = 5_000;
+        expectCounted(0, 1, 1);
+    }
+
     private record Run(double recordedJoules, double countedJoules, double grossJoules) {}
 
     private void expectCounted(int lateMillis, int digitJoules, double percent) {
@@ -147,6 +159,7 @@ class CoarseCounterTest implements Inverter {
                 agent.handle(1, Stamp.of(nowMillis + 1, 0), command.build(), nowMillis);
             }
             watts += (givenShare * aimWatts - watts) * followedShare;
+            watts = nowMillis % 60_000 < pausesMillis ? 0 : watts;
             wattsByStep.add(watts);
             agent.look(nowMillis);
             if (nowMillis % Agent.REPORT_PERIOD_MILLIS == 0 && agent.takeTurn(nowMillis)) {
