@@ -23,9 +23,10 @@ Nor does the agent sum the readings a second time where that total stands still,
 **Another**, found by a tester of this fix: a battery that got full or empty under a setpoint answered no nudge, was taken for frozen, and then took no setpoint that could have moved it.
 A reading near zero is now never frozen (`aBatteryThatHasRunEmptyStillCharges`). A register that froze just before a rest is [S8b](S8b-frozen-baseline.md). A register that freezes near zero proves nothing, but its distance from the baseline is claimed until the pool takes its load off.
 
-**Paid until it was known.** That took 12 s. `Stillness` now learns how long the register stands before noise or a nudge moves it, and claims end a second after that (`aFreezeIsPaidLittleLonger*`).
+**Paid until it was known.** That took 12 s. `Stillness` now ends the claims after 3 s on a register that has shown noise under load (`aFreezeOfANoisyOne*`).
+It first went by how long any register had stood, at rest too. A tester of that found sound ones unpaid, again and again, under a setpoint that moved by less than their step (`aSoundOneThatStandsUnderAMovingSetpointIsPaid`).
 
-**Left.** Until then a sound, quiet register shows the same: for 3 s, or up to 12 s if it is slow or coarse or has yet to change ten times (`aFreezeIsNotPaidAtAll`, expected to fail).
+**Left.** Until then a sound register shows the same, and for all 12 s if it has no noise (`aFreezeIsNotPaidAtAll`, expected to fail).
 Holding that energy back until the value moves would put it into a later record, often beyond the unit's rating. An agent or a node of 0.4.0 has the old fault.
 
-**Cost.** The load of a frozen unit is taken off after 5 s at the soonest. A register whose steps are wider than the pool's band proves no steady target. Where a register has no noise, the battery gives 0.5% of its rating less for up to half of the time, and 4% less if the register is coarse. Each nudge is four writes, and can make the revert timer end up to a second after the hold. A sound register that stands longer than it ever has loses the difference, once.
+**Cost.** The load of a frozen unit is taken off after 5 s at the soonest. A register whose steps are wider than the pool's band proves no steady target. Where a register has no noise, the battery gives 0.5% of its rating less for up to half of the time, and 4% less if the register is coarse. Each nudge is four writes, and can make the revert timer end up to a second after the hold. A sound and noisy register that stands longer than it ever has loses the difference, once.

@@ -24,9 +24,10 @@ Found by: a tester of the fix of S8.
 | A nudge at rest, before a still value is first taken | It steers a battery with no command. On a frozen register it causes the same unseen power, at a time that the pool does not know of. And the register can freeze just after it. |
 | Taking a value near zero for frozen once it has answered neither way | So does a battery that sleeps, or has a minimum power. It would be out until its house moved it, as in S8's second bug. |
 
-**A bug of this fix.** A nudge that was due on an empty battery replaced its next setpoint, which it could have given, for up to 5 s. Near zero, each new load or direction now begins afresh (`anEmptyBatteryChargesAtOnce`).
+**Tried: a nudge both ways near zero**, since a battery may be full or empty. It replaced a next setpoint that the battery could have given (`anEmptyBatteryChargesAtOnce`).
+And a tester of it found that a sleeping battery then never woke (`noNudgeKeepsABatteryFromWaking`). Near zero, a load is now only raised to 4% of the rating.
 
-**Open.** A register that freezes near zero is nudged both ways for as long as it has a load, and is never called frozen (`norOneThatFrozeNearZero`, expected to fail). It proves no target.
+**Open.** A register that freezes near zero is never called frozen (`norOneThatFrozeNearZero`, expected to fail). It proves no target.
 
 **Cost.** If a register has no noise, and the house draws just what was asked as the setpoint ends, the unit is out until the house changes.
-A sound unit whose load is too small for its register gives 4% of its rating once, after 7 s, perhaps the wrong way. Until then a small pool's targets can be `unconfirmed`, as they are while a battery that does not move at all has a load.
+A sound unit whose load is too small for its register gives 4% of its rating once, after 7 s: less than its baseline, or more if it stood still. Until then a small pool's targets can be `unconfirmed`, as they are while a battery that is full, empty or asleep has a load, and a register without noise.

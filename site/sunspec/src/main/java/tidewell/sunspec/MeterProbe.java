@@ -26,10 +26,6 @@ final class MeterProbe {
     private boolean hasMovedSinceRest;
     private long stillMillis;
     private long seenMillis;
-    private double askedWatts;
-    /** When the setpoint last changed, began or ended. A nudge is none of these. */
-    private long askedMillis;
-
     private boolean steered;
 
     /** Without nudges a release is the only probe, which a still value gets as soon as it is taken for frozen. */
@@ -42,11 +38,10 @@ final class MeterProbe {
     void see(double totalWatts, double claimedWatts, boolean following, long nowMillis) {
         hasSetpointInIt = (following && Math.abs(claimedWatts) > LARGE_SHARE * ratedWatts)
                 || (hasSetpointInIt && totalWatts == shownWatts);
-        askedMillis = following == steered ? askedMillis : nowMillis;
         steered = following;
         hasMovedSinceRest = following && (hasMovedSinceRest || totalWatts != shownWatts);
         if (totalWatts != shownWatts) {
-            changed(nowMillis);
+            changed(totalWatts - shownWatts);
         } else {
             stood(Math.min(nowMillis - seenMillis, Delivery.FRESH_MILLIS), claimedWatts);
         }
@@ -55,9 +50,9 @@ final class MeterProbe {
         seenMillis = nowMillis;
     }
 
-    private void changed(long nowMillis) {
-        if (nowMillis - askedMillis >= patienceMillis && !isFrozen() && !isAtStandstill()) {
-            stillness.changedUnasked(steered);
+    private void changed(double byWatts) {
+        if (steered && deliveredWatts != 0 && !isFrozen() && !isAtStandstill()) {
+            stillness.changedUnderLoad(byWatts, SMALL_SHARE * ratedWatts);
         } else {
             stillness.changed();
         }
@@ -97,7 +92,7 @@ final class MeterProbe {
         return stage() >= 2 && !isAtStandstill();
     }
 
-    /** It is frozen, or has never stood still for so long and then moved. */
+    /** It is frozen, or has noise and has never stood still for so long. */
     boolean isInDoubt() {
         return isFrozen() || (stillness.isUnheardOf() && !isAtStandstill());
     }
@@ -108,34 +103,27 @@ final class MeterProbe {
     }
 
     /** What to ask of the battery in place of this. Both include the baseline. */
-    double nudged(double nextWatts, double ratedWatts) {
+    double nudged(double askedWatts, double ratedWatts) {
         this.ratedWatts = ratedWatts;
-        askedMillis = nextWatts == askedWatts ? askedMillis : seenMillis;
-        if (isAtStandstill() && (!steered || (nextWatts > shownWatts) != (askedWatts > shownWatts))) {
-            // A battery that is full or empty may well follow this one.
-            stillMillis = Math.min(stillMillis, 0);
-        }
-        askedWatts = nextWatts;
         double way = Math.signum(deliveredWatts);
         if (!mayNudge) {
             return askedWatts;
         } else if (way == 0) {
-            return stage() > 0 && !hasMovedSinceRest ? lessThanShown(untriedWay()) : askedWatts;
+            return stage() > 0 && !hasMovedSinceRest ? lessThanShown(untriedWay(askedWatts), askedWatts) : askedWatts;
         } else if (stage() < 0) {
             return askedWatts;
         }
-        return stage() == 0 || isAtStandstill() ? askedWatts - way * SMALL_SHARE * ratedWatts : lessThanShown(way);
+        return stage() == 0 || isAtStandstill()
+                ? askedWatts - way * SMALL_SHARE * ratedWatts
+                : lessThanShown(way, askedWatts);
     }
 
-    /** Any battery can do less. One that stands still may be full or empty, so it is tried both ways in turn. */
-    private double untriedWay() {
-        if (!isAtStandstill()) {
-            return Math.signum(shownWatts);
-        }
-        return (askedWatts > shownWatts) == (stage() % 2 == 1) ? 1 : -1;
+    /** Any battery can do less. One that stands still may be waking, so only a load that is too small to show changes. */
+    private double untriedWay(double askedWatts) {
+        return Math.signum(isAtStandstill() ? shownWatts - askedWatts : shownWatts);
     }
 
-    private double lessThanShown(double way) {
+    private double lessThanShown(double way, double askedWatts) {
         return way * Math.min(way * askedWatts, way * shownWatts - LARGE_SHARE * ratedWatts);
     }
 }

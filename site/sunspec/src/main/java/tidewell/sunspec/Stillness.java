@@ -1,13 +1,17 @@
 package tidewell.sunspec;
 
-/** Learns how long a sound register keeps one value, so that a freeze stops being claimed before it is certain. */
+/**
+ * Learns whether a register shows noise under load, and how long it has kept one value there. A freeze of such a one
+ * stops being claimed before it is certain. One without noise may stand for as long as the probe takes.
+ */
 final class Stillness {
-    private static final int TELLING_CHANGES = 10;
+    private static final int TELLING_WIGGLES = 10;
 
     private final long quietMillis;
     private long longestMillis;
     private long stoodMillis;
-    private int changes;
+    private double lastChangeWatts;
+    private int wiggles;
 
     /** A value that counts as delivery is nudged after {@code quietMillis}. */
     Stillness(long quietMillis) {
@@ -19,14 +23,16 @@ final class Stillness {
         stoodMillis += millis;
     }
 
-    /** The value has changed by noise, by the house or by a nudge. At rest a long time says only that there is no noise. */
-    void changedUnasked(boolean steered) {
-        if (steered || stoodMillis <= quietMillis) {
-            longestMillis = Math.max(longestMillis, stoodMillis);
-            changes = Math.min(changes + 1, TELLING_CHANGES);
-        } else {
-            changes = 0;
+    /** Noise is quick, turns back, and is smaller than any nudge. */
+    void changedUnderLoad(double byWatts, double nudgeWatts) {
+        if (stoodMillis >= quietMillis) {
+            wiggles = 0;
+        } else if (byWatts * lastChangeWatts < 0
+                && Math.max(Math.abs(byWatts), Math.abs(lastChangeWatts)) < nudgeWatts) {
+            wiggles = Math.min(wiggles + 1, TELLING_WIGGLES);
         }
+        longestMillis = Math.max(longestMillis, stoodMillis);
+        lastChangeWatts = byWatts;
         changed();
     }
 
@@ -35,6 +41,6 @@ final class Stillness {
     }
 
     boolean isUnheardOf() {
-        return changes == TELLING_CHANGES && stoodMillis > longestMillis + Delivery.FRESH_MILLIS;
+        return wiggles == TELLING_WIGGLES && stoodMillis > longestMillis + Delivery.FRESH_MILLIS;
     }
 }

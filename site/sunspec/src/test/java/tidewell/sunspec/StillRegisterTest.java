@@ -140,9 +140,9 @@ class StillRegisterTest {
         assertThat(device.batteryWatts).isBetween(300, 340);
     }
 
-    /** The load is under the register's step, or the battery is empty or at its limit. The pool waits for a change. */
+    /** The load is under the register's step, or the battery is at its limit. The pool waits for a change. */
     @ParameterizedTest
-    @CsvSource({"400, 5000, 40", "400, 5000, -40", "0, 5000, 40", "0, 0, 2000", "0, 0, -40", "1600, 1600, 2000"})
+    @CsvSource({"400, 5000, 40", "400, 5000, -40", "0, 5000, 40", "0, 0, -40", "1600, 1600, 2000"})
     void aSoundOneThatItsFirstLoadDoesNotMoveIsMadeToMoveOnce(int ownWatts, int mostWatts, int watts) {
         device.meter = shown -> Math.round(shown / 200f) * 200;
         device.ownWatts = ownWatts;
@@ -183,23 +183,54 @@ class StillRegisterTest {
         assertThat(bench.report.hasDeliveredW()).isTrue();
     }
 
+    @Test
+    void aFreezeOfANoisyOneIsPaidForThreeSeconds() {
+        assertThat(secondsPaidOfAFreeze()).isLessThan(3.5);
+    }
+
+    /** The house moved it at rest, and the setpoint now moves by less than its step, or beyond the battery's limit. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 8})
-    void aFreezeIsPaidLittleLongerThanTheRegisterHasStoodBefore(int noiseWatts) {
-        assertThat(secondsPaidOfAFreeze(noiseWatts)).isLessThan(3.5);
+    @CsvSource({"100, 5000, 12", "1, 2000, 300"})
+    void aSoundOneThatStandsUnderAMovingSetpointIsPaid(int stepWatts, int mostWatts, int riseWatts) {
+        device.meter = watts -> Math.round((float) watts / stepWatts) * stepWatts;
+        device.mostWatts = mostWatts;
+        var bench = Bench.ready(device);
+        for (int change = 0; change < 40; change++) {
+            device.ownWatts = 300 + 300 * (change % 2);
+            bench.pass(500);
+        }
+        bench.pass(1_500);
+        for (int command = 0; command < 35; command++) {
+            bench.keep(2_000 + riseWatts * (command % 9), 2_000);
+        }
+        bench.pass(12_000);
+
+        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(2));
+    }
+
+    /** It starts once it has been asked for the same for 10 s. */
+    @Test
+    void noNudgeKeepsABatteryFromWaking() {
+        device.ownWatts = device.batteryWatts = 0;
+        device.lagMillis = 10_000;
+        var bench = new Bench(device);
+        bench.pass(20_000);
+        bench.keep(2_000, 12_000);
+
+        assertThat(device.batteryWatts).isEqualTo(2_000);
     }
 
     /** Until a nudge is overdue, a sound and quiet register shows just the same. */
     @Test
     @ExpectedToFail("S8")
     void aFreezeIsNotPaidAtAll() {
-        assertThat(secondsPaidOfAFreeze(8)).isLessThan(0.5);
+        assertThat(secondsPaidOfAFreeze()).isLessThan(0.5);
     }
 
     /** The battery stops as its register freezes. */
-    private double secondsPaidOfAFreeze(int noiseWatts) {
+    private double secondsPaidOfAFreeze() {
         var random = new Random(1);
-        device.meter = watts -> watts + random.nextInt(-noiseWatts, noiseWatts + 1);
+        device.meter = watts -> watts + random.nextInt(-8, 9);
         var bench = Bench.ready(device);
         bench.keep(2_000, 40_000);
         int lastWatts = device.meter.applyAsInt(device.batteryWatts);
