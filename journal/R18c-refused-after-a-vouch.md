@@ -8,6 +8,8 @@ Found by: a tester of the fix of R18b.
 
 **Fix.** The first record since a leap proves nothing either. Those commands stay `unheard`.
 
+**Left out at first:** [records that come before the leap](R18e-target-before-the-leap.md).
+
 **Test.** `ReportsTest.aUnitsFirstRecordAfterALeapProvesNothingOfEarlierCommands`.
 
 **Cost.** In the pool's sound shards, which leap too, a command that was truly refused just then stays `unheard`.

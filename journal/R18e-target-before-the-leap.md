@@ -1,15 +1,15 @@
-# R18e: Just after a vouch for a damaged log, a target could get an old epoch
+# R18e: Just after a vouch, a damaged log took records and targets before its leap
 
-Found by: the author of the fix of [R18](R18-damage-in-the-only-replica.md), by reading.
+Found by: a tester of the operator's tools (records), and the author of the fix of [R18](R18-damage-in-the-only-replica.md), by reading (targets).
 
-**Showed.** It was not seen on a node. The log takes its leap with the pool's next definition, which a node that has just started must first fetch.
+**Showed.** On a real node, with damage in each log's last seconds. Over 50 applied commands of 10 pools were sealed as `refused`. A target in that moment would have got an old epoch.
 
-**Cause.** The vouch waited for the catalog to have the leap, and the log then led at once.
+**Cause.** The vouch waited for the catalog to have the leap, and the log then led at once. It takes the leap only with its next definition, so a unit's first record was not [marked as proving nothing](R18c-refused-after-a-vouch.md).
 
-**Fix.** A log that is vouched for after damage refuses targets until it has applied that leap.
+**Fix.** A log whose leap is behind the catalog's takes no record and no target until it has applied that. Units repeat their records.
 
-**Test.** `OutdatedSettingsTest.aLogThatHasLostItsEnd...`.
+**Test.** `OutdatedSettingsTest`.
 
-**Not taken.** Refusing in every log whose leap is behind the catalog's: a sound pool would then need the catalog.
+**Failed.** Telling the log of its leap only with the vouch: a restart just after it would forget that.
 
-**Cost.** Targets get 503 for that moment.
+**Cost.** Targets get 503 for that moment, also if only a shard was damaged or restored. A coordinator that restarts just then must reach the catalog once.

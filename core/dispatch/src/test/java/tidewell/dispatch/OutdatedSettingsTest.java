@@ -36,6 +36,35 @@ class OutdatedSettingsTest {
         assertThat(bench.answer(0, 1, 5_000)).isInstanceOf(Answer.Accepted.class);
     }
 
+    /** Its last records may be lost, so the next that it takes must be marked as proving nothing. */
+    @Test
+    void norAnyRecord() {
+        bench.answer(0, 1, 5_000);
+        bench.answer(0, 2, 5_000);
+        bench.answer(0, 3, 5_000);
+        var unit = new TestLink(bench, 0, "acme").report(1);
+        bench.run(1_000);
+        bench.node(0).replica.awaitLeap(1_000);
+        unit.report(3);
+        bench.run(1_000);
+
+        define(Bench.POOL.toBuilder().setLeap(1_000).build());
+        unit.report(3);
+        bench.run(1_000);
+
+        assertThat(bench.log().stream().flatMap(entry -> entry.getDeliveries().getFirstSinceBootList().stream()))
+                .containsExactly(true, true);
+    }
+
+    @Test
+    void aLeapOfACatalogThatIsBehindTheLogIsNotAwaited() {
+        define(Bench.POOL);
+        bench.node(0).replica.awaitLeap(1_000);
+        bench.node(0).replica.define(1, Bench.POOL.toBuilder().setLeap(1_000).build(), Bench.UNITS);
+
+        assertThat(bench.answer(0, 1, 5_000)).isInstanceOf(Answer.Accepted.class);
+    }
+
     private void define(PoolSettings settings) {
         bench.nodes.forEach(node -> node.replica.define(2, settings, Bench.UNITS));
         bench.run(2_000);
