@@ -152,6 +152,15 @@ class AgentTest(unittest.TestCase):
             tally.counted(5 * min(now_ms, 10_000), now_ms)
         self.assertEqual(tally.total(20_000)[0], 50_000)
 
+    def test_a_fine_counter_that_pauses_under_load_is_believed_again_at_once(self) -> None:
+        tally, bridged = agent.Tally(), []
+        tally.change_to(2_000, 0)
+        for now_ms in range(0, 20_000, 500):
+            tally.metered(pb.Report(delivered_w=2_000), now_ms)
+            tally.counted(2 * (min(now_ms, 5_000) + max(0, now_ms - 9_000)), now_ms)
+            bridged.append(tally.total(now_ms)[1])
+        self.assertEqual((any(bridged), any(bridged[20:])), (True, False))
+
     def expect_both_directions(self, digit_j: int, scale: float, steps: int, given: float = 1) -> None:
         bench, gross_j = Bench(counter=lambda total: total * given // digit_j * digit_j), 0.0
         with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms), mock.patch.object(agent, "warn"), \

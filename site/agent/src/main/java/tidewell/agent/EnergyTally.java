@@ -11,6 +11,7 @@ final class EnergyTally {
     static final double STEP_JOULES = 3_600;
 
     private static final double COARSEST_JOULES = 10 * STEP_JOULES;
+    private static final double FINE_JOULES = STEP_JOULES / 2;
     /** Of a digit. A counter may have been scaled, or be kept as a float. */
     private static final double DIGIT_SLACK = 0.02;
     /** Meters err, and inverters overshoot. */
@@ -79,6 +80,9 @@ final class EnergyTally {
     /** From when the counter first stood still. */
     private @Nullable CounterFit fit;
 
+    /** It is fine, and last moved under a setpoint. A pause then shows no coarse or late counter: its battery may have stopped. */
+    private boolean wasRunning;
+
     private boolean bridging;
     private boolean readingsUsed;
 
@@ -115,9 +119,12 @@ final class EnergyTally {
             movedMillis = nowMillis;
             readJoules = missedJoules = askedJoules = 0;
             bridging = false;
+            wasRunning = setpointWatts != 0 && digitJoules < FINE_JOULES;
         } else if (Math.abs(missedJoules) > STEP_JOULES) {
             bridging = true;
-            suspect(nowMillis);
+            if (!wasRunning) {
+                suspect(nowMillis);
+            }
             warnings.failed("follow the energy counter", "it stands still, so the power readings are used");
         }
         countedMillis = nowMillis;

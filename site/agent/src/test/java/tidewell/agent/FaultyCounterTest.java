@@ -70,6 +70,18 @@ class FaultyCounterTest implements Inverter {
         assertRecordsAreTrue();
     }
 
+    /** Its battery may have stopped for that time, behind late readings. */
+    @Test
+    void aFineCounterThatPausesUnderLoadIsBelievedAgainAtOnce() {
+        counter = total -> total < 22_000 ? Math.min(total, JOULES_AT_THE_FAULT) : total - 8_000;
+        assertRecordsAreTrue();
+
+        assertThat(journal.records())
+                .filteredOn(record -> record.getCounters().getBridged())
+                .isNotEmpty()
+                .allMatch(record -> record.getCounters().getStartClockMs() < 16_000);
+    }
+
     @Test
     void aCounterInTensOfWattHours() {
         counter = total -> Math.floor(total / 36_000 + 0.7) * 36_000;
