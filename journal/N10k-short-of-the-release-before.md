@@ -15,5 +15,6 @@ To hold it back there would spare no operator who listens to every node, and wou
 
 **Also under 0.4.0.** A rerun of that seed had another false `short`, of 37 kW, with "the units are not keeping to the target" and `repeat` 1. Power had been in its band for 1.7 s.
 One node was restarting, and both others ran 0.4.0. So it is that release's notice, and its cause there was not traced. The marked test has only the overtaken target.
+In seed 8705 a coordinator of 0.4.0 said `short` by 56 kW of a target that power had reached. The audit's own units had stalled for 1.5 s, and that release takes silent units for lacking ([N10](N10-short-by-bounds.md)).
 
 **Cost.** During an upgrade, a target that has a newer one waiting behind it gets 409. It moved no battery before either.

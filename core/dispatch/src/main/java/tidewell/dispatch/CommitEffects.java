@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Setpoints;
 
 /**
  * What a committed entry sets off, beside the state that {@link PoolState} rebuilds from it. All of it depends on when
@@ -45,7 +46,11 @@ final class CommitEffects {
         boolean commanded = running != null && running.commander().committed(entry);
         if (!commanded) {
             planner.commandsMissed(nowMillis);
-            planner.charge(Leases.planned(entry.getAllocation().getSetpoints()), target.proposedByMillis());
+            Setpoints missed = Leases.planned(entry.getAllocation().getSetpoints());
+            planner.charge(missed, target.proposedByMillis());
+            if (target.isProposalDated()) {
+                planner.mayHaveCommanded(missed, target.proposedByMillis());
+            }
         }
         return commanded;
     }

@@ -10,7 +10,7 @@ import tidewell.protocol.log.Setpoints;
  * @param heldWatts what silent units are expected still to deliver
  * @param shortWatts the rest of the target if that is outside the band, and otherwise 0. It has the opposite sign
  *     when setpoints run ahead of the target, for slow or weak units: only the outlook says that power is lacking
- * @param ifHeardWatts what silent units have been told beyond what is held. It is in force only if they hear
+ * @param ifHeardWatts what units have been told beyond both. It is in force only if they hear, or is about to end
  */
 public record Plan(Setpoints setpoints, long allocatedWatts, long heldWatts, long shortWatts, long ifHeardWatts) {
     /** No unit is silent with other orders than it is expected to follow. */

@@ -97,6 +97,21 @@ class PlannerTest {
     }
 
     @Test
+    void aSetpointThatEndsBeforeANewOneCouldArriveIsStillStated() {
+        planner.commanded(Stamp.of(1, 0), planFor(0).setpoints(), START_MILLIS + 10);
+        var ending = Setpoints.newBuilder().addSlots(0).addWatts(5_000).addHoldMs(200);
+        for (int revision = 1; revision <= 4; revision++) {
+            // It has no budget left for another command.
+            planner.commanded(Stamp.of(1, revision), ending.build(), START_MILLIS + 10);
+        }
+
+        Plan plan = planner.plan(START_MILLIS + 260);
+
+        assertThat(plan.setpoints().getSlotsList()).doesNotContain(0);
+        assertThat(plan.ifHeardWatts()).isEqualTo(5_000);
+    }
+
+    @Test
     void aSetpointThatAUnitClaimsIsNotSentBackBeyondItsRatings() {
         planner.commanded(Stamp.of(1, 0), planFor(80_000).setpoints(), START_MILLIS + 10);
         planner.commanded(Stamp.of(1, 1), Setpoints.getDefaultInstance(), START_MILLIS + 20);

@@ -90,6 +90,11 @@ final class PipelinedPlanner implements Planner {
     }
 
     @Override
+    public void mayHaveCommanded(Setpoints setpoints, long leftMillis) {
+        tell(() -> planner.mayHaveCommanded(setpoints, leftMillis));
+    }
+
+    @Override
     public float[] lessons(int fromSlot, int toSlot, int step) {
         return caughtUp().lessons(fromSlot, toSlot, step);
     }

@@ -1377,7 +1377,7 @@ components:
         allocated_kw: {type: number}
         held_kw: {type: number}
         short_kw: {type: number}
-        if_heard_kw: {type: number, description: "What silent units were told beyond held_kw. It is in force only if they hear."}
+        if_heard_kw: {type: number, description: "What units were told beyond allocated_kw and held_kw, and is not counted on. Most of it is in force only if silent units hear."}
     LoggedNotice:
       type: object
       required: [kind, kw, cause, node, raised]

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Allocation;
@@ -64,6 +65,26 @@ class AllocatedPowerTest {
         assertThat(worstErrorInBands("seed: 3, nameplate_ratio: 1.3, " + keys)).isLessThanOrEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 28.3", "6000, 28.3", "6000, 29.8"})
+    void soItIsUnderASuccessorThatWasPausedJustBefore(int gapMillis, double killSeconds) {
+        for (int seed : new int[] {1, 2, 9}) {
+            String events = "{at_s: 25.2, do: pause, node: 0, for_s: 3}, {at_s: %s, do: kill, node: 0, for_s: 5}";
+            assertThat(worstErrorOfSlowReporters(seed, gapMillis, events.formatted(killSeconds)))
+                    .as("seed " + seed)
+                    .isLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("P1f")
+    void andUnderOneThatHasJustStarted() {
+        for (int seed : new int[] {1, 2, 6}) {
+            assertThat(worstErrorOfSlowReporters(seed, 0, "{at_s: 25.2, do: kill, node: [0, 1, 2], for_s: 0.1}"))
+                    .isLessThanOrEqualTo(1);
+        }
+    }
+
     /** They send what those that hear send, which is nothing. So their orders must not pass for placed power. */
     @Test
     void unitsThatAreCutOffStillLeaveTheRecordShort() {
@@ -88,7 +109,16 @@ class AllocatedPowerTest {
     }
 
     private double worstErrorInBands(String keys, ToLongFunction<Allocation> apartWatts) {
-        Hearing run = Hearing.of("units: 500, duration_s: 50, " + keys, _ -> 0.9);
+        return worstErrorInBands(Hearing.of("units: 500, duration_s: 50, " + keys, _ -> 0.9), apartWatts);
+    }
+
+    private double worstErrorOfSlowReporters(int seed, int gapMillis, String events) {
+        String keys =
+                "seed: %d, units: 120, duration_s: 40, columns: {command_gap_ms: %d, sim_report_ms: 4000}, events: [%s]";
+        return worstErrorInBands(Hearing.of(keys.formatted(seed, gapMillis, events)), Allocation::getIfHeardW);
+    }
+
+    private double worstErrorInBands(Hearing run, ToLongFunction<Allocation> apartWatts) {
         inForceMillis.clear();
         run.trial.sockets.firmware = reports -> {
             reports.getReportsList()

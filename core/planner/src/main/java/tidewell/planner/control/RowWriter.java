@@ -43,7 +43,7 @@ final class RowWriter {
         boolean enough = writePath(unit, reported, nowSeconds) && !Forecast.isSwinging(unit, trajectory);
         writeHardware(unit, nowSeconds);
         writeAbilities(unit);
-        writeLink(unit, schedule.lastWatts());
+        writeLink(unit, schedule.lastWatts(), nowSeconds);
         double lapsesSeconds = schedule.lastWatts() == 0 ? Double.POSITIVE_INFINITY : endSeconds - wayThereSeconds;
         table.putSeconds(unit.slot, UnitTable.ENOUGH_UNTIL, enough ? lapsesSeconds : Double.NEGATIVE_INFINITY);
         table.putSeconds(unit.slot, UnitTable.RENEW_BY, renewBySeconds(unit, schedule.lastWatts(), endSeconds));
@@ -115,12 +115,14 @@ final class RowWriter {
         return Math.min(Math.min(usableWatts, largestWatts), joules * (1 / AMPLE_SECONDS));
     }
 
-    private void writeLink(TrackedUnit unit, double setpointWatts) {
+    private void writeLink(TrackedUnit unit, double setpointWatts, double nowSeconds) {
         UnitLink link = unit.link;
+        boolean lapsing = setpointWatts == 0 && unit.commands.expectedWatts(nowSeconds) != 0;
         int flags = (link.isDeaf() ? UnitTable.DEAF : 0)
                 | (link.isClosed() ? UnitTable.CLOSED : 0)
                 | (unit.hasFallenShort() ? UnitTable.FELL_SHORT : 0)
                 | (unit.isWorthTrying(link.reportSeconds()) ? UnitTable.UNTRIED : 0)
+                | (lapsing ? UnitTable.LAPSING : 0)
                 | examFlag(unit, setpointWatts);
         int held = unit.commands.lastAppliedBefore(
                 link.cutSeconds(Silences.beganAloneSeconds(link.heardSeconds(), link.periodSeconds())));

@@ -89,6 +89,9 @@ public final class UnitTable {
     /** It has that load, which is left as it is. */
     static final int EXAMINED = 32;
 
+    /** Its setpoint counts as zero, since it ends before a renewal could arrive. */
+    static final int LAPSING = 64;
+
     private static final int LAG_SHIFT = 7;
     private static final int TAU_SHIFT = 10;
 

@@ -59,6 +59,12 @@ public final class SentCommands {
     private float gapSeconds;
     private double gapEndsSeconds = Double.NEGATIVE_INFINITY;
 
+    /** Commands up to this one may follow one that is not in the list. What looks like a change may be its renewal. */
+    private long unsureStamp = Stamp.NONE;
+
+    /** The end of the gap, if one of those was a change. No other is made before, but none is thought to be refused. */
+    private double gapMayEndSeconds = Double.NEGATIVE_INFINITY;
+
     SentCommands(double dischargeWatts, double chargeWatts, double gapSeconds) {
         rate(dischargeWatts, chargeWatts);
         gap(gapSeconds);
@@ -74,11 +80,17 @@ public final class SentCommands {
         gapSeconds = (float) seconds;
     }
 
+    /** The unit may have been sent a command that will never come through {@link #sent}. */
+    public void missed() {
+        unsureStamp = Long.MAX_VALUE;
+    }
+
     /** Says whether the command is expected to be applied. */
     boolean sent(long stamp, int watts, double holdSeconds, double atSeconds, double latencySeconds) {
         if (watts != 0) {
             loadedUntilSeconds = atSeconds + LONGEST_HOLD_SECONDS;
         }
+        unsureStamp = Math.min(unsureStamp, stamp);
         // A replica can hear a report of a command before it learns that the command was committed.
         if (stamp <= confirmedStamp || (count > 0 && stamp <= stamps[count - 1])) {
             return true;
@@ -89,11 +101,26 @@ public final class SentCommands {
         int order = insert(count);
         put(order, stamp, atSeconds, startSeconds, startSeconds + holdSeconds, watts);
         if (tooSoon) {
-            rows[order * FIELDS + TOO_SOON] = 1;
+            refuse(order);
         } else if (limited) {
-            gapEndsSeconds = startSeconds + gapSeconds;
+            beginGap(order);
         }
-        return !tooSoon;
+        return get(order, TOO_SOON) == 0;
+    }
+
+    private void refuse(int order) {
+        if (stamps[order] > unsureStamp) {
+            rows[order * FIELDS + TOO_SOON] = 1;
+        }
+    }
+
+    private void beginGap(int order) {
+        double endsSeconds = get(order, START) + gapSeconds;
+        if (stamps[order] > unsureStamp) {
+            gapEndsSeconds = Math.max(gapEndsSeconds, endsSeconds);
+        } else {
+            gapMayEndSeconds = Math.max(gapMayEndSeconds, endsSeconds);
+        }
     }
 
     /** Whether a setpoint that follows an order at this time counts against the maker's limit. */
@@ -108,7 +135,7 @@ public final class SentCommands {
 
     /** When the next such change may leave. */
     public double changeFromSeconds() {
-        return gapEndsSeconds + GAP_MARGIN_SECONDS;
+        return Math.max(gapEndsSeconds, gapMayEndSeconds) + GAP_MARGIN_SECONDS;
     }
 
     /** A reboot ends the setpoint, and voids every command on its way. */
@@ -170,7 +197,7 @@ public final class SentCommands {
         gapEndsSeconds = Math.max(gapEndsSeconds, seconds);
         for (int i = confirmed; i < count && get(i, SENT) + link.latencySeconds() < seconds; i++) {
             if (isChange(get(i, WATTS), lastAppliedBefore(get(i, START)), get(i, START))) {
-                rows[i * FIELDS + TOO_SOON] = 1;
+                refuse(i);
             }
         }
     }
@@ -203,7 +230,7 @@ public final class SentCommands {
             put(insert(confirmed), stamp, startSeconds, startSeconds, endSeconds, watts);
         }
         if (gapSeconds > 0 && isChange(get(confirmed, WATTS), confirmed - 1, startSeconds)) {
-            gapEndsSeconds = Math.max(gapEndsSeconds, startSeconds + gapSeconds);
+            beginGap(confirmed);
         }
         confirmed++;
         confirmedStamp = stamp;
@@ -381,6 +408,12 @@ public final class SentCommands {
     /** The setpoint at a time, if the newest command was applied. */
     public double newestWatts(double atSeconds) {
         return newestEndSeconds() > atSeconds ? get(count - 1, WATTS) : 0;
+    }
+
+    /** The same for the newest that is confirmed or expected. */
+    public double expectedWatts(double atSeconds) {
+        int order = lastAppliedBefore(Double.POSITIVE_INFINITY);
+        return endSeconds(order) > atSeconds ? watts(order) : 0;
     }
 
     public double newestEndSeconds() {

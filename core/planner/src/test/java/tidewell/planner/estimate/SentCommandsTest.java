@@ -45,6 +45,19 @@ class SentCommandsTest {
     }
 
     @Test
+    void whatLooksLikeAChangeMayRenewACommandThatWasMissed() {
+        var commands = new SentCommands(5_000, 5_000, 6);
+        commands.missed();
+        commands.sent(Stamp.of(1, 4), 1_000, 3, 0, 0.1);
+
+        assertThat(commands.changeFromSeconds()).as("it may also be a change").isGreaterThan(6);
+        assertThat(commands.sent(Stamp.of(1, 5), 2_000, 3, 1, 0.1)).isTrue();
+        assertThat(commands.sent(Stamp.of(1, 6), 2_000, 3, 2, 0.1)).isTrue();
+        assertThat(commands.expectedWatts(5)).isEqualTo(2_000);
+        assertThat(commands.sent(Stamp.of(1, 7), 3_000, 3, 3, 0.1)).isFalse();
+    }
+
+    @Test
     void aSetpointIsSteadyOnlyWhereItsScheduleHasNoStep() {
         var random = new Random(1);
         var schedule = new Schedule();

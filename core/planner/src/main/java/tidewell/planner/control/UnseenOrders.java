@@ -1,0 +1,49 @@
+package tidewell.planner.control;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntToDoubleFunction;
+import tidewell.planner.estimate.UnitLink;
+
+/**
+ * The units whose last command this replica learned of too late to see it leave, and that have not reported since. It
+ * may never have left, so no plan counts on it.
+ */
+public final class UnseenOrders {
+    private final BitSet slots = new BitSet();
+    private int[] watts = {};
+    private double[] leftBySeconds = {};
+    private float[] holdSeconds = {};
+
+    public void add(int slot, int setpointWatts, double forSeconds, double bySeconds) {
+        if (slot >= watts.length) {
+            watts = Arrays.copyOf(watts, 2 * slot + 1);
+            leftBySeconds = Arrays.copyOf(leftBySeconds, watts.length);
+            holdSeconds = Arrays.copyOf(holdSeconds, watts.length);
+        }
+        slots.set(slot);
+        watts[slot] = setpointWatts;
+        leftBySeconds[slot] = bySeconds;
+        holdSeconds[slot] = (float) forSeconds;
+    }
+
+    /** A later command has left. */
+    public void replaced(int slot) {
+        slots.clear(slot);
+    }
+
+    /** What they were told beyond what each is counted with, unless this revision commands it anew. */
+    double beyondWatts(IntToDoubleFunction countedWatts, Commands commands, UnitTable table, double nowSeconds) {
+        double beyondWatts = 0;
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            UnitLink link = table.unit(slot).link;
+            if (link.reportSeconds() > leftBySeconds[slot] + link.fenceSeconds()) {
+                slots.clear(slot);
+            } else if (!commands.has(slot)) {
+                boolean lasts = nowSeconds < leftBySeconds[slot] + link.latencySeconds() + holdSeconds[slot];
+                beyondWatts += (lasts ? watts[slot] : 0) - countedWatts.applyAsDouble(slot);
+            }
+        }
+        return beyondWatts;
+    }
+}
