@@ -32,6 +32,7 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | C27 | 8712, 8806 | Revisions in a new coordinator's first second stated up to 21 kW other than units were told. | [P1f](P1f-commands-that-a-successor-missed.md) |
 | C9 | 8705 | During an upgrade, a `short` of 56 kW for a target that power had reached. | [N10k](N10k-short-of-the-release-before.md) |
 | B10 | 8705 | Stations of 0.4.0 refused three valid setpoints. An absurd one followed each within 8 ms. | [I1b](I1b-setpoints-refused-with-no-fault.md), fixed since that release |
+| none | 8704, 8706, 8711 | The audit's checks `3o`, `restated` and `1h` failed. | [X8](X8-three-checks-of-the-audit.md) |
 
 ## Not traced
 
@@ -41,4 +42,3 @@ None of these has a fix or a test.
 | --- | --- | --- | --- |
 | E1 | `KilledBackupTest`, once | No unit delivered on a new day, after the restore of a split. | Four later runs passed, two of them under heavy load, so a stall is a poor explanation. |
 | C19 | market seed 9200023 | A schedule's step to -23.2 kW overshot to -24.8 kW, which the checker took for an old target's return. | 410dd84d does the same. It may be the checker's mistake. |
-| none | 8704, 8706, 8711 | The audit's checks `3o`, `restated` and `1h` failed. | Each seems to be a fault of that check, and none was changed. |

@@ -2,6 +2,7 @@
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
+from dataclasses import replace
 from itertools import pairwise
 from typing import TypeVar
 
@@ -88,6 +89,11 @@ def kept_until(history: History, target: Attempt) -> float:
             until = target.due + keep.keep_s if keep.confirmed < target.due else max(
                 keep.confirmed, target.due + keep.keep_s)
     return until
+
+
+def with_keeps_as_asked(history: History) -> History:
+    """A change of the keep counts from some moment between its request and its answer. Here it is the first."""
+    return replace(history, keeps=[each._replace(confirmed=each.asked or each.confirmed) for each in history.keeps])
 
 
 def address(item: Command | Delivery | Receipt | Row) -> tuple[str, str, int, int]:

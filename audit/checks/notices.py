@@ -5,7 +5,7 @@ from math import inf
 
 from ..history import KEEP_S, RAMP_DOWN_S, Attempt, History, Notice, Revision, Sample, Span
 from .cases import (CUTS, KILLS, WARNINGS, Cases, accepted, faults, firsts_of_targets, grouped, kept_until, own_stall,
-                    replicas, said_at, same_kw, stopped, without_repeats)
+                    replicas, said_at, same_kw, stopped, with_keeps_as_asked, without_repeats)
 
 DEADLINE_S = 4
 LAST_CALL_S = 0.35
@@ -194,12 +194,13 @@ def setpoints_end(history: History, after_ramp_s: float = ZERO_S) -> Cases:
 
 
 def silence_is_true(history: History) -> Cases:
-    taken = accepted(history)
+    taken, datings = accepted(history), (history, with_keeps_as_asked(history))
     for notice in history.verdicts:
         if notice.kind == "operator_silent":
             said = said_at(notice)
             fresh = [each for each in taken if each.pool == notice.pool and not each.outdated
-                     and each.answered < said - SPREAD_S and kept_until(history, each) > said + SPREAD_S]
+                     and each.answered < said - SPREAD_S
+                     and all(kept_until(dated, each) > said + SPREAD_S for dated in datings)]
             yield not fresh, (notice, "though this was accepted:", fresh[-1:])
 
 

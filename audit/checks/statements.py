@@ -8,7 +8,7 @@ from math import ceil, inf
 from statistics import fmean, median
 
 from ..history import BLIP_W, RAMP_DOWN_S, SAMPLE_S, History, Pool, Revision, Sample
-from .cases import Cases, address, grouped, kept_until, stored_records
+from .cases import Cases, address, grouped, kept_until, stored_records, with_keeps_as_asked
 from .notices import DEADLINE_S, samples_of, targets
 from .power import corridor_bounds_kw, in_force, silent_spells, targets_by_pool
 from .schedule import dispatched
@@ -113,12 +113,11 @@ def _nearest(stated: float, history: History, own: Callable[..., float], *argume
     The audit's own figure. A change of the keep counts from some moment between its request and its answer. A target
     may count from as much later as the audit took to write its age.
     """
-    soonest = replace(history, keeps=[each._replace(confirmed=each.asked or each.confirmed) for each in history.keeps])
     tries = grouped(history.attempts, lambda each: (each.pool, each.seq))
     as_written = replace(history, attempts=[
         each._replace(due=each.due + max(one.unwritten_s for one in tries[each.pool, each.seq]))
         for each in history.attempts])
-    figures = [own(each, *arguments) for each in (history, soonest, as_written)]
+    figures = [own(each, *arguments) for each in (history, with_keeps_as_asked(history), as_written)]
     return median([min(figures), stated, max(figures)])
 
 

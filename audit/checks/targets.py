@@ -3,7 +3,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
-from ..history import NO_ANSWER, NOT_SENT, SLOW_SYNC_S, History, Span
+from ..history import NO_ANSWER, NOT_SENT, SLOW_SYNC_S, History, Revision, Span
 from .cases import (KILLS, Cases, accepted, faults, firsts_of_targets, grouped, kept_until, own_stall, replicas,
                     same_kw, stopped)
 
@@ -12,6 +12,8 @@ ANSWERS = {200: "accepted", 409: "refused", 422: "refused", 503: "refused", 504:
 CLOCK_OFFSET_S = 0.1
 # The docs say "about 3 s".
 ANSWER_S = 3.5
+# An overtaken target is carried on if no newer one is accepted for this long.
+TAKE_UP_S = 1
 LAST_COMMAND_S = 1
 # A node is listed within this long of being added.
 LISTING_S = 10
@@ -49,14 +51,24 @@ def epochs_rise_with_seq(history: History) -> Cases:
                 yield later.revision == 0 and in_order, (earlier, later)
 
 
+def _is_taken_up(history: History, earlier: Revision, later: Revision) -> bool:
+    """The earlier was recorded as overtaken by a target that had been sent, moved nothing, and has had its second."""
+    return (later.seq == earlier.seq and not earlier.carried_on and earlier.allocated_kw == 0
+            and later.proposed - earlier.proposed > TAKE_UP_S - CLOCK_OFFSET_S
+            and any(each.pool == earlier.pool and each.seq > earlier.seq
+                    and each.sent < earlier.proposed + CLOCK_OFFSET_S for each in history.attempts)
+            and not any((row.pool, row.epoch) == (earlier.pool, earlier.epoch) for row in history.rows))
+
+
 def carried_epochs_keep_the_target(history: History) -> Cases:
-    """Only a schedule or a new shard makes one, and it asks for no more than the operator last did."""
+    """Only a schedule, a new shard or an overtaken target makes one. It asks for no more than the operator last did."""
     reasons = {each.pool for each in history.trades} | {each.pool for each in history.shard_revisions}
     for firsts in grouped((each for each in history.revisions if each.revision == 0), lambda each: each.pool).values():
         for earlier, later in pairwise(sorted(firsts)):
             if later.carried_on:
                 low_kw, high_kw = sorted([0, earlier.target_kw])
-                yield later.pool in reasons and low_kw <= later.target_kw <= high_kw, (earlier, later)
+                yield ((later.pool in reasons or _is_taken_up(history, earlier, later))
+                       and low_kw <= later.target_kw <= high_kw), (earlier, later)
 
 
 def outdated_is_true(history: History) -> Cases:

@@ -4,8 +4,10 @@ from collections.abc import Iterable
 
 from ..history import Attempt, Figure, History, Keep, Notice, Pool, Revision, Sample
 from .cases import Check
+from .notices import silence_is_true
 from .scores import pjm_scores_are_true
 from .statements import requested_energy_is_true, shortfall_is_true
+from .targets import carried_epochs_keep_the_target
 
 START = 1_800_000_000.0
 
@@ -60,6 +62,24 @@ class OwnFigures(unittest.TestCase):
         self.assertEqual([10], self.allowed_kwh(history))
         history.attempts[0] = history.attempts[0]._replace(unwritten_s=10)
         self.assertEqual([9, 10], self.allowed_kwh(history))
+
+    def test_the_operator_may_be_called_silent_from_the_request_for_a_cut(self) -> None:
+        for said, is_true in (49, False), (50.1, True):
+            history = standing((10, 50, 52))
+            history.verdicts = [Notice("steady", 0, "", "p", 1, "operator_silent", START + said, START + said, 1, 360)]
+            self.assertEqual(is_true, passes(silence_is_true, history))
+
+    def test_with_no_schedule_or_shard_only_an_overtaken_target_is_carried_on(self) -> None:
+        def carried(allocated_kw: float = 0, newer_at: float = -1, after_s: float = 1, kw: float = 50) -> bool:
+            history = history_of([(0, 50), (newer_at, 70)], [])
+            first = history.revisions[0]._replace(allocated_kw=allocated_kw)
+            later = first._replace(epoch=2, target_kw=kw, proposed=START + after_s, carried_on=True)
+            history.revisions = [first, later]
+            return passes(carried_epochs_keep_the_target, history)
+
+        self.assertTrue(carried())
+        self.assertEqual([False] * 4, [carried(allocated_kw=50), carried(newer_at=0.5), carried(after_s=0.5),
+                                       carried(kw=70)])
 
     @staticmethod
     def allowed_kwh(history: History) -> list[int]:

@@ -21,6 +21,7 @@ KILLS = 5
 # The docs give a silent node 20 s. The rest is for the command's own start.
 GIVING_UP_S = 25
 STEERING_S = 12
+RESTATEMENTS = 3
 
 
 def play(seed: int, harm: Harm) -> None:
@@ -136,15 +137,29 @@ def _files(folder: Path) -> set[Path]:
 
 
 def restate(run: Run) -> None:
-    """With rows that are not yet sealed. No checkpoint is taken meanwhile."""
+    """A new coordinator commands even a pool at rest. That is another record, so the comparison begins again."""
+    for tries_left in reversed(range(RESTATEMENTS)):
+        if _restate(run, tries_left > 0):
+            return
+
+
+def _restate(run: Run, may_begin_again: bool) -> bool:
+    """With rows that are not yet sealed. No checkpoint is taken meanwhile. Says whether all was compared."""
+    def terms() -> set[tuple[str, str, str]]:
+        return {(pool, row["shard"], row["token"]) for pool in pools
+                for row in run.nodes.get(f"/v1/pools/{pool}/revisions.csv").table()}
+
     def tables(address: str, more: str = "") -> list[bytes]:
         paths = (f"/v1/pools/{pool}/{table}?day={run.statements.day}{more}" for pool in pools for table in TABLES)
         return [run.nodes.insist(lambda _: run.nodes.admin.get(address, path)).body for path in paths]
 
     def expect(when: str, got: list[bytes]) -> None:
         lines = [{line for table in each for line in table.splitlines()} for each in (unsealed, got)]
-        run.history.probe("restated", f"of {len(lines[0])} lines, those that differ {when}", [],
-                          sorted(lines[0] ^ lines[1])[:4])
+        if lines[0] != lines[1] and may_begin_again and terms() != first_terms:
+            spoiled.append(when)
+        else:
+            run.history.probe("restated", f"of {len(lines[0])} lines, those that differ {when}", [],
+                              sorted(lines[0] ^ lines[1])[:4])
 
     def from_backup(pool: str, table: str) -> bytes:
         return run.tidewell.said("query", Path(table).stem, "--pool", pool, "--day", run.statements.day,
@@ -155,6 +170,8 @@ def restate(run: Run) -> None:
     with run.targets(run.history.pools):
         time.sleep(STEERING_S)
     run.await_rest()
+    first_terms = terms()
+    spoiled: list[str] = []
     # Until the seal, each minute's end adds its availability, so both must fall into one minute.
     time.sleep((10 - now()) % 60)
     unsealed = tables(run.nodes.any())
@@ -172,6 +189,9 @@ def restate(run: Run) -> None:
     run.nodes.post("/v1/pools", "pool,sold_kw,band_pct,deadline_ms,keep_target_ms\n" + "".join(
         f"{pool.name},{pool.sold_kw},3,4000,10000\n" for pool in run.history.pools))
     run.nodes.post("/v1/units", units_table(run.desk.serving()))
+    if spoiled:
+        say(f"a new coordinator added to the record: not compared {', '.join(spoiled)}")
+    return not spoiled
 
 
 def fill_the_catalog(run: Run) -> None:
