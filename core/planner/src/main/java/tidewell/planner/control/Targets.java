@@ -222,11 +222,14 @@ public final class Targets {
     }
 
     public void observe(double watts, double nowSeconds) {
-        for (Target target : open(nowSeconds)) {
-            target.highWatts = Math.max(target.highWatts, watts);
-            target.lowWatts = Math.min(target.lowWatts, watts);
-            target.missed |= nowSeconds > target.seenSeconds + LONGEST_UNSEEN_SECONDS;
-            target.seenSeconds = Math.max(target.seenSeconds, nowSeconds);
+        // Once the deadline has been lowered, an earlier target may outlast a later one.
+        for (Target target : targets) {
+            if (target.deadlineSeconds > nowSeconds) {
+                target.highWatts = Math.max(target.highWatts, watts);
+                target.lowWatts = Math.min(target.lowWatts, watts);
+                target.missed |= nowSeconds > target.seenSeconds + LONGEST_UNSEEN_SECONDS;
+                target.seenSeconds = Math.max(target.seenSeconds, nowSeconds);
+            }
         }
     }
 

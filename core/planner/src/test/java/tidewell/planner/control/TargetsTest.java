@@ -22,6 +22,17 @@ class TargetsTest {
     }
 
     @Test
+    void aTargetIsWatchedUntilItsOwnDeadlineThoughALaterOneHasAShorter() {
+        targets.add(new Targets.Target(1, 1_000, 30, 0, 60));
+        aim(2, 2_000, 1);
+        for (int second = 0; second <= 10; second++) {
+            targets.observe(100 * second, second);
+        }
+
+        assertThat(targets.find(1).orElseThrow().stillToGo(30)).isZero();
+    }
+
+    @Test
     void aSignalThatKeepsItsDirectionIsExpectedToGoOn() {
         for (int epoch = 1; epoch <= 10; epoch++) {
             aim(epoch, 1_000 - 20 * epoch, 2 * epoch);
