@@ -167,7 +167,7 @@ public final class Node implements AutoCloseable {
         Lookout.of(premises, catalog, parts.pools(), calls).keepLooking(loop("looking for unwatched pools"));
         new ConditionRoute(parts.pools(), streams).mount(router);
         new OnCallRoutes(selfCheck, parts.pools(), catalog, calls, clock).mount(router);
-        new TroubleRoute(catalog, parts.pools(), calls).mount(router);
+        new TroubleRoute(catalog, whereabouts, parts.pools(), calls).mount(router);
         metrics.mount(router, selfCheck);
         Description.mount(router);
         CatalogApi.mount(router, catalog, clock);

@@ -78,6 +78,15 @@ class ClusterTest {
         }
     }
 
+    @Test
+    void aNodeThatCannotAskTheCatalogDoesNotDenyAPoolItsTroubles() throws Exception {
+        assertThat(cluster.get(3, "/v1/pools/new/troubles").statusCode()).isEqualTo(404);
+
+        cluster.stop(0, 1, 2);
+
+        assertThat(cluster.get(3, "/v1/pools/new/troubles").statusCode()).isEqualTo(503);
+    }
+
     private static int outsiderTo(List<Integer> replicas) {
         return IntStream.range(0, 4)
                 .filter(id -> !replicas.contains(id))

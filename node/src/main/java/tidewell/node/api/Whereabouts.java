@@ -41,6 +41,11 @@ public final class Whereabouts {
         return placement;
     }
 
+    /** The same, for a request that is answered with 503 until this node can tell. */
+    public Placement require(Request request) {
+        return find(request).orElseThrow(() -> HttpException.unavailable(UNINFORMED));
+    }
+
     /** The pool may have been created a moment ago. */
     private boolean confirmed() {
         return catalog.confirm()
@@ -51,7 +56,7 @@ public final class Whereabouts {
 
     /** The answer to a read of a pool that this node cannot serve: a redirect to another replica. */
     public HttpException elsewhere(Request request) {
-        Placement placement = find(request).orElseThrow(() -> HttpException.unavailable(UNINFORMED));
+        Placement placement = require(request);
         if (placement.replicas().contains(calls.self())) {
             // Two replicas that are both starting would otherwise send a client to and fro.
             return HttpException.unavailable("this node's replica of the pool is starting: try again, or another node");

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Placement;
 import tidewell.input.InputException;
-import tidewell.input.TextFiles;
+import tidewell.node.api.Whereabouts;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPools;
 import tidewell.planner.Troubles;
@@ -33,12 +33,14 @@ public final class TroubleRoute {
             new Calls.Kind<>("troubles", Question.class, Troubles.class);
 
     private final Catalog catalog;
+    private final Whereabouts whereabouts;
     private final HostedPools pools;
     private final Calls calls;
     /** A list walks all units on the thread that dispatches them, so readers take turns. */
     private final Semaphore turn = new Semaphore(1, true);
 
-    public TroubleRoute(Catalog catalog, HostedPools pools, Calls calls) {
+    public TroubleRoute(Catalog catalog, Whereabouts whereabouts, HostedPools pools, Calls calls) {
+        this.whereabouts = whereabouts;
         this.catalog = catalog;
         this.pools = pools;
         this.calls = calls;
@@ -51,10 +53,7 @@ public final class TroubleRoute {
 
     private Response list(Request request) throws InterruptedException {
         String name = request.path("pool");
-        Placement pool = catalog.directory()
-                .pool(name)
-                .orElseThrow(() -> HttpException.notFound(
-                        "there is no pool " + TextFiles.quote(name) + ": GET /v1/pools lists them"));
+        Placement pool = whereabouts.require(request);
         long offset = request.queryLong("offset", 0);
         long limit = request.queryLong("limit", DEFAULT_LIMIT);
         if (offset < 0 || offset > Integer.MAX_VALUE || limit < 0 || limit > MAX_LIMIT) {
