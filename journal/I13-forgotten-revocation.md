@@ -13,5 +13,6 @@ Found by: a tester of the clients and connectors.
 **Cost.** With TLS a start takes a round trip to the peers longer, and 2 s if it is alone, or while one of them is paused or runs 0.4.0. A revocation in one node's `crl.pem` now reaches all.
 
 **Still open.** A node that hears no peer in those 2 s knows only its own files, until a moment after it first does (`andEvenBefore`, expected to fail).
+So does one whose only known peers have lost their lists too.
 It cannot tell an old disk from a current one, so the only other course is to turn everyone away, and a node that is cut off must still warn its operator.
 A revocation that is also in `crl.pem` does not depend on this.
