@@ -50,6 +50,7 @@ final class ScriptedPlanner implements Planner {
     long heldWatts;
     long shortWatts;
     Aim aim = Aim.REST;
+    Runnable whileRevising = () -> {};
 
     @Override
     public void enrol(PoolSettings settings, List<Unit> changed) {}
@@ -105,6 +106,7 @@ final class ScriptedPlanner implements Planner {
             return Optional.empty();
         }
         revisionsDue--;
+        whileRevising.run();
         return Optional.of(plan(nowMillis));
     }
 
