@@ -44,6 +44,9 @@ final class PoolState {
     private final Retirements retirements = new Retirements();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
     private Allocation last = Allocation.getDefaultInstance();
+    /** Where the target ran out, until a notice of that follows. No snapshot has it, since the notice is only a commit behind. */
+    private long untoldEndEpoch;
+
     private Heirs heirs = Heirs.in(PoolSettings.getDefaultInstance());
     private int largestFenceMillis;
     private long[] storedThrough = new long[0];
@@ -102,7 +105,11 @@ final class PoolState {
         if (!newTarget && last.hasRunOut()) {
             next.setRunOut(last.getRunOut());
         }
+        boolean stood = newTarget || !last.hasRunOut();
         last = markedIfRunOut(next);
+        if (stood) {
+            untoldEndEpoch = last.hasRunOut() && !last.getOutdated() ? last.getEpoch() : 0;
+        }
         largestFenceMillis = Math.max(largestFenceMillis, allocation.getFenceMs());
         if (newTarget) {
             remember(AcceptedTarget.newBuilder()
@@ -134,6 +141,10 @@ final class PoolState {
 
     /** A target of unknown age runs out with no revision, and nothing is left of it to ramp down. */
     private void apply(Notice notice) {
+        boolean tellsTheEnd = last.getRunOut().getGivenUp() || notice.getKind() == Notice.Kind.OPERATOR_SILENT;
+        if (tellsTheEnd && notice.getEpoch() >= untoldEndEpoch) {
+            untoldEndEpoch = 0;
+        }
         if (notice.getKind() == Notice.Kind.OPERATOR_SILENT
                 && notice.getEpoch() == last.getEpoch()
                 && !last.hasRunOut()) {
@@ -255,6 +266,11 @@ final class PoolState {
         return hasHadTarget() && last.getSeq() <= MAX_SEQ ? OptionalLong.of(last.getSeq()) : OptionalLong.empty();
     }
 
+    /** A revision has ended the target, and no notice in the log says so. */
+    boolean isEndUntold() {
+        return untoldEndEpoch > 0 && hasHadTarget();
+    }
+
     /** The newest epoch began after its target had run out, so it is made for the schedule. */
     boolean hasOutlivedTarget() {
         return last.hasRunOut() && last.getKeptMs() > last.getRunOut().getKeepTargetMs();
@@ -363,6 +379,7 @@ final class PoolState {
         int end = 1 + head.getEnrolmentChunks();
         chunks.subList(1, end).forEach(chunk -> enrol.accept(Messages.trusted(Enrolment.parser(), chunk)));
         last = markedIfRunOut(head.getLast().toBuilder());
+        untoldEndEpoch = 0;
         formerMakers.restore(head.getFormerMakersList(), head.getNamedMarksList());
         reenrolments.restore(head.getReenrolmentsList());
         retirements.restore(head.getRetiredStampsList(), lastStamp());
