@@ -4,6 +4,7 @@ import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.Summary;
 import tidewell.dispatch.wire.Verdicts;
 import tidewell.planner.Standing;
+import tidewell.protocol.log.Allocation;
 
 /** All that a replica does so that no miss is silent: the verdict on each target, and the watch on the one in force. */
 final class Judge {
@@ -21,6 +22,7 @@ final class Judge {
     private final Dating dating;
     private final Notices notices;
     private final Watch watch;
+    private final CutWatch cuts;
     private final LapseWatch lapses;
     private final Tardiness tardiness = new Tardiness();
     private final Breaks breaks;
@@ -43,6 +45,7 @@ final class Judge {
         this.target = target;
         breakMillis = world.nowMillis();
         watch = new Watch(state, planner, target, notices, dating);
+        cuts = new CutWatch(state, planner, target, notices);
         lapses = new LapseWatch(world, state, planner, target, notices, watch);
     }
 
@@ -54,6 +57,11 @@ final class Judge {
     /** See {@link LapseWatch#assuredUntilMillis}. */
     long assuredUntilMillis() {
         return lapses.assuredUntilMillis();
+    }
+
+    void appended(Allocation allocation, long nowMillis) {
+        watch.appended(allocation, nowMillis);
+        cuts.appended(allocation);
     }
 
     Watch watch() {
@@ -79,6 +87,7 @@ final class Judge {
         long leadMillis =
                 (role == Role.SKIMMING ? SKIMMING_LEAD_MILLIS : LAST_CALL_LEAD_MILLIS) + tardiness.allowanceMillis();
         watch.tick(nowMillis, leadMillis, role);
+        cuts.tick(nowMillis, leadMillis, role);
         lapses.tick(nowMillis, leadMillis, role, current);
     }
 

@@ -8,6 +8,7 @@ import static tidewell.protocol.log.Notice.Kind.SHORT;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Outlook;
 import tidewell.protocol.log.Allocation;
@@ -82,6 +83,62 @@ class LimitToAwardTest {
         }
 
         assertThat(bench.heard).extracting(Notice::getWatts).contains(5_000L, 40_000L);
+    }
+
+    /** Power is inside the corridor throughout, since that reaches back to the target before. */
+    @ParameterizedTest
+    @CsvSource({"40400, 30000", "50000, 40000"})
+    void aMissOfThePartThatIsFollowedIsToldByTheDeadline(long targetWatts, long toldWatts) {
+        Bench bench = awarded(true);
+        bench.nodes.forEach(node -> node.planner.outlookByEpoch.put(1L, new Outlook.Shortfall(30_000, "derated")));
+
+        bench.answer(0, 1, targetWatts);
+        bench.run(2_000);
+        bench.answer(0, 2, 0);
+        bench.run(1_900);
+
+        assertThat(bench.heard)
+                .extracting(Notice::getSeq, Notice::getKind, Notice::getWatts)
+                .contains(tuple(1L, SHORT, toldWatts));
+    }
+
+    @Test
+    void orOnceLateMetersShowItEvenToASuccessor() {
+        Bench bench = awarded(true);
+        bench.nodes.forEach(
+                node -> node.planner.outlookByEpoch.put(1L, new Outlook.Unconfirmed(30_000, "meters are late", true)));
+        bench.answer(0, 1, 50_000);
+        bench.run(2_000);
+        bench.answer(0, 2, 0);
+        bench.elect(1);
+        bench.run(4_000);
+        assertThat(bench.heard).extracting(Notice::getWatts).containsOnly(10_000L, 0L);
+
+        bench.nodes.forEach(node -> node.planner.outlookByEpoch.put(1L, new Outlook.Shortfall(30_000, "derated")));
+        bench.run(1_000);
+
+        assertThat(bench.heard.getLast()).returns(1L, Notice::getSeq).returns(40_000L, Notice::getWatts);
+    }
+
+    @Test
+    void aCutIsNoLongerToldOnceItsTargetHasRunOut() {
+        var schedule = Schedule.newBuilder()
+                .setUp(Steps.newBuilder().addFromS(0).addWatts(10_000))
+                .setEnergy(Steps.newBuilder().addFromS(0).addWatts(20_000));
+        var bench = new Bench(Bench.POOL.toBuilder()
+                .setLimitToAward(true)
+                .setScheduleRampMs(0)
+                .setSchedule(schedule)
+                .build());
+        bench.answer(0, 1, 50_000);
+
+        bench.run(40_000);
+
+        assertThat(bench.heard)
+                .extracting(Notice::getKind)
+                .containsSubsequence(SHORT, Notice.Kind.OPERATOR_SILENT)
+                .endsWith(Notice.Kind.OPERATOR_SILENT, Notice.Kind.RESTORED);
+        assertThat(bench.nodes).allMatch(node -> node.status().trouble().isEmpty());
     }
 
     /** The award has fallen, and power has not come down to it yet. */
