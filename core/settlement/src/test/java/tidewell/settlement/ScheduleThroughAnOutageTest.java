@@ -58,6 +58,22 @@ class ScheduleThroughAnOutageTest {
         expectMissed(books, 1);
     }
 
+    /** Its keep is 10 s. The coordinator knows only that it is a second old. */
+    @ParameterizedTest
+    @CsvSource({"5000", "200000"})
+    void aDroppedTargetIsRequestedUntilItsKeepEndsByTheRecordsTimes(long restartMillis) {
+        Books books = bought(0, 300_000);
+        books.revise(Books.epoch(1, 0).setTargetW(360_000).setScheduledW(-36_000));
+        books.revise(Books.epoch(2, restartMillis)
+                .setTargetW(360_000)
+                .setScheduledW(-36_000)
+                .setKeptMs(1_000)
+                .setDroppedDueUs(Books.micros(0)));
+        carryOn(books, 3, 300_000, 0);
+
+        assertThat(books.sum(Document.STATEMENT, "requested_up_kwh")).isCloseTo(1, within(1e-4));
+    }
+
     @Test
     void anOutageMayLastAllDay() {
         Books books = bought(HOUR_MILLIS, 2 * HOUR_MILLIS);

@@ -63,7 +63,7 @@ final class Requests {
         OptionalLong since =
                 hasRunOut(revision) || revision.getProposedUs() >= all.getLast().toMicros()
                         ? OptionalLong.empty()
-                        : OptionalLong.of(revision.getDueUs() - revision.getKeptMs() * 1_000L);
+                        : OptionalLong.of(revision.getDueUs() - keptMicros(revision));
         byEpoch.put(epoch, new Latest(revision.getProposedUs(), all.size() - 1, since));
     }
 
@@ -145,13 +145,19 @@ final class Requests {
     private void add(Allocation target, long fromMicros, long dueMicros) {
         PoolSettings settings = settingsSeen.getLast();
         int keepMillis = hasRunOut(target) ? target.getRunOut().getKeepTargetMs() : settings.getKeepTargetMs();
-        long leftMillis = Math.max(0, keepMillis - target.getKeptMs());
+        long leftMicros = Math.max(0, keepMillis * 1_000L - keptMicros(target));
         all.add(new Request(
                 fromMicros,
-                Math.max(fromMicros, dueMicros + leftMillis * 1_000),
+                Math.max(fromMicros, dueMicros + leftMicros),
                 target.getTargetW(),
                 target.getScheduledW(),
                 settings));
+    }
+
+    /** The target's age as its epoch began. Only the record's times know how long an outage of all nodes took. */
+    private static long keptMicros(Allocation revision) {
+        long byRecordMicros = revision.getDroppedDueUs() == 0 ? 0 : revision.getDueUs() - revision.getDroppedDueUs();
+        return Math.max(revision.getKeptMs() * 1_000L, byRecordMicros);
     }
 
     /** A target that the pool gave up was still asked for. */
