@@ -69,8 +69,9 @@ class AllocatedPowerTest {
     @CsvSource({"0, 28.3", "6000, 28.3", "6000, 29.8"})
     void soItIsUnderASuccessorThatWasPausedJustBefore(int gapMillis, double killSeconds) {
         for (int seed : new int[] {1, 2, 9}) {
-            String events = "{at_s: 25.2, do: pause, node: 0, for_s: 3}, {at_s: %s, do: kill, node: 0, for_s: 5}";
-            assertThat(worstErrorOfSlowReporters(seed, gapMillis, events.formatted(killSeconds)))
+            String events = "{at_s: 25.2, do: pause, node: 0, for_s: 3}, {at_s: %s, do: kill, node: 0, for_s: 5}"
+                    .formatted(killSeconds);
+            assertThat(worstErrorOfSlowReporters(seed, gapMillis, events))
                     .as("seed " + seed)
                     .isLessThanOrEqualTo(1);
         }
@@ -114,8 +115,9 @@ class AllocatedPowerTest {
 
     private double worstErrorOfSlowReporters(int seed, int gapMillis, String events) {
         String keys =
-                "seed: %d, units: 120, duration_s: 40, columns: {command_gap_ms: %d, sim_report_ms: 4000}, events: [%s]";
-        return worstErrorInBands(Hearing.of(keys.formatted(seed, gapMillis, events)), Allocation::getIfHeardW);
+                "seed: %d, units: 120, duration_s: 40, columns: {command_gap_ms: %d, sim_report_ms: 4000}, events: [%s]"
+                        .formatted(seed, gapMillis, events);
+        return worstErrorInBands(Hearing.of(keys), Allocation::getIfHeardW);
     }
 
     private double worstErrorInBands(Hearing run, ToLongFunction<Allocation> apartWatts) {
