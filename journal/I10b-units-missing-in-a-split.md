@@ -6,6 +6,8 @@ Found by: a tester of the fixes of restore.
 
 **Cause.** A pool's count was the sum of its logs', and no log has a unit in service while it is handed over, or while its shard waits.
 
-**Fix.** During a split `units` is the catalog's count, and the split is a finding that says why fewer answer. Makers' counts still leave those units out, so that a split raises no alarm of a maker's outage.
+**Fix.** In a pool that has been split while it had units, `units` is the catalog's count. A split is a finding that says why fewer answer. Makers' counts still leave those units out, so that a split raises no alarm of a maker's outage.
 
-**Test.** `StatusInASplitTest`.
+**Tried.** Taking that count only until the last shard owns its units left half of them out for about a second, until that shard's figures came.
+
+**Tests.** `StatusInASplitTest`, `UnitsOfASplitPoolTest`.

@@ -18,7 +18,6 @@ import tidewell.planner.Rebalance;
 import tidewell.protocol.Award;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReplicatedLog;
-import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.replication.ReplicaStatus;
 
@@ -145,7 +144,12 @@ public record PoolView(
                 log.map(ReplicaStatus::voters).orElse(List.of()),
                 seen.filter(Sighting::whole).isPresent(),
                 status.map(PoolStatus::enrolmentVersion).orElse(0L),
-                Math.max(figures.units(), unitsInASplit(settings.getName(), directory)),
+                Math.max(
+                        figures.units(),
+                        directory
+                                .poolRow(settings.getName())
+                                .map(PoolView::unitsIfSplit)
+                                .orElse(0)),
                 figures.answering(),
                 status.map(PoolStatus::unstoredUnits).orElse(0),
                 log.map(ReplicaStatus::term).orElse(0L),
@@ -172,13 +176,14 @@ public record PoolView(
                 figures.suspects().stream().map(Suspect::of).toList());
     }
 
-    /** No log counts a unit that is on its way to a shard, so during a split only the catalog has them all. */
-    private static int unitsInASplit(String pool, Directory directory) {
-        return directory
-                .poolRow(pool)
-                .filter(row -> Shards.isBeingSplit(row.getSettings()))
-                .map(PoolRow::getUnits)
-                .orElse(0);
+    /**
+     * No log counts a unit that is on its way to a shard, and that shard's figures come a little after the split has
+     * ended. So where units were ever handed over, the catalog's count is taken.
+     */
+    static int unitsIfSplit(PoolRow pool) {
+        return pool.getSettings().getShardsList().stream().anyMatch(shard -> shard.getInheritedSlots() > 0)
+                ? pool.getUnits()
+                : 0;
     }
 
     boolean is(Condition condition) {
