@@ -172,6 +172,21 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         assertThat(reminded).isTrue();
     }
 
+    /** That heir makes no revision, so it has no epoch to say that it retired the unit in. */
+    @Test
+    void norAfterASplitUnderAStandingTargetOfZero() {
+        beginHalfSplit();
+        standOneMinute(0);
+        moveFirstHeirTo(Shard.Stage.RELEASED, 0);
+        long epoch = replica(Shards.NONE).status().orElseThrow().epoch();
+        moveFirstHeirTo(Shard.Stage.CLOSED, epoch);
+        moveFirstHeirTo(Shard.Stage.OWNING, epoch);
+        replicas.forEach((shard, replica) -> replica.layout(shape.layoutOf(shard, 2, _ -> HOLDERS)));
+        returnInSlotOne();
+        reportInTheFormerSlot();
+        assertAllAreStoredInTheEnd(1);
+    }
+
     private void moveFirstHeirTo(Shard.Stage stage, long afterEpoch) {
         shape = shape.with(shape.shards().getFirst().toBuilder()
                 .setStage(stage)
