@@ -50,6 +50,16 @@ record BackupOnDisk(Path root) {
         }
     }
 
+    /** Those have no list, and a pool's fleet is its tables. */
+    void makeItOfAnEarlierRelease() throws IOException {
+        try (var files = Files.walk(root)) {
+            for (Path file : files.filter(each -> each.getFileName().toString().matches("_backup\\.json|fleet-.*"))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+
     private String files() {
         return Stream.of("", "p0", "p1", "p1~0", "p1~1")
                 .map(name -> Arrays.toString(root.resolve(name).toFile().list()))

@@ -2,6 +2,7 @@ package tidewell.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,47 @@ class RestoreOfTheWrongBackupTest extends BackupFixture {
         succeed(new RestoreCommand(), older);
     }
 
+    /** Those bear no time but that of their last segment. */
+    @Test
+    void andSoIsOneOfAnEarlierReleaseWithTheSameRecord() throws Exception {
+        new BackupOnDisk(newer).makeItOfAnEarlierRelease();
+        loseEverything();
+        succeed(new RestoreCommand(), newer);
+        lose(LOGS);
+        Path units = newer.resolve("a/units.csv");
+        Files.writeString(units, Files.readString(units).replace("suspended", "active"));
+
+        assertRefused("its settings and units from a restore of an older backup");
+    }
+
+    @Test
+    void aBackupMeanwhileLeavesTheNewerFleetInItsFolder() throws Exception {
+        loseEverything();
+        succeed(new RestoreCommand(), older);
+        lose(LOGS);
+
+        assertThat(run(new BackupCommand(), newer).status()).isOne();
+
+        assertRefused("its settings and units from a restore of an older backup");
+        loseEverything();
+        succeed(new RestoreCommand(), newer);
+        assertThat(read("/v1/pools/a/units")).contains("suspended");
+    }
+
+    @Test
+    void aShardThatHasGoneOnFromTheOlderOneIsNamedAndTheOtherIsRestored() throws Exception {
+        lose("a~0", "a~1");
+        succeed(new RestoreCommand(), older);
+        long restored = segmentsOfAShard();
+        while (segmentsOfAShard() < restored + 3) {
+            backUpAfterATarget(backup());
+        }
+        lose("a~1");
+
+        assertRefused("an older backup was restored to a~0, which may have a record");
+        assertThat(read("/v1/pools/a~1/restoration")).contains("\"blank\":false");
+    }
+
     @Test
     void aBackupThatWasTakenSinceARestoreIsTaken() throws Exception {
         loseEverything();
@@ -57,7 +99,7 @@ class RestoreOfTheWrongBackupTest extends BackupFixture {
         succeed(new RestoreCommand(), older);
         lose("a");
 
-        assertRefused("a~0 was restored from an older backup");
+        assertRefused("an older backup was restored to a~0, a~1: move");
         lose(LOGS);
         succeed(new RestoreCommand(), newer);
         succeed(new BackupCommand(), backup());

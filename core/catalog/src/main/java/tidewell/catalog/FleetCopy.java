@@ -46,9 +46,13 @@ public final class FleetCopy {
                 stale |= copy.refresh(pool);
             }
             if (!stale) {
-                return Optional.of(SavedFleet.newBuilder()
+                var fleet = SavedFleet.newBuilder()
                         .setVersion(directory.version())
-                        .addAllPools(pools.stream().map(copy::saved).toList()));
+                        .addAllPools(pools.stream().map(copy::saved).toList());
+                pools.stream()
+                        .filter(PoolRow::hasFilledFrom)
+                        .forEach(pool -> fleet.putFilledFrom(pool.getSettings().getName(), pool.getFilledFrom()));
+                return Optional.of(fleet);
             }
         }
         return Optional.empty();

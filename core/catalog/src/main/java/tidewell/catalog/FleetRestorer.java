@@ -15,10 +15,10 @@ import tidewell.catalog.wire.PoolEdits;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.input.Names;
+import tidewell.protocol.BackupMarks;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
-import tidewell.protocol.saved.BackupMark;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 
@@ -106,7 +106,7 @@ final class FleetRestorer {
         if (!startsWith(shards, savedShards) && !(empty && startsWith(savedShards, shards))) {
             return Optional.of("it has other shards on this cluster than in the backup: restore into a new cluster");
         }
-        if (!isToBeFilled(saved) && wasFilledFromAnOlderBackup(pool, saved.getOrigin())) {
+        if (!isToBeFilled(saved) && BackupMarks.mayKnowMore(saved.getOrigin(), pool.getFilledFrom())) {
             return Optional.of(
                     "it has its settings and units from a restore of an older backup: restore into a new cluster");
         }
@@ -120,12 +120,6 @@ final class FleetRestorer {
             return Optional.of("it has other units on this cluster than in the backup: restore into a new cluster");
         }
         return Optional.empty();
-    }
-
-    /** A backup that was taken since that restore has its leap, and knows nothing that the catalog lacks. */
-    private static boolean wasFilledFromAnOlderBackup(PoolRow pool, BackupMark backup) {
-        return backup.getSavedUs() > pool.getFilledFrom().getSavedUs()
-                && backup.getLeap() < pool.getFilledFrom().getLeap();
     }
 
     /** A folder keeps the pools that its cluster no longer has. */

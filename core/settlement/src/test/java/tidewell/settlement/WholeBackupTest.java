@@ -111,6 +111,16 @@ class WholeBackupTest {
     }
 
     @Test
+    void aStatementNamesAListedPoolThatIsMissing() throws IOException {
+        Files.move(backup.resolve("p01"), root.resolve("away"));
+
+        expect(
+                2,
+                Desk.offline("statement", "--archive", backup, "--day=2027-01-15", "--out", root.resolve("out")),
+                "pool p01:");
+    }
+
+    @Test
     void aListThatIsAlteredFailsThoughAllThatItNamesIsThere() throws IOException {
         Path file = backup.resolve("_backup.json");
         var list = (ObjectNode) Json.MAPPER.readTree(file);

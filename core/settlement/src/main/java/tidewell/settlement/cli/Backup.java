@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import tidewell.input.TextFiles;
 import tidewell.protocol.Shards;
+import tidewell.protocol.saved.BackupMark;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.ChainAudit;
@@ -101,6 +102,23 @@ record Backup(SegmentFolder folder, BackupList.Entry entry) {
                 folder.path(), FleetTables.logged(folder, entry.extent(pool()).segments()));
         checkSlots(fleet);
         return fleet;
+    }
+
+    /** A backup of 0.4.0 or earlier does not say when it was taken, so its last segment stands for that. */
+    BackupMark mark(SavedPool fleet) throws IOException {
+        var mark = BackupMark.newBuilder()
+                .setSavedUs(entry.savedUs())
+                .setFleetHash(Hash.of(fleet.toByteArray()).toString())
+                .setLeap(fleet.getSettings().getLeap());
+        long segments = entry.extent(pool()).segments();
+        try {
+            if (entry.savedUs() == 0 && segments > 0) {
+                mark.setSavedUs(folder.open(segments).link().lastMicros());
+            }
+        } catch (DamageException _) {
+            // The check of the record names it. Until then the backup counts as older than any other.
+        }
+        return mark.build();
     }
 
     /** A restore would give the slots that the table lacks to other units. */

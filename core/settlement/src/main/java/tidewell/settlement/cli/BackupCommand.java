@@ -125,7 +125,7 @@ public final class BackupCommand extends ClusterCommand {
         Optional<SavedPool> inCatalog = fleet.map(all ->
                 poolIn(all, remote.name()).orElseThrow(() -> new InputException("the catalog does not have it")));
         if (inCatalog.isPresent()) {
-            backup.putFleet(inCatalog.get(), fleet.orElseThrow().getSavedUs(), null);
+            backup.putFromCatalog(inCatalog.get(), fleet.orElseThrow());
         }
         SortedMap<String, Extent> logs = backup.copy(remote, checkpoint, progress("pool " + remote.name()));
         if (inCatalog.isEmpty() || !hasEverySlot(inCatalog.get(), before, logs)) {
@@ -184,7 +184,7 @@ public final class BackupCommand extends ClusterCommand {
             boolean isNew = !backup.pools().contains(name);
             if (isNew || !unchecked.contains(name)) {
                 attempts.of(name, () -> {
-                    backup.putFleet(pool, fleet.getSavedUs(), null);
+                    backup.putFromCatalog(pool, fleet);
                     return pool;
                 });
             }

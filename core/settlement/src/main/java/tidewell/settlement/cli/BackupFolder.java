@@ -16,6 +16,8 @@ import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.Durable;
+import tidewell.protocol.BackupMarks;
+import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.Checkpoint;
@@ -193,6 +195,17 @@ final class BackupFolder {
             // Now, so that the tables have a row for every slot of the segments beside them, whenever this ends.
             writeTables(pool.folder(), fleet);
         }
+    }
+
+    /** @throws AuditFailure if the cluster has that pool from a backup that is older than this one */
+    void putFromCatalog(SavedPool pool, SavedFleet whole) throws IOException {
+        String name = pool.getSettings().getName();
+        Optional<SavedPool> earlier = whole.containsFilledFrom(name) ? savedFleet(name) : Optional.empty();
+        if (earlier.isPresent()
+                && BackupMarks.mayKnowMore(pool(name).mark(earlier.get()), whole.getFilledFromOrThrow(name))) {
+            throw new AuditFailure("the cluster was restored from an older backup than this one: name a new folder");
+        }
+        putFleet(pool, whole.getSavedUs(), null);
     }
 
     /** Once the list names the new parts, the readable copies follow, and the parts that it names no more are deleted. */

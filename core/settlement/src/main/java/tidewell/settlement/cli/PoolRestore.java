@@ -3,7 +3,6 @@ package tidewell.settlement.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import tidewell.input.InputException;
 import tidewell.protocol.Shards;
-import tidewell.protocol.saved.BackupMark;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.Leap;
 import tidewell.settlement.Question;
@@ -39,6 +37,9 @@ final class PoolRestore {
 
     /** The logs that an earlier run restored, but whose segments may have been lost before a peer had fetched them. */
     private final Set<Integer> lacking = new TreeSet<>();
+
+    /** The shards that were restored before, and lack segments of this backup. */
+    private final List<String> behind = new ArrayList<>();
 
     private long leap;
 
@@ -87,24 +88,12 @@ final class PoolRestore {
             leap = Math.max(leap, Leap.after(each, now));
         }
         return fleet.toBuilder()
-                .setOrigin(BackupMark.newBuilder()
-                        .setSavedUs(savedMicros())
-                        .setLeap(fleet.getSettings().getLeap()))
+                .setOrigin(backup.mark(fleet))
                 .setSettings(fleet.getSettings().toBuilder()
                         .setLeap(leap)
                         .clearRecordedLogs()
                         .addAllRecordedLogs(waiting))
                 .build();
-    }
-
-    /** A backup of 0.4.0 or earlier does not say when it was taken, so its last record stands for that. */
-    private long savedMicros() {
-        return backup.entry().savedUs() > 0
-                ? backup.entry().savedUs()
-                : reached.stream()
-                        .mapToLong(each -> ChronoUnit.MICROS.between(Instant.EPOCH, each.at()))
-                        .max()
-                        .orElse(0);
     }
 
     private void survey(SavedPool running) throws IOException {
@@ -121,8 +110,15 @@ final class PoolRestore {
         });
         LogState own = states.firstEntry().getValue();
         Extent saved = backup.entry().extent(pool());
-        if (own.blank()) {
-            states.forEach(this::checkNotFromAnOlderBackup);
+        for (var log : states.tailMap(0).entrySet()) {
+            if (isFromAnOlderBackup(log.getKey(), log.getValue(), own)) {
+                behind.add(log(log.getKey()).name());
+            }
+        }
+        if (own.blank() && !behind.isEmpty()) {
+            throw new InputException(
+                    "an older backup was restored to %s: move those logs and archives away on each node, and restore again"
+                            .formatted(String.join(", ", behind)));
         }
         if (own.blank() || own.restoredFrom().equals(saved.head())) {
             return;
@@ -136,13 +132,18 @@ final class PoolRestore {
         }
     }
 
-    /** An earlier restore may have ended between the shards and the pool's own log. */
-    private void checkNotFromAnOlderBackup(int number, LogState state) {
-        if (!state.restoredFrom().isEmpty() && state.segments() < extent(number).segments()) {
-            throw new InputException(
-                    "%s was restored from an older backup: move its log and archive away on each node, and restore again"
-                            .formatted(log(number).name()));
+    /** An earlier restore may have ended after this shard. A pool that takes targets has since made it longer. */
+    private boolean isFromAnOlderBackup(int shard, LogState state, LogState own) throws IOException {
+        Extent saved = extent(shard);
+        if (state.restoredFrom().isEmpty() || state.restoredFrom().equals(saved.head()) || saved.segments() == 0) {
+            return false;
         }
+        return state.segments() < saved.segments()
+                || (!own.blank()
+                        && !remote.link(log(shard).name(), saved.segments())
+                                .hash()
+                                .toString()
+                                .equals(saved.head()));
     }
 
     /** The pool's own log comes last, since it takes targets from then on. Returns what to tell the user. */
@@ -162,6 +163,11 @@ final class PoolRestore {
         if (!waiting.isEmpty() && !waiting.contains(Shards.NONE)) {
             // The pool's own chain may vouch for segments that are lost, until it notes its shards again.
             remote.checkpoint(Question.EVERYTHING);
+        }
+        if (!behind.isEmpty()) {
+            throw new InputException(
+                    "an older backup was restored to %s, which may have a record of its own by now and is left as it is. Keep this backup for what that lacks. The rest is restored"
+                            .formatted(String.join(", ", behind)));
         }
         return "pool " + pool() + ": " + backup.entry().extent(pool()).segments() + " segments, "
                 + fleet.getSlotsCount() + " units";

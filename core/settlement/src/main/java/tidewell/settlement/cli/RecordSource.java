@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import tidewell.input.InputException;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
@@ -69,9 +70,13 @@ sealed interface RecordSource extends AutoCloseable {
         @Override
         public List<String> pools() throws IOException {
             var pools = new ArrayList<String>();
-            for (SegmentFolder folder : BackupList.poolFolders(root)) {
-                String name = folder.path().getFileName().toString();
-                if (isPartial(folder) || segments(folder) > 0) {
+            var names = new TreeSet<String>();
+            BackupList.read(root).ifPresent(list -> names.addAll(list.pools().keySet()));
+            BackupList.poolFolders(root)
+                    .forEach(folder -> names.add(folder.path().getFileName().toString()));
+            for (String name : names) {
+                var folder = new SegmentFolder(root.resolve(name));
+                if (!Files.isDirectory(folder.path()) || isPartial(folder) || segments(folder) > 0) {
                     pools.add(name);
                 }
             }
