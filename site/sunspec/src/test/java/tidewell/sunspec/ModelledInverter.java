@@ -20,6 +20,8 @@ final class ModelledInverter implements Bus {
     private long changedMillis;
     private int goalWatts = 300;
     private int batteryAt;
+    private int lastSign = 1;
+    private long movedMillis;
     private boolean connected = true;
 
     long nowMillis;
@@ -37,6 +39,9 @@ final class ModelledInverter implements Bus {
     int mostWatts = Integer.MAX_VALUE;
     double lossShare = 0.03;
     int lagMillis;
+    /** It stands still for so long before its power changes sign. */
+    int reversalMillis;
+
     /** The battery's, less what it would have done for its owner. */
     double trueJoules;
 
@@ -111,6 +116,11 @@ final class ModelledInverter implements Bus {
         }
         int wanted = steered() ? (short) words[SETPOINT] - (setpointHasSun ? sunWatts : 0) : ownWatts;
         wanted = Math.min(wanted, mostWatts);
+        wanted = wanted * lastSign < 0 && nowMillis - movedMillis < reversalMillis ? 0 : wanted;
+        if (wanted != 0) {
+            lastSign = Integer.signum(wanted);
+            movedMillis = nowMillis;
+        }
         changedMillis = wanted == goalWatts ? changedMillis : nowMillis;
         goalWatts = wanted;
         batteryWatts = nowMillis >= changedMillis + lagMillis ? goalWatts : batteryWatts;

@@ -265,6 +265,21 @@ class TrueDeliveryTest {
         assertThat(bench.recordedJoules()).as("but for 2 s of 2 kW").isCloseTo(device.trueJoules, within(4_000.0));
     }
 
+    /** It is under the next setpoint, or has been released, as it waits to discharge again. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10_000})
+    void aRestBeforeAReversalIsNoBaseline(int releasedMillis) {
+        device.ownWatts = 1_500;
+        device.reversalMillis = 20_000;
+        var bench = Bench.ready(device);
+        bench.keep(-3_000, 34_000);
+        bench.keep(0, releasedMillis);
+        bench.keep(1_000, 30_000);
+
+        assertThat(bench.report.getBaselineW()).isEqualTo(1_500);
+        assertThat(device.batteryWatts).isIn(2_500, 2_500 - Bench.NUDGE_WATTS);
+    }
+
     @Test
     void oneThatShowsItselfFullAndChargesOnKeepsIt() {
         device.ownWatts = -2_000;
