@@ -38,7 +38,7 @@ final class ScriptedPlanner implements Planner {
     @Nullable
     Long zeroSinceMillis;
 
-    private long dueMillis;
+    long dueMillis;
 
     Figures figures = Figures.NONE;
     float[] known = {0, 0};

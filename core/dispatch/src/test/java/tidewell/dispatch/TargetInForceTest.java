@@ -61,6 +61,24 @@ class TargetInForceTest {
         assertThat(bench.nodes).allMatch(node -> node.status().trouble().isEmpty());
     }
 
+    /** Or power from before the later one was due could prove it. */
+    @Test
+    void aProposalThatWasLostLendsItsTimeToNoLaterTargetOfTheSameValue() {
+        bench.committing = false;
+        bench.node(0).offer(1, 50_000, 0);
+        bench.run(100);
+        bench.loseUncommitted();
+        bench.elect(1);
+        bench.committing = true;
+        bench.run(3_000);
+
+        long dueMillis = bench.node(0).nowMillis();
+        assertThat(bench.answer(1, 2, 50_000)).isEqualTo(new Answer.Accepted(1));
+        bench.run(100);
+
+        assertThat(bench.node(0).planner.dueMillis).isGreaterThanOrEqualTo(dueMillis);
+    }
+
     @Test
     void aProofThatLateMetersDisproveDoesNotDelayTheWarning() {
         bench.answer(0, 1, 50_000);
