@@ -147,7 +147,7 @@ class Tally:
         self.count, self.joules = math.nan, 0.0  # the counter as it last moved, and the total at that time
         self.read_j, self.bridging = 0.0, False  # what the readings have shown since, and whether that counts
         self.readings_used = False
-        self.was_running = False  # it is fine and last moved under a setpoint, so a pause may be its battery's
+        self.was_running = False  # it is fine, and moved at each count under a setpoint: a pause may be its battery's
         self.ahead_j = 0.0  # what the total has, and a counter that is only late may still show
         self.digit_j: float = 10 * self.STEP_J  # the largest amount of which all its steps were multiples
         self.asked_j = 0.0  # the most that the setpoints explain since it last moved
@@ -175,9 +175,10 @@ class Tally:
             return
         if count != self.count:
             self.take(count - self.count, now_ms)
+            self.was_running = (
+                self.setpoint_w != 0 and self.digit_j < self.STEP_J / 2 and self.moved_ms == self.counted_ms)
             self.count, self.moved_ms, self.bridging = count, now_ms, False
             self.read_j = self.asked_j = self.missed_j = 0.0
-            self.was_running = self.setpoint_w != 0 and self.digit_j < self.STEP_J / 2
         elif abs(self.missed_j) > self.STEP_J:
             self.bridging = True
             if not self.was_running:  # it may only be coarse or late, and its next step is then no more to be believed

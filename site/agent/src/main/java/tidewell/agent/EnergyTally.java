@@ -80,7 +80,7 @@ final class EnergyTally {
     /** From when the counter first stood still. */
     private @Nullable CounterFit fit;
 
-    /** It is fine, and last moved under a setpoint. A pause then shows no coarse or late counter: its battery may have stopped. */
+    /** It is fine, and last moved under a setpoint at two counts in a row. A pause then shows no coarse, slow or late counter: its battery may have stopped. */
     private boolean wasRunning;
 
     private boolean bridging;
@@ -115,11 +115,11 @@ final class EnergyTally {
         }
         if (counter != count) {
             take(counter - count, nowMillis);
+            wasRunning = setpointWatts != 0 && digitJoules < FINE_JOULES && movedMillis == countedMillis;
             count = counter;
             movedMillis = nowMillis;
             readJoules = missedJoules = askedJoules = 0;
             bridging = false;
-            wasRunning = setpointWatts != 0 && digitJoules < FINE_JOULES;
         } else if (Math.abs(missedJoules) > STEP_JOULES) {
             bridging = true;
             if (!wasRunning) {

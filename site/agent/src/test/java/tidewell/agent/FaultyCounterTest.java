@@ -82,6 +82,28 @@ class FaultyCounterTest implements Inverter {
                 .allMatch(record -> record.getCounters().getStartClockMs() < 16_000);
     }
 
+    /** Its step over a reversal is the net of both directions. */
+    @Test
+    void oneThatIsRefreshedSeldomStaysInDoubt() {
+        var tally = new EnergyTally();
+        var records = new RecordMeter(false);
+        tally.steered(2_000, 0);
+        records.open(Stamp.of(1, 0), 2_000, 0, 60_000);
+        double trueJoules = 0;
+        double shownJoules = 0;
+        for (int nowMillis = 0; nowMillis <= 30_000; nowMillis += 500) {
+            shownJoules = nowMillis % 3_000 == 500 ? trueJoules + nowMillis % 7 : shownJoules;
+            tally.counted(shownJoules, nowMillis);
+            tally.passTo(records, nowMillis);
+            int nextWatts = nowMillis < 5_000 || (nowMillis + 1_000) % 6_000 < 3_000 ? 2_000 : -2_000;
+            tally.steered(nextWatts, nowMillis);
+            tally.metered(nextWatts, nowMillis);
+            trueJoules += nextWatts / 2.0;
+        }
+
+        assertThat(records.soFar(30_000).getCounters().getDownJ()).isCloseTo(24_000, within(1_000));
+    }
+
     @Test
     void aCounterInTensOfWattHours() {
         counter = total -> Math.floor(total / 36_000 + 0.7) * 36_000;
