@@ -39,10 +39,13 @@ That made readings which are 5% high worse, since two errors had cancelled. Four
 
 **Tests.** `CoarseCounterTest`, `CountersTest.bridgedCountersAreMarkedAndPaid`, and `test_agent.py`.
 
-**Tried.** A gain from fading sums with no mean taken off: an early error stayed in them, and exact readings were paid up to 4.8% too much.
+**Tried.** Following the counter to within its digit, and not its smallest step: one that is refreshed every 2 or 3 s was paid up to 3 points further off.
+A gain from fading sums with no mean taken off: an early error stayed in them, and exact readings were paid up to 4.8% too much.
 
 **Open.** The gain shows only after some steps, and the records before that are final (`alsoBeforeTheCounterHasShownThatShare`, expected to fail). One under 2% is not told from the fit's own error.
 Readings that are 3 s later than a coarse counter leave up to 6% (`alsoIfTheyAreThreeSecondsLaterThanIt`, expected to fail). Judging steps 6 s later did not help.
-Such records are marked `doubtful_counters`. The SunSpec agent has no counter, and the simulator a fine one.
+A fine counter that is refreshed each second never stands for 1 Wh of a small unit, and its step over a reversal is net: up to 11% on sharp reversals (`FaultyCounterTest.andSoDoesOneThatIsRefreshedEachSecond`, expected to fail, and not tried).
+With a refresh of 2 or 3 s, pools of one real agent were paid -2.6 to +2.3% on an idle machine, and -6.6 to +2.4% on a loaded one. That difference was not traced.
+The other records are marked `doubtful_counters`. The SunSpec agent has no counter, and the simulator a fine one.
 
 **Cost.** Three kilobytes for an agent whose counter has stood still, and the first row above. If counter and reading freeze together, a setpoint that was replaced is claimed for 5 s more.

@@ -27,6 +27,7 @@ A reading near zero is now never frozen (`aBatteryThatHasRunEmptyStillCharges`).
 It first went by how long any register had stood, at rest too. A tester of that found sound ones unpaid, again and again, under a setpoint that moved by less than their step (`aSoundOneThatStandsUnderAMovingSetpointIsPaid`).
 
 **Left.** Until then a sound register shows the same, and for all 12 s if it has no noise (`aFreezeIsNotPaidAtAll`, expected to fail).
-Holding that energy back until the value moves would put it into a later record, often beyond the unit's rating. An agent or a node of 0.4.0 has the old fault.
+Holding that energy back until the value moves would put it into a later record, often beyond the unit's rating. A hybrid's power is made of two registers, and one that freezes alone is not found out while the other moves (`HybridTest.aFrozenAcRegisterIsFoundOut`, expected to fail, and not tried).
+An agent or a node of 0.4.0 has the old fault.
 
 **Cost.** The load of a frozen unit is taken off after 5 s at the soonest. A register whose steps are wider than the pool's band proves no steady target. Where a register has no noise, the battery gives 0.5% of its rating less for up to half of the time, and 4% less if the register is coarse. Each nudge is four writes, and can make the revert timer end up to a second after the hold. A sound and noisy register that stands longer than it ever has loses the difference, once.

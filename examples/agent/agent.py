@@ -150,6 +150,7 @@ class Tally:
         self.was_running = False  # it is fine, and moved at each count under a setpoint: a pause may be its battery's
         self.ahead_j = 0.0  # what the total has, and a counter that is only late may still show
         self.digit_j: float = 10 * self.STEP_J  # the largest amount of which all its steps were multiples
+        self.least_step_j = self.digit_j  # one that is refreshed seldom is as coarse as this in time
         self.asked_j = 0.0  # the most that the setpoints explain since it last moved
         self.missed_j = 0.0  # what of the readings the one in force does: late ones go on after a sound counter
         self.fit = CounterFit()
@@ -201,12 +202,14 @@ class Tally:
         off_j = self.ahead_j + self.read_j - moved_j - self.fit.lead_after(moved_j, self.digit_j)
         if suspect and (self.read_j or abs(off_j) <= self.digit_j):
             # Following a counter's rounding or its lateness would move energy between the directions.
-            new_j = self.read_j - math.copysign(min(max(0, abs(off_j) - self.digit_j), 0.1 * abs(self.read_j)), off_j)
+            beyond_j = max(0, abs(off_j) - self.least_step_j)
+            new_j = self.read_j - math.copysign(min(beyond_j, 0.1 * abs(self.read_j)), off_j)
         self.joules += new_j
         most_j = self.steered_span_w / 2 * self.LATEST_COUNTER_S
         self.ahead_j = max(-most_j, min(self.ahead_j + new_j - moved_j, most_j))
 
     def learn_digit(self, step_j: float) -> None:
+        self.least_step_j = min(self.least_step_j, step_j)
         if self.digit_j == 10 * self.STEP_J:
             self.digit_j = min(self.digit_j, step_j)
             return

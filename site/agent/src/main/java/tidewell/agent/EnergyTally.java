@@ -77,6 +77,9 @@ final class EnergyTally {
     /** The largest amount of which all its steps were multiples. */
     private double digitJoules = COARSEST_JOULES;
 
+    /** A counter that is refreshed seldom is as coarse as this in time, however fine its digit. */
+    private double leastStepJoules = COARSEST_JOULES;
+
     /** From when the counter first stood still. */
     private @Nullable CounterFit fit;
 
@@ -173,7 +176,7 @@ final class EnergyTally {
                 aheadJoules + readJoules - movedJoules - (fit == null ? 0 : fit.leadAfter(movedJoules, digitJoules));
         if (suspect && (readJoules != 0 || Math.abs(offJoules) <= digitJoules)) {
             double mostJoules = AGREEMENT * Math.abs(readJoules);
-            double beyondJoules = offJoules - Math.clamp(offJoules, -digitJoules, digitJoules);
+            double beyondJoules = offJoules - Math.clamp(offJoules, -leastStepJoules, leastStepJoules);
             newJoules = readJoules - Math.clamp(beyondJoules, -mostJoules, mostJoules);
         }
         joules += newJoules;
@@ -182,6 +185,7 @@ final class EnergyTally {
     }
 
     private void learnDigit(double stepJoules) {
+        leastStepJoules = Math.min(leastStepJoules, stepJoules);
         if (digitJoules == COARSEST_JOULES) {
             digitJoules = Math.min(digitJoules, stepJoules);
             return;

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** 2 kW for 30 s, with a fault from 7 s on. */
 class FaultyCounterTest implements Inverter {
@@ -85,6 +86,17 @@ class FaultyCounterTest implements Inverter {
     /** Its step over a reversal is the net of both directions. */
     @Test
     void oneThatIsRefreshedSeldomStaysInDoubt() {
+        expectBothDirectionsIfRefreshedEvery(3_000);
+    }
+
+    /** It never stands still for a watt-hour, and is believed. */
+    @Test
+    @ExpectedToFail("S7c")
+    void andSoDoesOneThatIsRefreshedEachSecond() {
+        expectBothDirectionsIfRefreshedEvery(1_000);
+    }
+
+    private static void expectBothDirectionsIfRefreshedEvery(int millis) {
         var tally = new EnergyTally();
         var records = new RecordMeter(false);
         tally.steered(2_000, 0);
@@ -92,7 +104,7 @@ class FaultyCounterTest implements Inverter {
         double trueJoules = 0;
         double shownJoules = 0;
         for (int nowMillis = 0; nowMillis <= 30_000; nowMillis += 500) {
-            shownJoules = nowMillis % 3_000 == 500 ? trueJoules + nowMillis % 7 : shownJoules;
+            shownJoules = nowMillis % millis == 500 ? trueJoules + nowMillis % 7 : shownJoules;
             tally.counted(shownJoules, nowMillis);
             tally.passTo(records, nowMillis);
             int nextWatts = nowMillis < 5_000 || (nowMillis + 1_000) % 6_000 < 3_000 ? 2_000 : -2_000;

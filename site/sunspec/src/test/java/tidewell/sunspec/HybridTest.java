@@ -94,6 +94,19 @@ class HybridTest {
         assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(1));
     }
 
+    /** Its DC power moves on, so the two together never stand still. */
+    @Test
+    @ExpectedToFail("S8")
+    void aFrozenAcRegisterIsFoundOut() {
+        device.addPorts(1);
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 4_000);
+        device.meter = _ -> 2_300;
+        bench.keep(4_000, 60_000);
+
+        assertThat(bench.report.hasDeliveredW()).isFalse();
+    }
+
     private void assertPaidRightInAWeakSun(int model) {
         device.lossShare = 0.06;
         Bench bench = inTheSun(model, true);
