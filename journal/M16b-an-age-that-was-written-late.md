@@ -9,7 +9,7 @@ the six longest gaps between its samples, of 1.4 to 2.5 s where 0.1 s is usual, 
 
 This is the likely cause, and that history cannot prove it. A node too hands an age on between two readings of its clock, but with no wait between them.
 
-**Fix.** Each attempt records that time, and a statement may count its target from as much later. The limit is as it was. If such a breach comes again, it is the node's.
+**Fix.** Each attempt records that time, and a statement may count its target from as much later, by attempts that were not refused and only up to the first acceptance. The limit is as it was. If such a breach comes again, it is the node's.
 
 **Test.** `audit/checks/test_statements.py`.
 

@@ -44,6 +44,7 @@ A gain from fading sums with no mean taken off: an early error stayed in them, a
 
 **Open.** The gain shows only after some steps, and the records before that are final (`alsoBeforeTheCounterHasShownThatShare`, expected to fail). One under 2% is not told from the fit's own error.
 Readings that are 3 s later than a coarse counter leave up to 6% (`alsoIfTheyAreThreeSecondsLaterThanIt`, expected to fail). Judging steps 6 s later did not help.
+The means of records made from late readings are still up to 9% low. They are the metered energy, and are paid where a segment has no counters (`norFromTheRecordsMeans`, expected to fail).
 A fine counter that is refreshed each second never stands for 1 Wh of a small unit, and its step over a reversal is net: up to 11% on sharp reversals (`FaultyCounterTest.andSoDoesOneThatIsRefreshedEachSecond`, expected to fail, and not tried).
 With a refresh of 2 or 3 s, pools of one real agent were paid -2.6 to +2.3% on an idle machine, and -6.6 to +2.4% on a loaded one. That difference was not traced.
 The other records are marked `doubtful_counters`. The SunSpec agent has no counter, and the simulator a fine one.

@@ -7,7 +7,7 @@ from itertools import pairwise
 from math import ceil, inf
 from statistics import fmean, median
 
-from ..history import BLIP_W, RAMP_DOWN_S, SAMPLE_S, History, Pool, Revision, Sample
+from ..history import BLIP_W, RAMP_DOWN_S, SAMPLE_S, Attempt, History, Pool, Revision, Sample
 from .cases import Cases, address, grouped, kept_until, stored_records, with_keeps_as_asked
 from .notices import DEADLINE_S, samples_of, targets
 from .power import corridor_bounds_kw, in_force, silent_spells, targets_by_pool
@@ -108,6 +108,13 @@ def requests(history: History, pool: str) -> Iterator[tuple[float, float, float]
         yield each.target_kw, each.due, max(each.due, min(until, kept_until(history, each)))
 
 
+def _unwritten_s(tries: list[Attempt]) -> float:
+    """Of the attempts that can have dated a target: those not refused, as far as they came before its acceptance."""
+    accepted = min((each for each in tries if each.answer == "accepted"), key=lambda each: each.answered, default=None)
+    return max([0, *(min(each.unwritten_s, accepted.answered - each.sent) for each in tries
+                     if accepted and each.answer != "refused" and each.target_kw == accepted.target_kw)])
+
+
 def _nearest(stated: float, history: History, own: Callable[..., float], *arguments: object) -> float:
     """
     The audit's own figure. A change of the keep counts from some moment between its request and its answer. A target
@@ -115,8 +122,7 @@ def _nearest(stated: float, history: History, own: Callable[..., float], *argume
     """
     tries = grouped(history.attempts, lambda each: (each.pool, each.seq))
     as_written = replace(history, attempts=[
-        each._replace(due=each.due + max(one.unwritten_s for one in tries[each.pool, each.seq]))
-        for each in history.attempts])
+        each._replace(due=each.due + _unwritten_s(tries[each.pool, each.seq])) for each in history.attempts])
     figures = [own(each, *arguments) for each in (history, with_keeps_as_asked(history), as_written)]
     return median([min(figures), stated, max(figures)])
 

@@ -60,8 +60,17 @@ class OwnFigures(unittest.TestCase):
     def test_a_target_may_count_from_as_much_later_as_the_audit_took_to_write_it(self) -> None:
         history = standing()
         self.assertEqual([10], self.allowed_kwh(history))
-        history.attempts[0] = history.attempts[0]._replace(unwritten_s=10)
+        history.attempts[0] = history.attempts[0]._replace(unwritten_s=10, answered=START + 10)
         self.assertEqual([9, 10], self.allowed_kwh(history))
+
+    def test_but_not_by_an_attempt_that_cannot_have_dated_it(self) -> None:
+        history = standing()
+        slow = history.attempts[0]._replace(unwritten_s=10, answered=START + 10)
+        history.attempts.append(slow._replace(answer="unknown"))
+        self.assertEqual([10], self.allowed_kwh(history))
+        history.attempts = [history.attempts[1], slow._replace(unwritten_s=0), slow._replace(answer="refused"),
+                            slow._replace(answer="unknown", target_kw=1)]
+        self.assertEqual([10], self.allowed_kwh(history))
 
     def test_the_operator_may_be_called_silent_from_the_request_for_a_cut(self) -> None:
         for said, is_true in (49, False), (50.1, True):

@@ -150,7 +150,7 @@ class Tally:
         self.was_running = False  # it is fine, and moved at each count under a setpoint: a pause may be its battery's
         self.ahead_j = 0.0  # what the total has, and a counter that is only late may still show
         self.digit_j: float = 10 * self.STEP_J  # the largest amount of which all its steps were multiples
-        self.least_step_j = self.digit_j  # one that is refreshed seldom is as coarse as this in time
+        self.least_step_j: float = self.digit_j  # one that is refreshed seldom is as coarse as this in time
         self.asked_j = 0.0  # the most that the setpoints explain since it last moved
         self.missed_j = 0.0  # what of the readings the one in force does: late ones go on after a sound counter
         self.fit = CounterFit()

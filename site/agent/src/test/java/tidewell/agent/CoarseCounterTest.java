@@ -68,6 +68,16 @@ class CoarseCounterTest implements Inverter {
         expectCounted(2_000, 3_600, 1);
     }
 
+    /** The means are a statement's metered energy, and are paid where a segment has no counters. */
+    @Test
+    @ExpectedToFail("S7c")
+    void norFromTheRecordsMeans() {
+        readingsLateSteps = 10;
+        for (int seed = 0; seed < 6; seed++) {
+            expectBothDirections(seed, 2_000);
+        }
+    }
+
     @Test
     void andLittleIfTheyAreLaterThanTheCounter() {
         readingsLateSteps = 10;
