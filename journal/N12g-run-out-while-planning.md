@@ -9,3 +9,5 @@ Found by: a tester of the fix of [N12f](N12f-restored-of-a-target-that-ran-out.m
 **Fix.** The coordinator remembers whether it planned its last revision for a target that was still kept.
 
 **Test.** `EnergyScheduleTest.norOneOfZeroThatRanOutWhileARevisionWasPlanned`.
+
+**Cost.** None.

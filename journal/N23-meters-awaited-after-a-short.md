@@ -11,3 +11,5 @@ Found by: a tester of the fix of [N11c](N11c-size-at-full-power.md).
 **Test.** `VerdictsTest.noMetersAreAwaitedForATargetBeyondAllUnits`.
 
 **Not a fault.** With prompt meters the next `short` comes almost two deadlines after such an early one. The target is not kept only from its deadline on, and is told again within a deadline of that.
+
+**Cost.** Such a doubt is now an alarm, beside the one that stands.

@@ -10,3 +10,5 @@ That sizes a notice, and can make it a `short`.
 **Fix.** Each target is observed until its own deadline.
 
 **Test.** `TargetsTest.aTargetIsWatchedUntilItsOwnDeadlineThoughALaterOneHasAShorter`.
+
+**Cost.** None.

@@ -9,3 +9,5 @@ Found by: a tester of the core.
 **Fix.** A target that has run out has no cut.
 
 **Test.** `LimitToAwardTest.aCutIsNoLongerToldOnceItsTargetHasRunOut`.
+
+**Cost.** None.

@@ -10,3 +10,5 @@ Power from before a target was due could so have proved it `met`. Three tries on
 **Fix.** It is also aimed anew if it has a due time from before the committed target's earliest.
 
 **Test.** `TargetInForceTest.aProposalThatWasLostLendsItsTimeToNoLaterTargetOfTheSameValue`.
+
+**Cost.** None.
