@@ -37,13 +37,17 @@ final class CutWatch {
 
     void appended(Allocation allocation) {
         long epoch = allocation.getEpoch();
-        if (allocation.getRevision() == 0) {
+        // The planner judges an epoch by its newest aim, which in a ramp down is no part of the target.
+        boolean ramps = allocation.hasRunOut()
+                || allocation.getAgeMs() > state.settings().getKeepTargetMs();
+        if (allocation.getRevision() == 0 || ramps) {
             cuts.remove(epoch);
         }
         boolean open = allocation.getKeptMs() == 0
                 && !allocation.getOutdated()
+                && !ramps
                 && allocation.getAgeMs() < allocation.getDeadlineMs();
-        if (open && (allocation.getBeyondAwardW() != 0 || cuts.containsKey(epoch))) {
+        if ((open && allocation.getBeyondAwardW() != 0) || cuts.containsKey(epoch)) {
             Allocation newest = allocation.toBuilder().clearSetpoints().build();
             cuts.computeIfAbsent(epoch, _ -> new Cut(newest)).newest = newest;
         }
@@ -66,6 +70,9 @@ final class CutWatch {
             return true;
         }
         if (!role.coordinates() || lateMillis < -leadMillis - target.getOffBeatMs() || nowMillis < cut.lookMillis) {
+            return false;
+        }
+        if (inForce.isAimedOtherwise(target)) {
             return false;
         }
         cut.lookMillis = nowMillis + Watch.LATE_LOOK_MILLIS;

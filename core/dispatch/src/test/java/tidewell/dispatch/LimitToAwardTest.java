@@ -120,6 +120,40 @@ class LimitToAwardTest {
         assertThat(bench.heard.getLast()).returns(1L, Notice::getSeq).returns(40_000L, Notice::getWatts);
     }
 
+    /** The planner then judges by the whole target, so its lack has the cut in it. */
+    @Test
+    void aCutThatEndsAfterTheDeadlineIsNotCountedTwice() {
+        Bench bench = awarded(true, 20_000, 60_000);
+        bench.run(15_000);
+        bench.node(0).planner.outlook = new Outlook.Unconfirmed(5_000, "meters are late", true);
+        bench.answer(0, 1, 50_000);
+        bench.run(6_000);
+        assertThat(bench.allocations().getLast().getAllocatedW()).isEqualTo(50_000);
+
+        bench.node(0).planner.outlook = new Outlook.Shortfall(35_000, "slow");
+        bench.run(1_000);
+
+        assertThat(bench.heard).extracting(Notice::getWatts).contains(35_000L).allMatch(watts -> watts <= 35_000);
+    }
+
+    @Test
+    void norIsTheRampDownTakenForThePartThatIsFollowed() {
+        var bench = new Bench(Bench.POOL.toBuilder()
+                .setLimitToAward(true)
+                .setSchedule(Schedule.newBuilder()
+                        .setUp(Steps.newBuilder().addFromS(0).addWatts(20_000)))
+                .build());
+        bench.node(0).planner.outlook = new Outlook.Unconfirmed(5_000, "meters are late", true);
+        bench.answer(0, 1, 50_000);
+        bench.run(10_300);
+
+        bench.node(0).planner.outlookByEpoch.put(1L, new Outlook.Shortfall(-5_000, "above the ramp"));
+        bench.answer(0, 2, 0);
+        bench.run(2_000);
+
+        assertThat(bench.heard).noneMatch(notice -> notice.getCause().contains("above the ramp"));
+    }
+
     @Test
     void aCutIsNoLongerToldOnceItsTargetHasRunOut() {
         var schedule = Schedule.newBuilder()
