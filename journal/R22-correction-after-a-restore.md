@@ -6,7 +6,7 @@ Found by: a tester of the operator's tools, by reading.
 
 **Cause.** A chain's length stood for what it knows.
 
-**Fix** (`Grounds`). A correction must have at least the commands and the records of each quarter-hour, and the day's availability, of the issue before it. Length is checked only for a folder, which may just be old.
+**Fix** (`Grounds`). A correction must have all that the issue before it rests on, [as far as counts show](R22b-new-evidence-for-lost.md). Length is checked only for a folder, which may just be old.
 
 **Test.** `CorrectionAfterARestoreTest`.
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Pools;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** A restore or a vouch has put another chain in the place of the one that a statement was issued from. */
 class CorrectionAfterARestoreTest {
@@ -38,6 +39,54 @@ class CorrectionAfterARestoreTest {
             assertThat(run.status()).isEqualTo(2);
         }
         assertThat(root.resolve("out/p01/2027-01-15_UTC/correction-1")).doesNotExist();
+    }
+
+    @Test
+    void newCommandsDoNotMakeUpForLostOnes() throws IOException {
+        issue(record(4, 4, false));
+        Books restored = record(2, 2, false);
+        for (int epoch = 1_001; epoch <= 1_005; epoch++) {
+            restored.command(epoch, epoch * 100L, 4_000, -1_000);
+            restored.report(0, epoch, -1_000, 100);
+        }
+
+        assertThat(issue(restored).text()).contains("stands");
+    }
+
+    @Test
+    void norOneOwnersLateRecordsForAnothersLostOnes() throws IOException {
+        issue(withRecordsOf("Birch", 0, 1));
+
+        assertThat(issue(withRecordsOf("Birch", 1, 2)).text()).contains("stands");
+    }
+
+    /** An issue has only counts. */
+    @Test
+    @ExpectedToFail("R22b")
+    void norThoseOfTheSameOwner() throws IOException {
+        issue(withRecordsOf("Ash", 0, 1));
+
+        assertThat(issue(withRecordsOf("Ash", 1, 2)).text()).contains("stands");
+    }
+
+    @Test
+    void theSameChainFinishesAQuarterHourThatWasUnderWay() throws IOException {
+        Books books = record(2, 2, false);
+        issue(books);
+        books.command(3, 6_000, 4_000, 1_000);
+
+        assertThat(issue(books).text()).contains("correction-1");
+    }
+
+    private Books withRecordsOf(String secondOwner, int slot, int reported) {
+        var books = new Books(root.resolve("record" + ++records), Books.POOL, "Ash", secondOwner);
+        for (int epoch = 1; epoch <= 2; epoch++) {
+            books.command(epoch, epoch * 2_000L, 4_000, 1_000, 1_000);
+            if (epoch <= reported) {
+                books.report(slot, epoch, 1_000, 2_000);
+            }
+        }
+        return books;
     }
 
     @Test

@@ -5,47 +5,75 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tidewell.settlement.Document;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 
-/** How much of a day's record an issue rests on. Late evidence only adds to it, and a restore can take from it. */
+/** How much of a day's record an owners' table rests on. Late evidence only adds to it, and a restore can take from it. */
 final class Grounds {
     /** Of a figure in the tables. */
     private static final double ROUNDING = 1e-6;
 
-    private final Map<String, Long> commandsByQuarter = new HashMap<>();
-    private final Map<String, Long> recordsByQuarter = new HashMap<>();
-    private List<String> ownersColumns = List.of();
-    private double availableKwh;
-    private long ownersRows;
+    private record Counts(long commands, long records, double availableKwh, long rows) {
+        static final Counts NONE = new Counts(0, 0, 0, 0);
+
+        Counts plus(Counts other) {
+            return new Counts(
+                    commands + other.commands,
+                    records + other.records,
+                    availableKwh + other.availableKwh,
+                    rows + other.rows);
+        }
+    }
+
+    private final Map<String, Counts> counts = new HashMap<>();
+    private List<String> columns = List.of();
 
     private Grounds() {}
 
-    static Grounds of(Path issue) throws IOException {
+    /** Whether a table that was made again, as of the issued one's segment, is of the same record. */
+    static boolean areAlike(Path issued, Path again) throws IOException {
+        Grounds earlier = of(issued, IssuedRow::quarter);
+        Grounds now = of(again, IssuedRow::quarter);
+        BiPredicate<Counts, Counts> same =
+                (one, other) -> one.commands == other.commands && one.records == other.records;
+        return now.cover(earlier, same) && earlier.cover(now, same);
+    }
+
+    /**
+     * Whether a table of another chain has all that the issued one had. More commands do not make up for lost ones, since
+     * they may be those that followed the restore.
+     */
+    static boolean areKept(Path issued, Path fresh) throws IOException {
+        Function<IssuedRow, String> key = row -> row.quarter() + "," + row.owner();
+        return of(fresh, key)
+                .cover(
+                        of(issued, key),
+                        (now, earlier) -> (earlier.commands == 0 || now.commands == earlier.commands)
+                                && now.records >= earlier.records);
+    }
+
+    private static Grounds of(Path table, Function<IssuedRow, String> key) throws IOException {
         var grounds = new Grounds();
-        IssuedRow.forEachIn(issue.resolve(Document.STATEMENT.path()), row -> {
+        IssuedRow.forEachIn(table, row -> {
             long commands = row.figure("commands").longValue();
-            grounds.commandsByQuarter.put(row.quarter(), commands);
-            grounds.recordsByQuarter.put(
-                    row.quarter(), commands - row.figure("without_record").longValue());
-        });
-        IssuedRow.forEachIn(issue.resolve(Document.OWNERS.path()), row -> {
-            grounds.ownersColumns = row.header();
-            grounds.availableKwh += row.figure("available_kw_h").doubleValue();
-            grounds.ownersRows++;
+            long records = commands - row.figure("without_record").longValue();
+            grounds.columns = row.header();
+            grounds.counts.merge(
+                    key.apply(row),
+                    new Counts(commands, records, row.figure("available_kw_h").doubleValue(), 1),
+                    Counts::plus);
         });
         return grounds;
     }
 
-    boolean lackAnyOf(Grounds earlier) {
+    private boolean cover(Grounds other, BiPredicate<Counts, Counts> suffices) {
         // A release with other columns may have reckoned availability otherwise.
-        boolean comparable = ownersRows == 0 || ownersColumns.equals(earlier.ownersColumns);
-        return fewer(commandsByQuarter, earlier.commandsByQuarter)
-                || fewer(recordsByQuarter, earlier.recordsByQuarter)
-                || (comparable && availableKwh < earlier.availableKwh - ROUNDING * (ownersRows + earlier.ownersRows));
-    }
-
-    private static boolean fewer(Map<String, Long> counts, Map<String, Long> earlier) {
-        return earlier.entrySet().stream()
-                .anyMatch(count -> counts.getOrDefault(count.getKey(), 0L) < count.getValue());
+        boolean comparable = counts.isEmpty() || columns.equals(other.columns);
+        return other.counts.entrySet().stream().allMatch(entry -> {
+            Counts ours = counts.getOrDefault(entry.getKey(), Counts.NONE);
+            Counts theirs = entry.getValue();
+            return suffices.test(ours, theirs)
+                    && (!comparable || ours.availableKwh >= theirs.availableKwh - ROUNDING * (ours.rows + theirs.rows));
+        });
     }
 }

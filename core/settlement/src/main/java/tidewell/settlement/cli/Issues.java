@@ -21,7 +21,7 @@ record Issues(Path folder) {
     private static final String UNFINISHED = "unfinished.txt";
 
     interface Tables {
-        void write(Document table, OutputStream out) throws IOException;
+        void write(Document table, long asOf, OutputStream out) throws IOException;
     }
 
     enum Result {
@@ -61,17 +61,40 @@ record Issues(Path folder) {
             boolean changed = first || (Files.exists(latest.resolve(UNFINISHED)) && unfinished.isEmpty());
             for (Document table : TABLES) {
                 Path file = next.resolve(table.path());
-                Outputs.file(file, out -> tables.write(table, out));
+                Outputs.file(file, out -> tables.write(table, asOf, out));
                 changed = changed || !sameFigures(latest.resolve(table.path()), file);
             }
             Outputs.file(next.resolve(BASIS), out -> out.write((asOf + "\n").getBytes(UTF_8)));
             if (unfinished.isPresent()) {
                 Outputs.file(next.resolve(UNFINISHED), out -> out.write((unfinished.get() + "\n").getBytes(UTF_8)));
             }
-            lacking.set(changed && !first && ofADay && Grounds.of(next).lackAnyOf(Grounds.of(latest)));
+            lacking.set(changed && !first && ofADay && !hasAllOf(latest, next, asOf, tables));
             return changed && !lacking.get();
         });
         return issued ? Result.ISSUED : lacking.get() ? Result.LACKING : Result.UNCHANGED;
+    }
+
+    private static boolean hasAllOf(Path issued, Path fresh, long asOf, Tables tables) throws IOException {
+        String owners = Document.OWNERS.path();
+        long basis = basis(issued);
+        return (basis <= asOf && canBeMadeAgain(issued.resolve(owners), basis, fresh.resolve("again.csv"), tables))
+                || Grounds.areKept(issued.resolve(owners), fresh.resolve(owners));
+    }
+
+    /** If so, the chain that it was issued from has only grown. */
+    private static boolean canBeMadeAgain(Path issued, long basis, Path scratch, Tables tables) throws IOException {
+        try {
+            Outputs.file(scratch, out -> tables.write(Document.OWNERS, basis, out));
+            return Grounds.areAlike(issued, scratch);
+        } catch (InputException | IOException shardWentBack) {
+            return false;
+        } finally {
+            Files.deleteIfExists(scratch);
+        }
+    }
+
+    boolean exist() {
+        return count() > 0;
     }
 
     private int count() {

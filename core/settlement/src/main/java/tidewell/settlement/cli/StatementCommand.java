@@ -119,10 +119,17 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
             throws IOException {
         var issued = new TreeMap<LocalDate, Path>();
         for (Quarters each : days) {
-            if (month == null || Times.instant(each.fromMicros()).isBefore(basis.completeUntil())) {
-                Question question = question(each.day()).with("as_of", basis.segments());
-                var issues = Issues.of(out, pool, each.day(), each.zone());
-                issue(issues, basis, each, true, (table, stream) -> records.write(pool, table, question, stream));
+            var issues = Issues.of(out, pool, each.day(), each.zone());
+            if (month == null
+                    || issues.exist()
+                    || Times.instant(each.fromMicros()).isBefore(basis.completeUntil())) {
+                issue(
+                        issues,
+                        basis,
+                        each,
+                        true,
+                        (table, asOf, stream) ->
+                                records.write(pool, table, question(each.day()).with("as_of", asOf), stream));
                 issued.put(each.day(), issues.latest());
             }
         }
@@ -132,7 +139,7 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
                     basis,
                     days.getLast(),
                     false,
-                    new MonthTotals(pool, issued)::write);
+                    (table, _, stream) -> new MonthTotals(pool, issued).write(table, stream));
         }
     }
 
