@@ -156,7 +156,7 @@ final class Recovery {
     }
 
     private void report(StoredFile file, String fault) {
-        damage = Optional.of("%s in %s %s. The replica repairs itself from its peers; have the disk checked"
+        damage = Optional.of("%s in %s %s. The replica repairs itself if it has peers; have the disk checked"
                 .formatted(file.name(), disk, fault));
     }
 

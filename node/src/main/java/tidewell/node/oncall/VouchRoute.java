@@ -79,7 +79,7 @@ final class VouchRoute {
                         _ -> Response.error(
                                 504,
                                 "node " + node
-                                        + " did not answer: ask it directly, with --node. A damaged log also needs the catalog to go on"))
+                                        + " did not answer: ask it directly, with --node. A damaged log also needs the catalog to go on. If that was damaged too, run this again once it has been rebuilt"))
                 .join();
     }
 
