@@ -6,10 +6,10 @@ Found by: a tester of the fix of [L19d](L19d-rating-of-a-moving-unit.md).
 
 **Cause.** A row waited only if it differed from the catalog's copy of the old slot, which already had the value.
 
-**Fix.** For a unit that is on its way, any row that gives more than a pool waits for the old one.
+**Fix.** Any row that gives more than a pool waits for the old one.
 
 **Test.** `ConfirmedChangeTest.norIsARatingConfirmed...`.
 
-**Failed.** Making the row that begins a move wait too: a table of whole rows could then take no unit out of a pool that is down without a 503.
+**Failed.** Sparing the row that begins a move: a tester had a missed rating confirmed by just that row.
 
-**Cost.** While the old pool is down, the repeat of such a table gets 503.
+**Cost.** While the old pool is down, a move by a whole row is stored and gets 503. `units move` does not.

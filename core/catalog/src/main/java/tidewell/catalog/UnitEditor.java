@@ -166,12 +166,7 @@ final class UnitEditor {
         var row = draft.unit(whereabouts.pool, whereabouts.slot);
         var edited = edited(whereabouts.pool, row, moving ? arrival(edit) : edit);
         // A mere move shows in the listings until its old pool has logged it. That pool steers the unit until then.
-        if (!edited.hasTransfer()
-                || edit.hasStanding()
-                || edit.hasOwner()
-                || (row.hasTransfer()
-                        ? describesUnit(edit)
-                        : !merged(row.getUnit(), edit).equals(row.getUnit()))) {
+        if (!edited.hasTransfer() || describesUnit(edit)) {
             draft.concerns(whereabouts.pool);
         }
         if (edited.equals(row)) {
@@ -184,7 +179,9 @@ final class UnitEditor {
 
     /** Any such value may be one that the old pool has missed, though its slot here has it. */
     private static boolean describesUnit(UnitEdit edit) {
-        return edit.hasMaker()
+        return edit.hasStanding()
+                || edit.hasOwner()
+                || edit.hasMaker()
                 || edit.hasDirect()
                 || edit.hasDischargeW()
                 || edit.hasChargeW()

@@ -180,7 +180,7 @@ class ConfirmedChangeTest {
     void aUnitOnAMoveIsNeitherSuspendedNorSoldWithoutItsOldPool() {
         cluster.leaderless.add("p0");
         cluster.run(1_000);
-        cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p1"))));
+        cluster.insist(0, Edits.move("u0", "p1"));
 
         assertThat(cluster.ask(0, suspension("u0")).getProblem()).contains("is stored", "pools [p0]");
         assertThat(cluster.ask(0, sale("u0")).getProblem()).contains("no coordinator of pool p0");
@@ -193,7 +193,7 @@ class ConfirmedChangeTest {
     void norIsItsRatingLowered() {
         cluster.leaderless.add("p0");
         cluster.run(1_000);
-        cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p1"))));
+        cluster.insist(0, Edits.move("u0", "p1"));
 
         var lower = Edits.units(Stream.of(UnitEdit.newBuilder().setName("u0").setDischargeW(1_000)));
         assertThat(cluster.ask(0, lower).getProblem()).contains("is stored", "pools [p0]");
@@ -206,7 +206,10 @@ class ConfirmedChangeTest {
         cluster.run(1_000);
         var lower = UnitEdit.newBuilder().setName("u0").setDischargeW(1_000);
         cluster.ask(0, Edits.units(Stream.of(lower)));
-        cluster.insist(0, moveToP1("u0"));
+        assertThat(cluster.ask(0, Edits.units(Stream.of(lower.clone().setPool("p1"))))
+                        .getProblem())
+                .as("the row that begins the move")
+                .contains("is stored", "pools [p0]");
 
         assertThat(cluster.ask(0, Edits.units(Stream.of(lower))).getProblem()).contains("is stored", "pools [p0]");
         assertThat(cluster.ask(0, Edits.units(Stream.of(lower.setPool("p1")))).getProblem())
@@ -224,10 +227,6 @@ class ConfirmedChangeTest {
         }
 
         assertThat(outcome).isCompletedWithValueMatching(done -> done.getStatus() == Status.DONE);
-    }
-
-    private static CatalogRequest.Builder moveToP1(String unit) {
-        return Edits.units(Stream.of(UnitEdit.newBuilder().setName(unit).setPool("p1")));
     }
 
     private static CatalogRequest.Builder sale(String unit) {

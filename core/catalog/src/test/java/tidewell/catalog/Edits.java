@@ -68,6 +68,10 @@ final class Edits {
     }
 
     /** Units u0, u1, ... dealt over the pools in turn. */
+    static CatalogRequest.Builder move(String unit, String pool) {
+        return units(Stream.of(UnitEdit.newBuilder().setName(unit).setPool(pool)));
+    }
+
     static CatalogRequest.Builder fleet(int units, int pools) {
         return units(IntStream.range(0, units).mapToObj(i -> unit("u" + i, "p" + i % pools)));
     }

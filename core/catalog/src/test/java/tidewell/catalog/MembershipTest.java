@@ -237,9 +237,7 @@ class MembershipTest {
         var cluster = cluster(3);
         cluster.insist(0, Edits.fleet(16, 8));
         cluster.stalled.add("p0");
-        assertThat(cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p1"))))
-                        .getCountsMap())
-                .isEqualTo(Map.of("moved", 1));
+        assertThat(cluster.insist(0, Edits.move("u0", "p1")).getCountsMap()).isEqualTo(Map.of("moved", 1));
         cluster.run(60_000);
         var units = cluster.node(0).units;
         assertThat(Objects.requireNonNull(units.get("p0")).getFirst().getStanding())

@@ -47,7 +47,7 @@ class RebuildTest {
     @Test
     void everyUnitComesBackInItsSlotAndATransferThatWaitedEnds() {
         cluster.stalled.add("p1");
-        cluster.insist(0, Edits.units(Stream.of(Edits.unit("u1", "p0"))));
+        cluster.insist(0, Edits.move("u1", "p0"));
         cluster.run(3_000);
         List<FoundUnit> before = units();
         assertThat(before).anyMatch(unit -> unit.getRow().hasTransfer()).hasSize(4_000);
