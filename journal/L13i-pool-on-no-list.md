@@ -6,7 +6,7 @@ Found by: the author of the fix of [L13g](L13g-only-a-log-knows-more.md), by rea
 
 **Cause.** The leader asked only the logs that it listed, and a node opens no other.
 
-**Fix.** A node names the pools whose logs it has found on its disk, if its copy lacks them. No pool is ever deleted, so a leader that lacks one too stays in doubt.
+**Fix.** A node names the logs on its disk that it has not been told to host. A leader that lacks one, or [places it elsewhere](L13j-log-that-had-moved.md), stays in doubt.
 
 **Tests.** `StartOfAllTest.norWhileADiskHas...`, `HostedPoolsTest.aLogOnTheDisk...`.
 

@@ -65,7 +65,7 @@ final class Certainty {
         // What follows on from version 0 is another founding, which the nodes of this one ignore.
         if (directory.version() > 0 && 2 * unsure.size() > voters.size()) {
             List<String> unheard = silent.isEmpty() ? unheardLogs(directory, census.get()) : List.of();
-            List<String> unlisted = silent.isEmpty() ? unlistedPools(directory, census.get()) : List.of();
+            List<String> unlisted = silent.isEmpty() ? unlistedLogs(directory, census.get()) : List.of();
             if (!silent.isEmpty() || !unheard.isEmpty() || !unlisted.isEmpty()) {
                 return Optional.of(new Doubt(
                         silent,
@@ -90,12 +90,15 @@ final class Certainty {
                 .toList();
     }
 
-    /** No pool is ever deleted, so these were created in versions that are lost. */
-    private static List<String> unlistedPools(Directory directory, Census census) {
-        return census.polls().values().stream()
-                .flatMap(poll -> poll.getUnlistedPoolsList().stream())
-                .filter(pool -> directory.poolRow(pool).isEmpty())
-                .distinct()
+    /** A node sets aside a log that moves away, so these came there in versions that are lost. */
+    private static List<String> unlistedLogs(Directory directory, Census census) {
+        return census.polls().entrySet().stream()
+                .flatMap(poll -> poll.getValue().getIdleLogsList().stream()
+                        .filter(log -> directory
+                                .poolRow(log)
+                                .filter(row -> Directory.hosts(row).contains(poll.getKey()))
+                                .isEmpty())
+                        .map(log -> log + " on node " + poll.getKey()))
                 .sorted()
                 .toList();
     }

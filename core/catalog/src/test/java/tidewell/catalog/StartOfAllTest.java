@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,7 +142,7 @@ class StartOfAllTest {
         restart(all, oldDisks);
         cluster.run(30_000);
 
-        assertThat(enrol().getProblem()).contains("has lost pools [p1]", "restore");
+        assertThat(enrol().getProblem()).contains("p1 on node 3", "restore");
         assertThat(cluster.ask(0, CatalogRequest.newBuilder().setSurvey(true).setOnlyIfCertain(true))
                         .getStatus())
                 .isEqualTo(Status.UNAVAILABLE);
@@ -151,9 +152,46 @@ class StartOfAllTest {
     }
 
     @Test
-    void theLogsOfListedPoolsAndOfTheirShardsRaiseNoDoubt() {
-        cluster.logsOnDisk.put(3, List.of("p0", "p0~1"));
-        cluster.wipe(3);
+    void norWhileAPoolsLogIsOnANodeWhereNoListHasIt() {
+        int other = IntStream.range(0, 4)
+                .filter(node -> !hostsOfP0().contains(node))
+                .findAny()
+                .orElseThrow();
+        cluster.logsOnDisk.put(other, List.of("p0"));
+        restart(List.of(0, 1, 2, 3), List.of());
+        cluster.run(30_000);
+
+        assertThat(enrol().getProblem()).contains("p0 on node " + other);
+    }
+
+    /** That node has a copy which names it, and no log: just what it has when a pool is created. */
+    @Test
+    @ExpectedToFail("L13j")
+    void theNodeThatAPoolsOnlyReplicaHasLeftDoesNotStartItAnew() {
+        cluster.insist(0, Edits.replicas("p0", 1));
+        cluster.await(() -> hostsOfP0().size() == 1, 120_000);
+        cluster.run(3_000);
+        int former = hostsOfP0().getFirst();
+        List<Integer> all = List.of(0, 1, 2, 3);
+        List<Runnable> oldDisks = all.stream().map(cluster::copyDisk).toList();
+        cluster.insist(0, Edits.state(former, NodeRow.State.DRAINING));
+        cluster.await(() -> !hostsOfP0().contains(former), 120_000);
+        cluster.logsOnDisk.put(hostsOfP0().getFirst(), List.of("p0"));
+        restart(all, oldDisks);
+        cluster.run(3_000);
+
+        assertThat(cluster.node(former).hosted).doesNotContainKey("p0");
+    }
+
+    private List<Integer> hostsOfP0() {
+        return List.copyOf(Directory.hosts(cluster.directory().poolRow("p0").orElseThrow()));
+    }
+
+    @Test
+    void aLogWhereItBelongsRaisesNoDoubtThoughItsNodeHasLostItsCopy() {
+        int host = hostsOfP0().getLast();
+        cluster.logsOnDisk.put(host, List.of("p0"));
+        cluster.wipe(host);
         restart(List.of(0, 1, 2, 3), List.of());
 
         assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
