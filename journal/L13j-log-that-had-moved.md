@@ -1,4 +1,4 @@
-# L13j: An old catalog overlooked a log that had moved (partly open)
+# L13j: An old catalog overlooked a log that had moved
 
 Found by: a tester of the fix of [L13i](L13i-pool-on-no-list.md).
 
@@ -9,9 +9,10 @@ With folders from before the pool's record was marked, its former node also star
 
 **Fix.** Any log on a node where the catalog does not place it keeps the leader in doubt. So nothing changes, `status` names the log, and `backup` exits with 1.
 
-**Test.** `StartOfAllTest.norWhileAPoolsLog...`.
+A node also notes, outside the catalog's folder, the version by which a log left it. It does not host that log by an earlier one.
 
-**Cost.** A node that dies between learning of a move and setting the log aside leaves such a leftover.
+**Tests.** `StartOfAllTest.norWhileAPoolsLog...` and `theNodeThatAPoolsOnlyReplica...`, `HostedPoolsTest.aDeparture...`.
 
-**Still open.** The former node starts the pool before it hears anyone, and takes targets if its copy has no mark of a record. It has just what it has when a pool is created, and dispatch must not wait for the catalog.
-`StartOfAllTest.theNodeThatAPoolsOnlyReplica...` is expected to fail. No other rule was tried.
+**Rejected.** Starting no blank log until the catalog is certain: that can need the pool's coordinator.
+
+**Cost.** A small file in `departures/` for each log that has left. A node that dies between learning of a move and setting the log aside leaves a leftover, which holds up changes after most members restart.

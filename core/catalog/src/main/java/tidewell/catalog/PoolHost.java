@@ -2,12 +2,16 @@ package tidewell.catalog;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 
 /** The node, as the catalog steers it. Calls come in order on the catalog's loop, and must not wait for long. */
 public interface PoolHost {
+    /** The version of the catalog by which a log was dropped from this node. */
+    record Departure(long clusterId, long version) {}
+
     /** Where these nodes are. It comes before any placement that names a new one. */
     void nodes(List<NodeAddress> nodes);
 
@@ -24,6 +28,11 @@ public interface PoolHost {
 
     /** The pool's Raft group has let this replica go, and its successor is whole. Its data may be deleted. */
     void drop(String pool);
+
+    /** Keeps this with the pools' data, before their log is dropped. */
+    void noteDeparture(String pool, Departure departure);
+
+    Optional<Departure> departure(String pool);
 
     /** Asks this node, if it coordinates the pool, to hand that over. */
     void handOver(String pool, int node);

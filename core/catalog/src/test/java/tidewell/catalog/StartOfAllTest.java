@@ -164,9 +164,7 @@ class StartOfAllTest {
         assertThat(enrol().getProblem()).contains("p0 on node " + other);
     }
 
-    /** That node has a copy which names it, and no log: just what it has when a pool is created. */
     @Test
-    @ExpectedToFail("L13j")
     void theNodeThatAPoolsOnlyReplicaHasLeftDoesNotStartItAnew() {
         cluster.insist(0, Edits.replicas("p0", 1));
         cluster.await(() -> hostsOfP0().size() == 1, 120_000);
@@ -176,7 +174,9 @@ class StartOfAllTest {
         List<Runnable> oldDisks = all.stream().map(cluster::copyDisk).toList();
         cluster.insist(0, Edits.state(former, NodeRow.State.DRAINING));
         cluster.await(() -> !hostsOfP0().contains(former), 120_000);
+        cluster.run(3_000);
         cluster.logsOnDisk.put(hostsOfP0().getFirst(), List.of("p0"));
+        cluster.onlyCatalogsGoBack = true;
         restart(all, oldDisks);
         cluster.run(3_000);
 

@@ -36,6 +36,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     private final Premises premises;
     private final Consumer<NodeAddress> locate;
     private final DroppedLogs dropped;
+    private final Departures departures;
     private final Map<String, HostedPool> pools = new ConcurrentHashMap<>();
     private final Set<String> idleLogs = ConcurrentHashMap.newKeySet();
     private final Map<String, UnitIndex> indexByPool = new ConcurrentHashMap<>();
@@ -45,6 +46,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
         this.premises = premises;
         this.locate = locate;
         dropped = new DroppedLogs(premises.logs().resolveSibling("dropped"));
+        departures = new Departures(premises.logs().resolveSibling("departures"));
         Folders.list(premises.logs(), "").stream()
                 .filter(Files::isDirectory)
                 .map(folder -> folder.getFileName().toString())
@@ -127,6 +129,16 @@ public final class HostedPools implements PoolHost, AutoCloseable {
         pool.stop();
         index(Shards.poolOf(name)).dropped(Shards.numberOf(name));
         dropped.add(pool.folder(), Instant.EPOCH.plus(premises.clock().wallMicros(), ChronoUnit.MICROS));
+    }
+
+    @Override
+    public void noteDeparture(String pool, Departure departure) {
+        departures.note(pool, departure);
+    }
+
+    @Override
+    public Optional<Departure> departure(String pool) {
+        return departures.of(pool);
     }
 
     @Override

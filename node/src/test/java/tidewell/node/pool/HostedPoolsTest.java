@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.Placement;
+import tidewell.catalog.PoolHost;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.dispatch.PoolStatus;
@@ -122,6 +123,17 @@ class HostedPoolsTest {
         assertThat(dropped).isNotEmptyDirectory();
         new DroppedLogs(dropped).add(logs.resolve("b"), Instant.now().plus(DroppedLogs.KEPT.multipliedBy(2)));
         assertThat(dropped).isEmptyDirectory();
+    }
+
+    @Test
+    void aDepartureOutlivesARestart() {
+        var departure = new PoolHost.Departure(-7, 12);
+        pools.noteDeparture("a~1", departure);
+
+        try (var restarted = new HostedPools(premises, _ -> {})) {
+            assertThat(restarted.departure("a~1")).contains(departure);
+            assertThat(restarted.departure("a")).isEmpty();
+        }
     }
 
     @Test
