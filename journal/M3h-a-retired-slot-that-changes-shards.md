@@ -8,6 +8,6 @@ A tester of the core then found the same path after a split under a standing tar
 
 **Cause.** An heir knows nothing of commands up to its `after_epoch`, so M3d's guard let those records through to the parent. The parent knows the slot's last stamp, but did not ask.
 
-**Fix.** A log takes no handed record from after a slot's end (`RecordRouter.takeHanded`). The heir tells such a unit its present slot, and takes off no load that it reports, since that zero would be one more record of the wrong slot.
+**Fix.** A log takes no handed record from after a slot's end, if it was reported in a retired slot (`RecordRouter.takeHanded`, and [M3i](M3i-a-slot-that-was-never-used.md)). The heir tells such a unit its present slot, and takes off no load that it reports, since that zero would be one more record of the wrong slot.
 
 **Tests.** `RecordsOfAFormerSlotTest.norOnceAnHeirHasTakenItOver` and `norAfterASplitUnderAStandingTargetOfZero`, which also needs [M3f](M3f-two-slots-in-a-first-split.md)'s epoch at a handover.

@@ -205,13 +205,23 @@ final class PoolState {
     boolean showsBygoneLoad(Report report) {
         return retirements.has(report.getSlot())
                 && report.getHoldLeftMs() > 0
-                && (report.getEpoch() <= afterEpoch()
+                && (isNotKnownToRetiredSlot(report.getSlot(), report.getEpoch())
                         || Stamp.of(report.getEpoch(), report.getRevision()) <= storedThrough(report.getSlot()));
     }
 
     /** Whether this slot is retired, and the command with this stamp must have gone to a later slot of its unit. */
     boolean isOfLaterSlot(int slot, long stamp, long restoredEpoch) {
-        return retirements.endedBefore(slot, stamp) && Stamp.epoch(stamp) > Math.max(restoredEpoch, afterEpoch());
+        return retirements.endedBefore(slot, stamp)
+                && Stamp.epoch(stamp) > restoredEpoch
+                && !isNotKnownToRetiredSlot(slot, Stamp.epoch(stamp));
+    }
+
+    /**
+     * Whether this slot is retired, and only its parent or its unit's former slot can tell whose a command of this epoch
+     * was. An earlier slot's stamps can lie beyond the end of one that never had a command.
+     */
+    boolean isNotKnownToRetiredSlot(int slot, long epoch) {
+        return retirements.has(slot) && (epoch <= afterEpoch() || reenrolments.isUncommanded(slot));
     }
 
     Heirs heirs() {

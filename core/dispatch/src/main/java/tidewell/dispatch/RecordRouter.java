@@ -32,8 +32,10 @@ final class RecordRouter {
     /** The unit in this slot has records of a former one, up to this stamp. */
     private record Debt(int slot, long throughStamp) {}
 
-    /** See {@link HandedRecords#sort}. */
-    private record Route(int log, String maker, boolean hasLaterSlot) {}
+    /** How the records were handed in. See {@link LateRecords}. */
+    private record Origin(boolean hasLaterSlot, boolean retiredSlot) {}
+
+    private record Route(int log, String maker, Origin origin) {}
 
     private final Parts parts;
     private final PoolState state;
@@ -51,16 +53,16 @@ final class RecordRouter {
 
     /** @param maker a former one, whose mark by name these records move, or {@link FormerMakers#BY_STAMP} */
     void take(Report report, String maker) {
-        take(report, maker, false);
+        take(report, maker, new Origin(false, state.retirements().has(report.getSlot())));
     }
 
-    private void take(Report report, String maker, boolean hasLaterSlot) {
+    private void take(Report report, String maker, Origin origin) {
         Shard own = Shards.slotsOf(state.settings());
         int poolSlot = Shards.poolSlot(own, report.getSlot());
         if (poolSlot >= own.getInheritedSlots() || !hasRecordsOfParent(report, maker)) {
-            takeHere(report, maker, hasLaterSlot);
+            takeHere(report, maker, origin);
         } else if (own.getStage() == Shard.Stage.OWNING) {
-            passOn(new Route(own.getParent(), maker, hasLaterSlot), poolSlot, report.getRecordsList());
+            passOn(new Route(own.getParent(), maker, origin), poolSlot, report.getRecordsList());
         }
     }
 
@@ -78,7 +80,7 @@ final class RecordRouter {
         return stampOf(record) > queue.mark(slot, stampOf(record), maker);
     }
 
-    private void takeHere(Report report, String maker, boolean hasLaterSlot) {
+    private void takeHere(Report report, String maker, Origin origin) {
         int slot = report.getSlot();
         long restoredEpoch = parts.ledger().epochBase();
         // The log knows which maker had each of its own commands, and it was not one that has to be named.
@@ -105,7 +107,11 @@ final class RecordRouter {
                 passBack(
                         slot,
                         new FormerMakers.Name(reenrolment.getFormerPoolSlot(), maker),
-                        hasLaterSlot || maker.equals(state.roster().unit(slot).getMaker()),
+                        new Origin(
+                                origin.hasLaterSlot()
+                                        || maker.equals(
+                                                state.roster().unit(slot).getMaker()),
+                                origin.retiredSlot()),
                         former);
             }
         });
@@ -121,31 +127,33 @@ final class RecordRouter {
         return restored.isEmpty() ? restored : OptionalLong.of(Math.min(first, restored.getAsLong()));
     }
 
-    private void passBack(int slot, FormerMakers.Name former, boolean hasLaterSlot, List<DeliveryRecord> records) {
+    private void passBack(int slot, FormerMakers.Name former, Origin origin, List<DeliveryRecord> records) {
         debtByFormerSlot.put(former, new Debt(slot, stampOf(records.getLast())));
         Shard own = Shards.slotsOf(state.settings());
         if (Shards.owns(own, former.slot())) {
             storedUnderFormerSlot(
-                    former, takeHanded(Shards.localSlot(own, former.slot()), records, former.maker(), hasLaterSlot));
+                    former, takeHanded(Shards.localSlot(own, former.slot()), records, former.maker(), origin));
         } else {
-            passOn(new Route(OWNER, former.maker(), hasLaterSlot), former.slot(), records);
+            passOn(new Route(OWNER, former.maker(), origin), former.slot(), records);
         }
     }
 
     /** Returns the stamp of their receipt. */
-    private long takeHanded(int slot, List<DeliveryRecord> records, String maker, boolean hasLaterSlot) {
+    private long takeHanded(int slot, List<DeliveryRecord> records, String maker, Origin origin) {
         long restoredEpoch = parts.ledger().epochBase();
         // An heir hands on all records from before its time, since only this log knows when the slot ended.
+        // What comes from a unit's present slot is of no later one.
         List<DeliveryRecord> own = records.stream()
-                .takeWhile(record -> !state.isOfLaterSlot(slot, stampOf(record), restoredEpoch))
+                .takeWhile(
+                        record -> !origin.retiredSlot() || !state.isOfLaterSlot(slot, stampOf(record), restoredEpoch))
                 .toList();
         var handed = HandedRecords.sort(
                 Report.newBuilder().setSlot(slot).addAllRecords(own).build(),
                 maker,
-                hasLaterSlot,
+                origin.hasLaterSlot(),
                 state,
                 restoredEpoch);
-        take(handed.next().getReport(), handed.next().getMaker(), hasLaterSlot);
+        take(handed.next().getReport(), handed.next().getMaker(), origin);
         return handed.storedThrough();
     }
 
@@ -172,7 +180,8 @@ final class RecordRouter {
                             .setShard(parts.groups().shard())
                             .setParent(route.log())
                             .setFormerMaker(route.maker())
-                            .setHasLaterSlot(route.hasLaterSlot())
+                            .setHasLaterSlot(route.origin().hasLaterSlot())
+                            .setFromRetiredSlot(route.origin().retiredSlot())
                             .setLeaderNode(parts.world().node())
                             .addAllReports(reports.values()));
             parts.groups().poolReplicas().forEach(replica -> parts.groups().send(replica.node(), Shards.NONE, message));
@@ -219,8 +228,11 @@ final class RecordRouter {
         for (Report report : records.getReportsList()) {
             int slot = Shards.localSlot(own, report.getSlot());
             if (state.roster().has(slot)) {
-                long stored =
-                        takeHanded(slot, report.getRecordsList(), records.getFormerMaker(), records.getHasLaterSlot());
+                long stored = takeHanded(
+                        slot,
+                        report.getRecordsList(),
+                        records.getFormerMaker(),
+                        new Origin(records.getHasLaterSlot(), records.getFromRetiredSlot()));
                 receipts.addReceiptsBuilder()
                         .setSlot(report.getSlot())
                         .setEpoch(Stamp.epoch(stored))

@@ -8,14 +8,15 @@ final class RetiredSlots {
     private final Reminders reminders = new Reminders();
 
     /**
-     * A unit that still has records of this log's commands hands them in first. Those from before this shard's time
+     * A unit that still has records of this log's commands hands them in first. Those that it cannot place
      * may be a later slot's, and are passed back from any.
      */
     void heard(UnitLink link, ScannedReports batch, PoolState state, long restoredEpoch, long nowMillis) {
         if (state.retirements().any()) {
             IntPredicate isDone = report -> state.retirements().has(batch.slot(report))
                     && (batch.records(report) == 0
-                            || Stamp.epoch(batch.oldestRecordStamp(report)) <= state.afterEpoch()
+                            || state.isNotKnownToRetiredSlot(
+                                    batch.slot(report), Stamp.epoch(batch.oldestRecordStamp(report)))
                             || state.isOfLaterSlot(batch.slot(report), batch.newestStamp(report), restoredEpoch));
             reminders.send(link, batch, isDone, state.roster(), nowMillis);
         }

@@ -170,6 +170,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
 
         assertAllAreStoredInTheEnd(1);
         assertThat(reminded).isTrue();
+        assertThat(replica(0).status().orElseThrow().unstoredUnits()).isZero();
     }
 
     /** That heir makes no revision, so it has no epoch to say that it retired the unit in. */
@@ -185,6 +186,40 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         returnInSlotOne();
         reportInTheFormerSlot();
         assertAllAreStoredInTheEnd(1);
+    }
+
+    /** Slot 1 never had a command, and its shard ended it at a lower stamp than the record's. */
+    @ParameterizedTest
+    @CsvSource({"2, true", "2, false", "1, true"})
+    void aRecordGetsPastASlotThatTheUnitNeverUsed(int lastSlot, boolean catalogNamesFirstSlot) {
+        standOneMinute(3_000);
+        speaks = false;
+        pass(150_000, false);
+        assertThat(stored.size()).isLessThan(applied.size());
+        for (int next = 1; next <= 2; next++) {
+            units.set(
+                    next - 1,
+                    units.get(next - 1).toBuilder()
+                            .setStanding(Unit.Standing.RETIRED)
+                            .build());
+            if (next <= lastSlot) {
+                var unit = unit(next, "u0");
+                units.add((next > 1 || catalogNamesFirstSlot ? unit.setFormerSlot(next - 1) : unit).build());
+            }
+            define();
+            pass(16_000, false);
+        }
+        agent = new Agent(2, this, journal);
+        slot = lastSlot;
+        speaks = true;
+        pass(10_000, false);
+        pass(10_000, true);
+        pass(200_000, false);
+
+        assertThat(agent.drained()).isTrue();
+        if (catalogNamesFirstSlot) {
+            assertThat(stored).isEqualTo(applied);
+        }
     }
 
     private void moveFirstHeirTo(Shard.Stage stage, long afterEpoch) {
