@@ -11,3 +11,5 @@ Found by: a tester of the fixes of restore.
 **Tried.** Taking that count only until the last shard owns its units left half of them out for about a second, until that shard's figures came.
 
 **Tests.** `StatusInASplitTest`, `UnitsOfASplitPoolTest`.
+
+**Cost.** In such a pool, `units` counts a new unit a moment before its log has it. By reading, no trade is proposed while half of its units are being handed over.

@@ -16,3 +16,5 @@ A parent that has no units left asks for a revision, if it has none to file that
 **Tests.** `AvailabilityInASplitTest`, `ShardTreeTest`.
 
 **Cost.** A unit that is silent during its handover gets no row for that minute, in place of a `silent` one.
+
+**Beside it.** [M11d](M11d-an-heir-under-a-target-of-zero.md) and [M11e](M11e-a-split-during-an-upgrade.md).

@@ -173,9 +173,24 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         assertThat(replica(0).status().orElseThrow().unstoredUnits()).isZero();
     }
 
-    /** That heir makes no revision, so it has no epoch to say that it retired the unit in. */
     @Test
     void norAfterASplitUnderAStandingTargetOfZero() {
+        splitUnderAStandingTargetOfZero();
+        returnInSlotOne();
+        reportInTheFormerSlot();
+        assertAllAreStoredInTheEnd(1);
+    }
+
+    /** It files its roll calls and records under them. */
+    @Test
+    void theLastHeirMakesRevisionsUnderATargetOfZeroToo() {
+        splitUnderAStandingTargetOfZero();
+        pass(5_000, false);
+
+        assertThat(replica(0).status().orElseThrow().epoch()).isPositive();
+    }
+
+    private void splitUnderAStandingTargetOfZero() {
         beginHalfSplit();
         standOneMinute(0);
         moveFirstHeirTo(Shard.Stage.RELEASED, 0);
@@ -183,9 +198,6 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         moveFirstHeirTo(Shard.Stage.CLOSED, epoch);
         moveFirstHeirTo(Shard.Stage.OWNING, epoch);
         replicas.forEach((shard, replica) -> replica.layout(shape.layoutOf(shard, 2, _ -> HOLDERS)));
-        returnInSlotOne();
-        reportInTheFormerSlot();
-        assertAllAreStoredInTheEnd(1);
     }
 
     /** Slot 1 never had a command, and its shard ended it at a lower stamp than the record's. */
