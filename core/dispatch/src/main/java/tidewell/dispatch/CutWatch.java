@@ -17,6 +17,9 @@ final class CutWatch {
         Allocation newest;
         long lookMillis = Long.MIN_VALUE;
 
+        /** Another replica had its last call, and knew more of that time. */
+        boolean inherited;
+
         Cut(Allocation newest) {
             this.newest = newest;
         }
@@ -69,7 +72,10 @@ final class CutWatch {
         if (lateMillis > Watch.METERS_AWAITED_MILLIS) {
             return true;
         }
-        if (!role.coordinates() || lateMillis < -leadMillis - target.getOffBeatMs() || nowMillis < cut.lookMillis) {
+        boolean lastCall = lateMillis >= -leadMillis - target.getOffBeatMs()
+                || (target.getEpoch() == state.last().getEpoch() && inForce.hasRunOut(nowMillis + leadMillis));
+        cut.inherited |= lastCall && !role.coordinates();
+        if (!role.coordinates() || !lastCall || nowMillis < cut.lookMillis) {
             return false;
         }
         if (inForce.isAimedOtherwise(target)) {
@@ -77,6 +83,9 @@ final class CutWatch {
         }
         cut.lookMillis = nowMillis + Watch.LATE_LOOK_MILLIS;
         Outlook own = planner.outlook(target.getEpoch(), nowMillis, true);
+        if (cut.inherited && own instanceof Outlook.Unconfirmed) {
+            return false;
+        }
         switch (role.temper(own)) {
             case Outlook.Shortfall lack ->
                 tell(

@@ -175,6 +175,63 @@ class LimitToAwardTest {
         assertThat(bench.nodes).allMatch(node -> node.status().trouble().isEmpty());
     }
 
+    /** The pool is proved to be on the part that it follows, and has yet to leave that for its schedule. */
+    @Test
+    void aCutOfTheKeepBringsNoRestoredUntilADeadlineAfterTheLogEndsTheTarget() {
+        var pool = Bench.POOL.toBuilder()
+                .setLimitToAward(true)
+                .setKeepTargetMs(120_000)
+                .setScheduleRampMs(0)
+                .setSchedule(Schedule.newBuilder()
+                        .setUp(Steps.newBuilder().addFromS(0).addWatts(10_000))
+                        .setEnergy(Steps.newBuilder().addFromS(0).addWatts(20_000)));
+        var bench = new Bench(pool.build());
+        bench.answer(0, 1, 50_000);
+        bench.run(40_000);
+
+        bench.nodes.forEach(
+                node -> node.replica.define(2, pool.setKeepTargetMs(10_000).build(), Bench.UNITS));
+        bench.run(3_900);
+        assertThat(bench.heard)
+                .extracting(Notice::getKind)
+                .contains(Notice.Kind.OPERATOR_SILENT)
+                .doesNotContain(Notice.Kind.RESTORED);
+
+        bench.run(4_000);
+        assertThat(bench.heard.getLast().getCause()).contains("back on its schedule");
+    }
+
+    @Test
+    void aSuccessorDoesNotDoubtWhatItsPredecessorHasJudged() {
+        Bench bench = awarded(true);
+        bench.node(1).planner.outlookByEpoch.put(1L, new Outlook.Unconfirmed(30_000, "it only skimmed"));
+        bench.answer(0, 1, 41_000);
+        bench.run(2_000);
+        bench.answer(0, 2, 0);
+        bench.run(4_000);
+
+        bench.elect(1);
+        bench.run(4_000);
+
+        assertThat(bench.heard).noneMatch(notice -> notice.getCause().contains("skimmed"));
+    }
+
+    @Test
+    void aCutTargetThatRunsOutBeforeItsDeadlineIsJudgedBeforeTheRamp() {
+        var bench = new Bench(Bench.POOL.toBuilder()
+                .setLimitToAward(true)
+                .setDeadlineMs(30_000)
+                .setSchedule(Schedule.newBuilder()
+                        .setUp(Steps.newBuilder().addFromS(0).addWatts(40_000)))
+                .build());
+        bench.node(0).planner.outlookByEpoch.put(1L, new Outlook.Shortfall(30_000, "derated"));
+
+        bench.answer(0, 1, 50_000);
+        bench.run(11_000);
+
+        assertThat(bench.heard).extracting(Notice::getWatts).contains(40_000L);
+    }
+
     /** The award has fallen, and power has not come down to it yet. */
     @ParameterizedTest
     @ValueSource(longs = {0, 60_000})
