@@ -27,6 +27,9 @@ Only units that a revision commands get a new hold. In the worst run four large 
 **Also tried, and not kept.** Letting a jump use such units' last spare command ([P4](P4-overshoot-without-fault.md)). In 48 runs of 120 real units the median fell from 4.6 to 3.3%, and 3 runs strayed by over 15% where 7 or more did. The worst was still 39%.
 That run has few quick units. The first revision leaves much of the fall to later ones, which never come, so homes keep their load past the deadline until their holds end. Leaving more commands spare gave 34 and 47%.
 
+A unit at its ramp limit is no quicker for being asked for more, so steering puts that part off. Pricing what the first move alone would leave of the former load (in `Course.abandonedCost`) mends that.
+With quick units' last spare command, the median of 48 runs fell from 5.0 to 3.5%, and the worst from 49 to 14%. It is not in, since three runs were then paid over 0.5% wrong ([P4](P4-overshoot-without-fault.md)).
+
 The same shows where only a part of a pool is left to its holds. `CloudOutageOvershootTest` has an expected failure for each case. Their target is 2% of what was sold, so overshoot is a share of a tenth of it.
 
 | case | before the fix | now |

@@ -1,12 +1,21 @@
-# P3e: Power strays when a second coordinator is lost in a wind-down (open)
+# P3e: Power strayed when a second coordinator was lost in a wind-down (partly open)
 
 Found by: a tester of the fix of P3c.
 
-**Showed.** A schedule of 60% of what was sold ends, and two coordinators are killed 5 and 9 s later. In six runs of 240 real units power strayed by 2.7 to 7.2% of what was sold, for about 4 s. With no kill it is under 1%.
+**Showed.** A schedule of 60% of what was sold ends, and two coordinators are killed 5 and 9 s later. Pools of 240 real units strayed by up to 10% of what was sold, for about 4 s. With no kill it is under 1%.
 
-**Cause.** Quick and slow units still cancel each other. The second successor restarted 3 s before. In the run that was traced, power was at rest until its first revision, which commanded 187 units and moved the sum of the setpoints by 44 kW.
-Power then went 60 kW past zero, and took 3 s to catch. That it had yet to learn which units are slow is likely, and was not shown.
+**Cause.** The second successor had restarted 3 s before. Its forecast was 50 kW off, and it steered against that. Any replica that starts under load had these three faults.
 
-**Not tried.** Having such a successor only renew the setpoints in force, until it has its peers' lessons.
+| fault | fix |
+| --- | --- |
+| A unit that got a command before its first report was taken for asleep, and so for giving nothing for 20 s. | A command says nothing of a pause until the unit has been heard. |
+| A late meter's first reading is older than the first known command. The setpoint before that was taken for zero. | It is taken for what that reading shows (`SentCommands.presumeEarlier`). |
+| A slow reporter that had not been heard yet counted as zero, though it had just been sent a load. | It is taken to follow that load (`Absentees.presumeUnheard`). |
 
-**Test.** `EnergyScheduleTest.norWhenTwoCoordinatorsAreLostMeanwhile`, expected to fail, and its control before it.
+The mean stray fell from 5.2 to 0.9% of what was sold, and the worst of 24 runs is 1.8%.
+
+**Cost.** A unit that trips before a new replica has heard it is counted on until its hold ends.
+
+**Test.** `EnergyScheduleTest.andLittleWhenTwoCoordinatorsAreLostMeanwhile`.
+
+**Still open.** 6 of those 24 runs stray by over 1% (`norWhenTwoCoordinatorsAreLostMeanwhile`, expected to fail). A restarted successor takes the quick units' command budget for spent, and knows only the newest of the commands that it missed.

@@ -33,14 +33,25 @@ Steering then drives homes far through zero, against a load that is gone half a 
 | small corrections leave one more command spare | 9 | 48% | 124 |
 
 That is the most promising change so far, and is not in. It also took shifts of a share for jumps, and a split missed a target (`ShardedPoolTest`). A pool with no quick units strayed by over 1% (`StrayPowerTest.alsoWithNoQuickUnits`).
-Next to try is the same for quick units alone, in pools with one log.
+
+Three narrower forms were tried, on 96 such runs:
+
+| change | over 3% | worst | missed targets a run (3.4 as kept) |
+| --- | --- | --- | --- |
+| The last spare command only for units that lag by 1.25 s at most, with the price of [P3d](P3d-holds-that-end-unevenly.md) | 5 | 41% | 2.5 |
+| And steering's later moves count on such units when they have no command now | 4 | 62% | 2.0 |
+| And on all units, with quick meaning 2 s | 1 | 57% | 2.0 |
+
+The first passed every lab test, and is still not in. With it the pay of three sharp runs was 0.58 to 0.69% off the truth, where 0.5% is promised (`CountedEnergyTest`, `StatedEnergyTest`).
+Either half alone broke one of them. Whether that is a bias or chance was not traced, and is the next step.
+The second also took the cover of a trip, a stray with no majority, a `restored` and waking sleepers ([P6e](P6e-other-sleepers-overshoot.md)) past their tests' limits. The third made pools with no quick units stray twice as often.
 
 Bounding the moves of late units by the lasting need, or keeping them on the target's side, left 9 to 11 runs over 3%, and the worst at 19 to 33%. Neither was kept.
 Energy counters do not mend the forecast either: in five runs that were traced, they were often off the other way.
 
 **After a split.** A jump to 2% of what was sold, 9 s after a split, overshoots by over 3% of a tenth of it in some runs. So do the same shards with no split, so it is this bug (`norDoThoseOfShardsSomeSecondsAfterASplit`, expected to fail).
 
-**Units that ring.** When every unit rings by 30%, 10 of 24 sharp runs overshoot, by up to 109% of a small target. Test: `norDoUnitsThatRing`, expected to fail.
+**Units that ring.** When every unit rings by 30%, 10 of 24 sharp runs overshoot, by up to 109% of a small target. Stopping short by 3 or 4.5 times the learned overshoot, and not twice, was no better. Test: `norDoUnitsThatRing`, expected to fail.
 
 **Cost.** A cut target is delivered 1.5% short of the award, and by more for some seconds after a reversal of the real fleet. One that is less than a band beyond the award may so be missed; it is told, as before.
 On those 40 runs delivery went from 94.9 to 95.0%, and with sleepers it stayed at 74%.

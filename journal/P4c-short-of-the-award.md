@@ -22,7 +22,19 @@ Less clearance does not mend it either, and gives up the limit. In 32 runs of 12
 
 So about half of the gap is the homes' own slowness and the forecast's error, and no aim keeps such a pool between 97 and 100% of its award.
 
-**Past the award, rarely.** One of 84 runs of 500 real units passed the award by 2.0% for under a second, in the pool's first reversal. The others stayed within it. The forecast had homes far slower than they were, and was up to 530 kW off.
-That run came with a few more log entries before the reversal, and no test repeats it. Twice the clearance, fading over 1.4 s, was no further from the award in 60 other runs and delivered 2 points less. It was not kept.
+**Past the award.** 8 of 48 pools of 120 real units passed it, by up to 1.1%, and a pool of 500 did so by 2% in 1 of 84 runs. There were two causes.
+
+| when | cause | fix |
+| --- | --- | --- |
+| 7 to 12 s after a pool's first target | The clearance had faded while units were still being learned. | It is at least 1.5 times what readings have lately been off their predictions, up to three quarters of a band. |
+| At a first reversal | It followed the forecast's own idea of what was still on its way. If homes were quicker than thought, it shrank just as the error peaked. | It is at least 13% of the move that no reading has shown yet. |
+
+Shards learn apart, so each divides these two by the root of their number. In full they cost 2 points more.
+Now 1 of 128 small pools passes the award, by 0.5%. Small pools in three shards gain nothing clear: 2 of 48 pass it, the worst by 1.2%, where 5 did, by 0.6%.
+With an unrelated difference in learning it was 3 of 128 and 6 of 48, the worst by 2.8%.
+Tests: `soDoesThatOfASmallPoolThatHasJustBegun` and `powerStaysWithinTheAward`.
+
+**Cost.** In the 6 s after a reversal's deadline, a pool with one log delivers 0.5 to 1.3 points less of its award. At a limit, each survey reads every unit with a late meter once more.
 
 **Still open.** Such a pool can stay 10% short for those seconds, which is outside its band (`andAllButABandOfIt`, expected to fail).
+Some small pools still pass their award (`andOfEveryOther`, expected to fail). The two pull against each other: each rule that was tried for one cost the other.

@@ -1,4 +1,4 @@
-# P4d: Units that follow again during a reversal overshoot (open)
+# P4d: Units that follow again during a reversal overshoot (partly open)
 
 Found by: a developer who tried to break fixes that others had made.
 
@@ -7,6 +7,14 @@ Found by: a developer who tried to break fixes that others had made.
 **Cause.** The units fell short only in the old direction, so they have no ceiling in the new one and are loaded. In the run that was traced, they were then taken for slow, and setpoints summed to a quarter more than the target to make up for that.
 When they followed again they did so at their true speed. `StandingOrders` adds nothing, since the forecast already has them following.
 
-**Tried.** Counting standing orders in the direction of the new target ([P1d](P1d-standing-orders-in-a-fall.md)) left 13%. Not tried: learning no slowness from a unit that has just fallen short.
+**Fix.** No response is learned from a unit with a prompt meter that has a ceiling in either direction, or has just lost power. Now 3 of 24 such runs overshoot by over 3%, and the worst by 6%. They also miss 1.5 targets each, where they missed 2.5.
 
-**Test.** `CloudOutageOvershootTest.unitsThatFollowAgainDuringAReversalDoNotCarryThePoolPastIt`, expected to fail.
+**Test.** `CloudOutageOvershootTest.unitsThatFollowAgainDuringAReversalDoNotCarryThePoolPastIt`.
+
+Units with late meters go on learning, since their ceilings are often false. The case was not run with them.
+
+**Tried.** Counting standing orders in the direction of the new target ([P1d](P1d-standing-orders-in-a-fall.md)) left 13%.
+
+**Cost.** A unit with a lasting ceiling one way keeps the response that it had, until that ceiling is lifted.
+
+**Still open.** Those three runs begin to ignore at most 0.3 s before the reversal, probably too late to be seen to fall short (`norIfTheyStoppedJustBeforeIt`, expected to fail).

@@ -9,4 +9,7 @@ Steering corrects with the homes instead, in pulses of 50 to 90 kW that it takes
 
 **Tried.** Bounding the homes' moves by the lasting need, keeping them on the target's side, and both: 21 to 24 of the 48 were still over 3% off, the worst by 8 to 15%.
 
+Letting steering's later moves count on quick units that have no command now left 6 of 32, where 14 were off. That was on top of a change for jumps, and both broke other tests ([P4](P4-overshoot-without-fault.md)).
+With them, shedding the homes' load faster, or sharing small moves among fewer units, gained nothing clear.
+
 **Test.** `EnergyScheduleTest.aSmallPoolWithLateMetersKeepsToAScheduleThatIsLeftAlone`, expected to fail.

@@ -6,7 +6,7 @@ Found by: a developer, while fixing or checking related bugs.
 
 **Cause.** [P6b](P6b-sleepers-strayed-at-zero.md) limited the loads that wake units only within a band of zero. Just beyond it they came to several times the target, and there was too little load to take off.
 
-**Fix.** At any target, units on their way hold at most what it has beyond its band, and a quarter of the band. That pool now stays in its band. Targets of 6 and 12 kW are passed by up to 1.25 bands.
+**Fix.** At any target, units on their way hold at most what it has beyond its band, and a quarter of the band. That pool now stays in its band, but [others do not](P6e-other-sleepers-overshoot.md). Targets of 6 and 12 kW are passed by up to 1.25 bands.
 
 **Test.** `InTimePowerTest.sleepersThatAreAskedForLittleDoNotOvershootAsTheyWake`.
 

@@ -130,6 +130,7 @@ class CountedEnergyTest {
     @Test
     @ExpectedToFail("M7")
     void anOwnerOfOneUnitOnRealHardwareWithItsLastFall(@TempDir Path folder) throws IOException {
+        expectEachPaid(expectPaid("hardware: real, seed: 17, " + LINKS_DOWN_HALF_THE_TIME, pool -> pool));
         for (String keys :
                 List.of("columns: {sim_meter_ms: 5000, sim_meter_lag_ms: 3000}", ALL_LATE, LINKS_DOWN_HALF_THE_TIME)) {
             for (int seed = 2; seed <= 5; seed++) {

@@ -15,6 +15,8 @@ import tidewell.testkit.ExpectedToFail;
 
 class EnergyScheduleTest {
     private static final long START_SECOND = 1_800_000_000L;
+    private static final String TWO_KILLS =
+            "{at_s: 66, do: kill, node: 1, for_s: 0.5}, {at_s: 70, do: kill, node: 0, for_s: 1}";
 
     /** The purchase ramps in from about 15 s to 35 s. Targets end at 40 s, and it ramps out from about 95 s to 115 s. */
     @ParameterizedTest
@@ -75,11 +77,17 @@ class EnergyScheduleTest {
 
     /** The second successor has just restarted. */
     @Test
+    void andLittleWhenTwoCoordinatorsAreLostMeanwhile() {
+        for (int seed = 1; seed <= 6; seed++) {
+            assertThat(strayAfterTheEnd(seed, TWO_KILLS)).as("seed " + seed).isLessThan(0.025);
+        }
+    }
+
+    @Test
     @ExpectedToFail("P3e")
     void norWhenTwoCoordinatorsAreLostMeanwhile() {
-        String kills = "{at_s: 66, do: kill, node: 1, for_s: 0.5}, {at_s: 70, do: kill, node: 0, for_s: 1}";
-        for (int seed = 1; seed <= 6; seed++) {
-            assertThat(strayAfterTheEnd(seed, kills)).as("seed " + seed).isLessThan(0.01);
+        for (int seed : new int[] {1, 2, 3, 4, 5, 6, 17, 21}) {
+            assertThat(strayAfterTheEnd(seed, TWO_KILLS)).as("seed " + seed).isLessThan(0.01);
         }
     }
 

@@ -192,6 +192,19 @@ public final class SentCommands {
         }
     }
 
+    /**
+     * A unit's first report names only its newest command, and a late meter shows a time before that. With nothing known of
+     * that time, the unit would seem to have been asked for zero, and to be on its way back from there.
+     */
+    void presumeEarlier(double watts) {
+        if (confirmed > 0) {
+            double untilSeconds = get(0, START);
+            double fromSeconds = untilSeconds - LONGEST_HOLD_SECONDS;
+            put(insert(0), Stamp.NONE, fromSeconds, fromSeconds, untilSeconds, watts);
+            confirmed++;
+        }
+    }
+
     /** The unit says that it refuses changes up to a time, which may be later than was thought. */
     private void refuseUntil(double seconds, UnitLink link) {
         gapEndsSeconds = Math.max(gapEndsSeconds, seconds);

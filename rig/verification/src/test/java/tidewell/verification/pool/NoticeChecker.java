@@ -150,7 +150,7 @@ final class NoticeChecker {
         Span band = band(first);
         boolean held = power.getMin() >= band.lowWatts() && power.getMax() <= band.highWatts();
         require(
-                verdict ? !stayedIn(band, fromMicros, toMicros) : !held,
+                verdict ? !stayedIn(band, fromMicros, toMicros, SECOND / 2) : !held,
                 Check.TRUE_NOTICES,
                 told,
                 "power was " + power);
@@ -203,9 +203,9 @@ final class NoticeChecker {
     }
 
     /** Power that only passes through the band on its way to another target has not made a short false. */
-    private boolean stayedIn(Span band, long fromMicros, long toMicros) {
-        return LongStream.iterate(fromMicros, at -> at + SECOND / 2 <= toMicros, at -> at + STEP_MICROS)
-                .mapToObj(at -> truth.power(at, at + SECOND / 2))
+    private boolean stayedIn(Span band, long fromMicros, long toMicros, long forMicros) {
+        return LongStream.iterate(fromMicros, at -> at + forMicros <= toMicros, at -> at + STEP_MICROS)
+                .mapToObj(at -> truth.power(at, at + forMicros))
                 .anyMatch(power -> power.getMin() >= band.lowWatts() && power.getMax() <= band.highWatts());
     }
 
@@ -220,20 +220,37 @@ final class NoticeChecker {
                 "power was never in the corridor");
     }
 
-    /** A target within two bands of zero cannot be told from rest. */
+    /** A target within two bands of zero cannot be told from rest by power, but the log shows any. */
     private void checkStaysOut(Told silent) {
         long watts = Math.clamp(silent.notice().getWatts(), -pool.getSoldW() / 2, pool.getSoldW() / 2);
         long fromMicros = silent.atMicros() + pool.getRampDownMs() * 1_000L + HOLD_MICROS;
         Long nextMicros =
                 targetByDueMicros.higherKey(truth.dueMicros(silent.notice().getSeq()));
+        require(
+                scene.audit.record().allocations().stream()
+                        .filter(revision -> revision.getSeq() == silent.notice().getSeq())
+                        .dropWhile(revision -> !revision.hasRunOut())
+                        .allMatch(revision -> revision.hasRunOut() || revision.getTargetW() == 0),
+                Check.STAYS_OUT,
+                silent,
+                "a later revision follows it again");
         if (nextMicros != null && nextMicros > fromMicros && Math.abs(watts) > 2 * truth.bandWatts(watts)) {
             scene.audit.count("targets that ran out");
-            LongSummaryStatistics power = truth.power(fromMicros, nextMicros);
             Span schedule = schedule(fromMicros - HOLD_MICROS, nextMicros);
-            double beyondWatts = watts > 0
-                    ? power.getMax() - Math.max(0, schedule.highWatts())
-                    : Math.min(0, schedule.lowWatts()) - power.getMin();
-            require(beyondWatts < 0.9 * Math.abs(watts), Check.STAYS_OUT, silent, "power was later " + power);
+            double edgeWatts =
+                    (watts > 0 ? Math.max(0, schedule.highWatts()) : Math.min(0, schedule.lowWatts())) + 0.9 * watts;
+            var back = watts > 0 ? new Span(edgeWatts, Double.MAX_VALUE) : new Span(-Double.MAX_VALUE, edgeWatts);
+            LongSummaryStatistics power = truth.power(fromMicros, nextMicros);
+            // A move of the schedule may be overshot for a moment by more than a small target. One that is back stays.
+            boolean backInCalm = LongStream.iterate(fromMicros, at -> at < nextMicros, at -> at + STEP_MICROS)
+                    .filter(at -> back.meets(truth.power(at, Math.min(nextMicros, at + STEP_MICROS))))
+                    .mapToObj(at -> schedule(at - HOLD_MICROS, at))
+                    .anyMatch(lately -> lately.lowWatts() == lately.highWatts());
+            require(
+                    !backInCalm && !stayedIn(back, fromMicros, nextMicros, 2 * SECOND),
+                    Check.STAYS_OUT,
+                    silent,
+                    "power was later " + power);
         }
     }
 

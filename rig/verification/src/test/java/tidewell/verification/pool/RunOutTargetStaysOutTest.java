@@ -17,6 +17,12 @@ class RunOutTargetStaysOutTest {
         staysAtRest(3);
     }
 
+    /** Its schedule's first step is overshot by four times a target that ran out long before. */
+    @Test
+    void theOvershootOfAScheduleIsNoReturn() {
+        assertThat(MarketWorld.run(9_200_023).findings()).isEmpty();
+    }
+
     private static void staysAtRest(int shards) {
         var scene = new Scene(1, Scene.POOL, shards);
         scene.offer(scene.coordinator(), 1, 50_000);
