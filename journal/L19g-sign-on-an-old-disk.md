@@ -6,7 +6,7 @@ Found by: a tester of the connectors.
 
 **Cause.** A node works out sign and pool from its own copy as a setpoint comes, and then retries until the pool is in reach. Nothing checked that copy.
 
-**Fix.** A pool's settings count these changes. Every target carries the count that it was read by, and the coordinator refuses an earlier one than its log's.
+**Fix.** A pool's settings count these changes, a restore's too. Every target carries the count that it was read by, and the coordinator refuses an earlier one than its log's.
 
 **Tests.** `OutdatedSettingsTest.oneThatANodeRead...`, `ConfirmedChangeTest.thePoolsLogCounts...`.
 

@@ -6,10 +6,10 @@ Found by: a tester of the operator's tools (records), and the author of the fix 
 
 **Cause.** The vouch waited for the catalog to have the leap, and the log then led at once. It takes the leap only with its next definition, so a unit's first record was not [marked as proving nothing](R18c-refused-after-a-vouch.md).
 
-**Fix.** A log whose leap is behind the catalog's takes no record and no target until it has applied that. Units repeat their records.
+**Fix.** A log whose leap is behind the catalog's takes no record and no target, and makes no revision, until it has applied that. Units repeat their records.
 
 **Test.** `OutdatedSettingsTest`.
 
-**Failed.** Telling the log of its leap only with the vouch: a restart just after it would forget that.
+**Failed.** Telling the log of its leap only with the vouch: a restart just after it would forget that. The first version also let a standing target be revised under old stamps, as a tester saw by reading.
 
-**Cost.** Targets get 503 for that moment, also if only a shard was damaged or restored. A coordinator that restarts just then must reach the catalog once.
+**Cost.** Targets get 503 for that moment, also if only a shard was damaged or restored. A coordinator that restarts just then commands nothing until it has reached the catalog once.

@@ -180,8 +180,17 @@ final class FleetRestorer {
         PoolRow.Builder pool = draft.pool(name(saved));
         PoolSettings present = pool.getSettings();
         long leap = Math.max(present.getLeap(), saved.getSettings().getLeap());
+        boolean turned = draft.base()
+                .directory()
+                .poolRow(name(saved))
+                .filter(old -> old.getSettings().getOfftakePositive()
+                        != saved.getSettings().getOfftakePositive())
+                .isPresent();
         var settings = saved.getSettings().toBuilder()
                 .setLeap(leap)
+                .setReadingChanges(Math.max(
+                        present.getReadingChanges() + (turned ? 1 : 0),
+                        saved.getSettings().getReadingChanges()))
                 .clearRecordedLogs()
                 .addAllRecordedLogs(present.getRecordedLogsList());
         // No command of the old logs is in force, so a split ends here. All their epochs lie below the leap.

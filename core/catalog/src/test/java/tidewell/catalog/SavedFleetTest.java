@@ -159,6 +159,20 @@ class SavedFleetTest {
                 .containsOnlyKeys("p1");
     }
 
+    @Test
+    void aSignThatItChangesCountsAsChanged() throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        fleet.getPoolsBuilder(0).getSettingsBuilder().setOfftakePositive(true);
+        cluster = new Cluster(root.resolve("by-hand"), 3, 1);
+        cluster.insist(0, Edits.pools(100));
+
+        cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
+
+        var settings = cluster.directory().poolRow("p0").orElseThrow().getSettings();
+        assertThat(settings.getOfftakePositive()).isTrue();
+        assertThat(settings.getReadingChanges()).isPositive();
+    }
+
     private void restore(SavedFleet fleet) {
         cluster = new Cluster(root.resolve("new"), 3, 2);
         assertThat(cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet))

@@ -36,6 +36,20 @@ class OutdatedSettingsTest {
         assertThat(bench.answer(0, 1, 5_000)).isInstanceOf(Answer.Accepted.class);
     }
 
+    @Test
+    void norDoesItReviseATargetThatStands() {
+        bench.answer(0, 1, 5_000);
+        bench.run(500);
+        int before = bench.allocations().size();
+        bench.nodes.forEach(node -> node.replica.awaitLeap(1_000));
+        bench.elect(1);
+        bench.run(60_000);
+        assertThat(bench.allocations()).hasSize(before);
+
+        define(Bench.POOL.toBuilder().setLeap(1_000).build());
+        assertThat(bench.answer(1, 2, 5_000)).isInstanceOf(Answer.Accepted.class);
+    }
+
     /** Its last records may be lost, so the next that it takes must be marked as proving nothing. */
     @Test
     void norAnyRecord() {
