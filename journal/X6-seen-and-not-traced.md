@@ -27,7 +27,6 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | D13 | 8310 | A schedule alone stood at 94 of 100 kW. | [P4f](P4f-off-a-schedule-after-a-fall.md) |
 | C19 | the lab | Two kills after a schedule's end strayed by 3.1% of what was sold. | [P3e](P3e-two-successors-in-a-wind-down.md) |
 | C19 | the lab | A jump 9 s after a split overshot by up to 7%. | [P4](P4-overshoot-without-fault.md) |
-| C19 | market seed 9200023 | A schedule's step overshot, which a checker took for an old target's return. | [X9](X9-overshoot-taken-for-a-return.md), [P4g](P4g-units-with-no-lag.md) |
 | D15 | 8701 | 26 units that reported throughout were `silent` for the minute of their handover. | [M11c](M11c-a-minute-lost-in-a-split.md) |
 | F1 | a tester's split | `status` said "30 of 30" units and "All is well" in a pool of 60. | [I10b](I10b-units-missing-in-a-split.md) |
 | C27 | 8712, 8806 | Revisions in a new coordinator's first second stated up to 21 kW other than units were told. | [P1f](P1f-commands-that-a-successor-missed.md) |
@@ -41,4 +40,4 @@ None of these has a fix or a test.
 
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
-| E1 | `KilledBackupTest`, once | No unit delivered on a new day, after the restore of a split. | Four later runs passed, two of them under heavy load, so a stall is a poor explanation. |
+| E1 | `KilledBackupTest`, once | Two pools never delivered at the same time on a new day, after the restore of a split. | It did not repeat in 27 runs, 8 of them on the commit that failed, 20 with two runs on one core, and 3 with 87 targets each. The test needed the first pool's target of 10 s to last until the second delivered. It now asks whether each has delivered, and names the pool. That this was the cause is not shown. |

@@ -186,7 +186,9 @@ class KilledBackupTest extends BackupFixture {
         for (String pool : POOLS) {
             epochs.put(pool, target(pool));
         }
-        Eventually.holds("units deliver", () -> units.values().stream().allMatch(LiveUnits::anyDelivers));
+        for (String pool : POOLS) {
+            Eventually.holds(pool + "'s units deliver on day " + days.size(), unitsOf(pool)::anyHasDelivered);
+        }
         return epochs;
     }
 

@@ -27,6 +27,7 @@ final class LiveUnits {
     private final Thread thread;
     private volatile boolean closed;
     private volatile boolean silent;
+    private boolean loaded;
 
     private interface Use {
         void run() throws Exception;
@@ -54,6 +55,7 @@ final class LiveUnits {
             joules = deliveredJoules();
             steeredMillis = nowMillis();
             watts = setpointWatts;
+            loaded |= watts != 0;
         }
 
         @Override
@@ -86,6 +88,7 @@ final class LiveUnits {
         stop();
         sites.values().forEach(site -> site.unit = site.boot());
         silent = false;
+        loaded = false;
     }
 
     /** They close their records, and take no more commands. */
@@ -99,8 +102,9 @@ final class LiveUnits {
         stop();
     }
 
-    synchronized boolean anyDelivers() {
-        return sites.values().stream().anyMatch(site -> site.watts != 0);
+    /** Since they last booted. The target may have run out again by the time that this is asked. */
+    synchronized boolean anyHasDelivered() {
+        return loaded;
     }
 
     /** Of the wanted units that have any. */
