@@ -15,4 +15,6 @@ Found by: the author of the fix of P1e.
 **Tried, and undone.** Holding every unit's setpoint to its rating, and 1.1% more. That takes 9% off each weak unit, and tight pools need it: one missed two targets in a short silence that it rides out now,
 and another was off its target for 3.9 s after a trip (`LossTest`).
 
+Tried again after later changes to the planner, the same cap passed those two cases and the marked test. The other lab tests and those of pay were not run with it, and it takes the same 9%, so it is still not in.
+
 **Cost.** A weak unit that states more than its rating has that much less usable power.
