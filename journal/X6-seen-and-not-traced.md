@@ -40,4 +40,4 @@ None of these has a fix or a test.
 
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
-| E1 | `KilledBackupTest`, once | Two pools never delivered at the same time on a new day, after the restore of a split. | It did not repeat in 27 runs, 8 of them on the commit that failed, 20 with two runs on one core, and 3 with 87 targets each. The test needed the first pool's target of 10 s to last until the second delivered. It now asks whether each has delivered, and names the pool. That this was the cause is not shown. |
+| E1 | `KilledBackupTest`, once | Two pools never delivered at the same time on a new day, after the restore of a split. | It did not repeat in 27 runs, 8 of them on the commit that failed, 20 with two runs on one core, and 3 with 87 targets each. The test needed the first pool's target of 10 s to last until the second delivered. It now asks whether each has delivered. That this was the cause is not shown, nor what would have taken over 10 s. |

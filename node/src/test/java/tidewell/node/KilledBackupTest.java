@@ -186,9 +186,7 @@ class KilledBackupTest extends BackupFixture {
         for (String pool : POOLS) {
             epochs.put(pool, target(pool));
         }
-        for (String pool : POOLS) {
-            Eventually.holds(pool + "'s units deliver on day " + days.size(), unitsOf(pool)::anyHasDelivered);
-        }
+        Eventually.holds("units deliver", () -> units.values().stream().allMatch(LiveUnits::anyHasDelivered));
         return epochs;
     }
 
