@@ -132,7 +132,10 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     /** A setpoint from before a restart must fade first. A unit that joined sooner would have to refuse its commands. */
     private void awaitBaseline(SunSpecInverter inverter) throws IOException, InterruptedException {
         inverter.poll();
-        long giveUpMillis = clockMillis.getAsLong() + settleMillis + Delivery.BASELINE_READINGS * Delivery.FRESH_MILLIS;
+        long giveUpMillis = clockMillis.getAsLong()
+                + settleMillis
+                + Reversal.LONGEST_MILLIS
+                + Delivery.BASELINE_READINGS * Delivery.FRESH_MILLIS;
         while (inverter.meterWatts().isEmpty()) {
             if (clockMillis.getAsLong() > giveUpMillis) {
                 throw new IOException("it does not show its power (W of model 701), or shows more than its rating");

@@ -41,6 +41,8 @@ final class ModelledInverter implements Bus {
     int lagMillis;
     /** It stands still for so long before its power changes sign. */
     int reversalMillis;
+    /** What it draws while it waits to reverse. */
+    int standbyWatts;
 
     /** The battery's, less what it would have done for its owner. */
     double trueJoules;
@@ -116,8 +118,9 @@ final class ModelledInverter implements Bus {
         }
         int wanted = steered() ? (short) words[SETPOINT] - (setpointHasSun ? sunWatts : 0) : ownWatts;
         wanted = Math.min(wanted, mostWatts);
-        wanted = wanted * lastSign < 0 && nowMillis - movedMillis < reversalMillis ? 0 : wanted;
-        if (wanted != 0) {
+        if (wanted * lastSign < 0 && nowMillis - movedMillis < reversalMillis) {
+            wanted = -standbyWatts;
+        } else if (wanted != 0) {
             lastSign = Integer.signum(wanted);
             movedMillis = nowMillis;
         }

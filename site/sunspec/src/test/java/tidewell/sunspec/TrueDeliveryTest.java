@@ -281,6 +281,31 @@ class TrueDeliveryTest {
     }
 
     @Test
+    void norIsItsStandbyDrawBesideASmallOne() {
+        device.ownWatts = 500;
+        device.reversalMillis = 20_000;
+        device.standbyWatts = 60;
+        var bench = Bench.ready(device);
+        bench.keep(-3_000, 34_000);
+        bench.keep(1_000, 30_000);
+
+        assertThat(bench.report.getBaselineW()).isEqualTo(500);
+    }
+
+    @Test
+    void norIsItForAnAgentThatStartsDuringIt() {
+        device.ownWatts = 1_500;
+        device.reversalMillis = 20_000;
+        var before = Bench.ready(device);
+        before.keep(-3_000, 34_000);
+        before.unit.stop();
+        var bench = Bench.ready(device);
+        bench.keep(1_000, 30_000);
+
+        assertThat(bench.report.getBaselineW()).isEqualTo(1_500);
+    }
+
+    @Test
     void oneThatShowsItselfFullAndChargesOnKeepsIt() {
         device.ownWatts = -2_000;
         device.showCharge(100);

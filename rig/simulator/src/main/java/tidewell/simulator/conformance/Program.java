@@ -10,7 +10,8 @@ import tidewell.input.InputException;
 
 /** An agent that is a program on this machine. A power cut is a SIGKILL. */
 final class Program implements Subject, AutoCloseable {
-    private static final long BOOT_MILLIS = 20_000;
+    /** `tidewell sunspec` may watch a battery that stands still for half a minute first. */
+    private static final long BOOT_MILLIS = 60_000;
 
     private final List<String> command;
     private final Path folder;
