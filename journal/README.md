@@ -151,16 +151,22 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L13f: Two sound disks of three wait for a full one (open)](L13f-two-full-disks.md)
 - [L13g: An old catalog was changed and backed up before a pool's log was heard](L13g-only-a-log-knows-more.md)
 - [L13h: After a power cut, the catalog and a damaged log waited for each other](L13h-damaged-log-after-a-blackout.md)
+- [L13i: An old catalog that lacked a whole pool was changed and backed up](L13i-pool-on-no-list.md)
+- [L13j: An old catalog overlooked a log that had moved](L13j-log-that-had-moved.md)
 - [L14: A returning node behind a slow link got the same data again and again](L14-narrow-link.md)
 - [L15: A start that hung](L15-start-that-hung.md)
 - [L16: Bytes of a failed sync were believed by the next process](L16-failed-sync.md)
 - [L17: Targets were refused for up to a minute after several nodes restarted](L17-refusals-after-restarts.md)
 - [L18: A change that its client had given up undid later ones](L18-overtaken-change.md)
-- [L18b: A change that lay in its client's link undoes a later one (open)](L18b-held-in-the-clients-link.md)
-- [L19: A confirmed change was not followed by a pool that was cut off](L19-confirmed-and-not-followed.md)
+- [L18b: A change that lay in its client's link undid a later one (partly open)](L18b-held-in-the-clients-link.md)
+- [L18c: A held change undid a later one that had changed nothing](L18c-forgotten-with-its-leader.md)
+- [L19: A confirmed change was not followed by a pool that was cut off (partly open)](L19-confirmed-and-not-followed.md)
 - [L19b: A unit on a move was suspended or sold without its old pool](L19b-unit-on-a-move.md)
 - [L19c: A sale was refused while units were enrolled one by one](L19c-sale-in-a-busy-pool.md)
 - [L19d: A moving unit's rating was lowered without its old pool](L19d-rating-of-a-moving-unit.md)
+- [L19e: The repeat of a change of sign was confirmed while a node lacked it](L19e-repeat-of-a-change-of-sign.md)
+- [L19f: A rating that its pool had missed was confirmed once the unit was on a move](L19f-repeat-for-a-moving-unit.md)
+- [L19g: A node on an old disk took setpoints with the wrong sign, or for the wrong pool](L19g-sign-on-an-old-disk.md)
 
 ### Notices and verdicts
 
@@ -214,6 +220,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N12d: A follower that woke said `restored` in a new fault](N12d-restored-on-waking.md)
 - [N12e: A wrong energy counter held `restored` back for ever](N12e-wrong-counters.md)
 - [N12f: A `restored` named a target that had run out](N12f-restored-of-a-target-that-ran-out.md)
+- [N12g: A target of zero that ran out during a plan was never wound down](N12g-run-out-while-planning.md)
 - [N13: `accepted` came before a shard had stored its setpoints](N13-accepted-waits.md)
 - [N13b: A planned handover answered `unknown` at once](N13b-unknown-at-a-handover.md)
 - [N13c: After a restart, a target that a shard never stored was `accepted` on a retry](N13c-accepted-after-a-restart.md)
@@ -236,6 +243,16 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N21: One cut link took a shard out, and splits closed makers' connections](N21-one-cut-link.md)
 - [N22: A refused target cancelled the accepted one before it](N22-overtaken-by-nothing.md)
 - [N22b: Under a schedule, a late overtaken target was still wiped out](N22b-taken-up-under-a-schedule.md)
+- [N23: Meters were awaited for a target that no fleet could meet](N23-meters-awaited-after-a-short.md)
+- [N24: After a cut of the deadline, an older target went unobserved](N24-unwatched-after-a-lower-deadline.md)
+- [N25: A cut target was still `short` after it had run out](N25-cut-of-a-target-that-ran-out.md)
+- [N25b: A cut of the keep could bring a false `restored`](N25b-restored-at-a-cut-of-the-keep.md)
+- [N26: `operator_silent` was lost with a coordinator](N26-silence-lost-with-a-coordinator.md)
+- [N27: The followed part of a cut target was never judged](N27-followed-part-of-a-cut-target.md)
+- [N27b: A cut was counted twice if its award grew after the deadline](N27b-cut-counted-twice.md)
+- [N27c: A successor doubted cut targets anew, and some were never judged](N27c-cuts-judged-anew-or-never.md)
+- [N28: A restart of all nodes ended a target as if the operator were silent (partly open)](N28-false-silence-after-a-restart.md)
+- [N29: A lost proposal lent its due time to a later target](N29-due-time-of-a-lost-proposal.md)
 
 ### Power
 
@@ -244,6 +261,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P1c: A revision left out orders of silent units (partly open)](P1c-orders-of-silent-units.md)
 - [P1d: Standing orders drove power past a fall](P1d-standing-orders-in-a-fall.md)
 - [P1e: A change of a unit's row made the planner forget its load](P1e-amended-units.md)
+- [P1f: A successor misstated commands that it had missed (partly open)](P1f-commands-that-a-successor-missed.md)
 - [P2: Shards delivered the same power twice](P2-same-power-twice.md)
 - [P2b: Shards kept shares that cancelled each other](P2b-shares-that-cancel.md)
 - [P2c: Load was handed over while slow units still carried it](P2c-load-that-lingers.md)
@@ -252,23 +270,25 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P2f: A shard's revision did not add up within its pool's band](P2f-a-share-beyond-the-target.md)
 - [P2g: A successor gave a split's parent its load back](P2g-a-successor-in-a-split.md)
 - [P2h: An heir that was back took load that its parent still delivered (partly open as P2)](P2h-an-heir-that-comes-back.md)
-- [P2i: If the operator falls silent during a split, power falls ahead of its ramp (open)](P2i-a-split-during-the-ramp.md)
+- [P2i: If the operator fell silent during a split, power fell ahead of its ramp](P2i-a-split-during-the-ramp.md)
 - [P3: Power strayed as a pool wound down (partly open)](P3-stray-power.md)
 - [P3b: A drill exported its record while the pool still wound down](P3b-export-before-rest.md)
 - [P3c: Power strayed after a schedule had ended](P3c-end-of-a-schedule.md)
 - [P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)](P3d-holds-that-end-unevenly.md)
-- [P3e: Power strays when a second coordinator is lost in a wind-down (open)](P3e-two-successors-in-a-wind-down.md)
+- [P3e: Power strayed when a second coordinator was lost in a wind-down (partly open)](P3e-two-successors-in-a-wind-down.md)
 - [P4: Overshoot with no fault, and beyond the award (partly open)](P4-overshoot-without-fault.md)
 - [P4b: Units that follow again came on top of their substitutes](P4b-units-that-follow-again.md)
 - [P4c: A pool stayed well short of its award after a reversal (partly open)](P4c-short-of-the-award.md)
-- [P4d: Units that follow again during a reversal overshoot (open)](P4d-following-again-in-a-reversal.md)
+- [P4d: Units that follow again during a reversal overshoot (partly open)](P4d-following-again-in-a-reversal.md)
 - [P4e: A small real pool misses targets at which the signal turns (open)](P4e-targets-at-a-turn.md)
 - [P4f: A small pool is off its schedule after the last target is ramped down (open)](P4f-off-a-schedule-after-a-fall.md)
+- [P4g: Units with no lag overshoot a pool's first large move (open)](P4g-units-with-no-lag.md)
 - [P5: A meter's lag of over 10 s was accepted and cut](P5-very-late-meters.md)
 - [P6: `covered` and the power in time offered power that was not there](P6-power-in-time.md)
 - [P6b: Trial loads made a pool of sleepers stray at a target of zero](P6b-sleepers-strayed-at-zero.md)
 - [P6c: A sound, idle pool is `uncovered` until it has had targets](P6c-idle-pool-uncovered.md)
 - [P6d: Sleepers overshot a small target as they woke](P6d-sleepers-overshot-a-small-target.md)
+- [P6e: Other pools of sleepers still overshoot a small target (open)](P6e-other-sleepers-overshoot.md)
 - [P7: The list of troubles named sound units, and missed broken ones](P7-troubles.md)
 - [P7b: A sound unit was listed on its way to a higher setpoint](P7b-listed-on-its-way.md)
 - [P7c: Sound units were still listed as not following](P7c-listed-on-one-reading.md)
@@ -279,7 +299,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P8: One log was given more units than it could steer](P8-size-of-one-log.md)
 - [P9: False reports drew a setpoint of four times the nameplate](P9-claimed-setpoint.md)
 - [P9b: A weak unit got a setpoint beyond its rating (partly open)](P9b-setpoints-of-weak-units.md)
-- [P18: A retired unit got a second zero (open, partly traced)](P18-a-second-zero-for-a-retired-unit.md)
+- [P18: A retired unit got a second zero](P18-a-second-zero-for-a-retired-unit.md)
 
 ### Money
 
@@ -296,8 +316,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M3d: A unit that was told its former slot again had its records stored there](M3d-told-its-former-slot.md)
 - [M3e: Under a standing target of zero, a unit that is told its former slot lost records](M3e-two-slots-under-a-target-of-zero.md)
 - [M3f: In a pool's first split, a unit that is told its former slot lost records](M3f-two-slots-in-a-first-split.md)
-- [M3g: With shards, a unit that is enrolled again can stay unheard for a whole cut (open)](M3g-told-its-former-slot-for-a-whole-cut.md)
-- [M3h: A retired slot that has changed shards takes a later slot's records (open)](M3h-a-retired-slot-that-changes-shards.md)
+- [M3g: A unit that was enrolled again could stay unheard for a whole cut](M3g-told-its-former-slot-for-a-whole-cut.md)
+- [M3h: A retired slot that had changed shards took a later slot's records](M3h-a-retired-slot-that-changes-shards.md)
+- [M3i: A record never got past a slot that its unit had not used](M3i-a-slot-that-was-never-used.md)
 - [M4: A seal just after a restart paid a future owner](M4-no-format-one.md)
 - [M4b: A replica of 0.4.0 that was down was taken for upgraded](M4b-down-and-taken-for-upgraded.md)
 - [M5: After a move, the new pool billed the old pool's deliveries, or dropped them](M5-journal-knows-its-pool.md)
@@ -311,6 +332,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M7c: A trip lost what the unit had counted, and the pool had not stored](M7c-notes.md)
 - [M7d: A note on slow flash held up commands and the end of a hold](M7d-slow-flash.md)
 - [M7e: An old note took the place of a newer report](M7e-older-note.md)
+- [M7f: A simulated agent read its energy counter at the wrong time](M7f-a-counter-read-out-of-time.md)
 - [M8: Under a schedule, owners' energy was far from the pool's](M8-owners-under-a-schedule.md)
 - [M9: Under a schedule, missing records were paid as delivery](M9-missing-records.md)
 - [M10: Later settings rewrote earlier quarters](M10-settings-of-their-time.md)
@@ -318,6 +340,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M10c: A change of the keep, dated by a wrong clock, cut requests that it never touched](M10c-keep-and-wrong-clocks.md)
 - [M11: Paid availability was lost, misplaced or too high](M11-availability.md)
 - [M11b: In an upgrade, a minute of availability can go to the wrong owner](M11b-owner-of-a-minute-in-an-upgrade.md)
+- [M11c: A split cost units a minute of availability](M11c-a-minute-lost-in-a-split.md)
+- [M11d: After a split under a target of zero, the last shard kept no availability](M11d-an-heir-under-a-target-of-zero.md)
+- [M11e: 0.4.0 leaves out the minute of a handover (open)](M11e-a-split-during-an-upgrade.md)
 - [M12: Owners' delivered energy was called what is paid](M12-dividing-the-pay.md)
 - [M13: The statement threw after the clocks stepped back under a schedule](M13-clock-step.md)
 - [M13b: An outage dropped out of the stated schedule](M13b-schedule-in-an-outage.md)
@@ -328,7 +353,10 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M15b: Today's listing left a former owner in a restored fleet](M15b-owners-in-a-listing.md)
 - [M15c: A retirement undid the changes of a unit's owner and ratings](M15c-changes-of-a-retired-unit.md)
 - [M15d: A table changed the seller unseen, or still dropped a sale's new time](M15d-sellers-in-a-table.md)
+- [M15e: A `former_owner` with no time was passed over in silence](M15e-seller-passed-over.md)
 - [M16: The audit misjudged shortfall, PJM's scores and requested energy](M16-the-audits-own-figures.md)
+- [M16b: The audit held its own delay against a target's date](M16b-an-age-that-was-written-late.md)
+- [M17: Today's statement booked the future as shortfall](M17-requested-in-the-future.md)
 
 ### Backup, restore and queries
 
@@ -368,12 +396,23 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R15: An old listing retired units that served in another pool](R15-old-listing.md)
 - [R15b: A listing left out units that arrived while it was read](R15b-listing-during-a-move.md)
 - [R16: After a restore, commands that were applied were called `refused`](R16-refused-after-a-restore.md)
+- [R16b: Applied commands stayed `refused` if 0.4.0 had sealed the restored log](R16b-sealed-by-the-release-before.md)
 - [R17: A lost pool could not be restored once a replica of it had moved](R17-lost-after-a-move.md)
 - [R18: Neither remedy for damage in the only replica worked](R18-damage-in-the-only-replica.md)
 - [R18b: After a vouch for a damaged shard, checkpoints named its lost segments](R18b-shard-after-a-vouch.md)
 - [R18c: After a vouch for a damaged log, applied commands were called `refused`](R18c-refused-after-a-vouch.md)
+- [R18d: A shard that was mended under a standing target gave out its old stamps again](R18d-old-stamps-of-a-mended-shard.md)
+- [R18e: Just after a vouch, a damaged log took records and targets before its leap](R18e-target-before-the-leap.md)
 - [R19: A second `restore` said "Restored", and left the record without its segments](R19-restored-without-its-segments.md)
 - [R20: A split of a lost or just restored log claimed its epochs for the shards](R20-split-with-no-epoch.md)
+- [R21: After a restore of the wrong backup had been stopped, the right one was only half restored](R21-two-backups-in-one-restore.md)
+- [R21b: A backup during the restore of an older one overwrote the newer fleet](R21b-a-backup-after-the-wrong-restore.md)
+- [R21c: Where only shards were lost, a second restore left one on the older backup with no word](R21c-the-wrong-restore-of-shards.md)
+- [R21d: Two backups of 0.4.0 with the same record were taken for one](R21d-two-backups-of-one-date.md)
+- [R22: After a restore, `statement` first corrected nothing, and then too much](R22-correction-after-a-restore.md)
+- [R22b: New commands made up for lost ones in a correction (partly open)](R22b-new-evidence-for-lost.md)
+- [R23: One pool's failure stopped the statements of the others](R23-one-pool-stops-the-statements.md)
+- [R23b: `statement --archive` passed over a pool whose folder was missing](R23b-a-listed-pool-that-is-missing.md)
 
 ### Sites
 
@@ -381,18 +420,25 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S2: One bad SunSpec reading became the baseline](S2-one-bad-reading.md)
 - [S3: An inverter that was back under its own control was billed](S3-own-control.md)
 - [S3b: An inverter that refused its release was steered again on its old baseline](S3b-refused-release.md)
+- [S3c: What a late meter showed after a release was never paid](S3c-late-meter-after-a-release.md)
 - [S4: A setpoint outlived a dead `tidewell sunspec`, or ended early](S4-revert-timer.md)
 - [S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery](S5-house-and-sun.md)
 - [S5b: A hybrid inverter in the sun moved its battery the wrong way](S5b-setpoint-and-sun.md)
 - [S5c: After a cloud a hybrid's battery left its setpoint for minutes, and its records hid that](S5c-clouds.md)
 - [S5d: Under a thin cloud a hybrid with a small setpoint recorded nothing](S5d-thin-cloud.md)
 - [S5e: In the sun, a hybrid's losses were paid as delivery (partly open)](S5e-losses-in-the-sun.md)
+- [S5f: A battery that got full under a setpoint kept its baseline](S5f-full-under-a-setpoint.md)
+- [S5g: A rest before a reversal became the baseline](S5g-a-rest-before-a-reversal.md)
+- [S5h: A standby draw made a rest before a reversal the baseline](S5h-standby-draw-in-a-reversal.md)
+- [S5i: An agent that started in a rest before a reversal took that for its baseline](S5i-a-start-in-a-reversal.md)
 - [S6: An orderly stop of `tidewell sunspec` lost the open record](S6-orderly-stop.md)
 - [S7: A counter that reset killed the example agent, and one that stuck paid nothing](S7-faulty-counter.md)
 - [S7b: A counter that was behind the power readings was counted twice](S7b-late-counter.md)
 - [S7c: A coarse or late counter moved energy between the directions (partly fixed)](S7c-coarse-counter.md)
+- [S7e: Late power readings stood in for a sound counter](S7e-late-readings-beside-a-sound-counter.md)
 - [S8: Behind `tidewell sunspec`, a frozen power register proved targets and was paid](S8-frozen-register.md)
 - [S8b: A frozen power register became the baseline (partly fixed)](S8b-frozen-baseline.md)
+- [S8c: Nudges broke a maker's gap between setpoints (partly open)](S8c-nudges-within-a-gap.md)
 - [S9: `tidewell sunspec`, paused past a hold, made an impossible record](S9-paused-agent.md)
 
 ### Interfaces
@@ -416,11 +462,16 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [I9: A pool that could commit nothing was ready](I9-one-readiness.md)
 - [I9b: A replica that was not ready still exported its figures](I9b-stale-metrics.md)
 - [I10: The dashboard and the status showed what was no longer true](I10-true-views.md)
+- [I10b: During a split, the status left units out and called all well](I10b-units-missing-in-a-split.md)
 - [I11: A flood got no reason, and an operator could confirm a guess of the owners](I11-flood-and-guess.md)
 - [I11: A name could become a formula](I11-formula-in-a-name.md)
 - [I12: A listing that a full disk cut short exited with 0](I12-output-cut-short.md)
 - [I13: A node that lost its disk let a revoked operator steer (partly open)](I13-forgotten-revocation.md)
 - [I13b: A sole founder on an empty disk waited for no revocations](I13b-founder-that-knew-no-peer.md)
+- [I14: A setpoint could be refused, and then take effect](I14-conflict-for-a-free-seq.md)
+- [I15: A pool's troubles were denied by a node that could not know](I15-troubles-of-an-unknown-pool.md)
+- [I16: A drained node's last word on a healthy pool was `no_coordinator`](I16-conditions-of-a-pool-that-left.md)
+- [I17: Renewing a unit's certificate took its agent off until a restart](I17-renewed-certificate-of-an-agent.md)
 
 ### Tests and documents
 
@@ -432,3 +483,5 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X5: Statements of the docs that the code or the figures contradicted](X5-docs-against-code.md)
 - [X6: Breaches that fault runs showed before any test did (partly open)](X6-seen-and-not-traced.md)
 - [X7: A drill counted late records as lost (fixed)](X7-late-records-counted-as-lost.md)
+- [X8: Three checks of the audit failed a sound system](X8-three-checks-of-the-audit.md)
+- [X9: A checker took a schedule's overshoot for the return of an old target (fixed)](X9-overshoot-taken-for-a-return.md)
