@@ -20,6 +20,9 @@ final class Compaction {
     /** A leader holds up to this many times the bytes for a follower that would otherwise need a snapshot, or a new one. */
     private static final int FOR_A_LAGGARD_TIMES = 3;
 
+    /** And this many times the entries, which may be small, for one that fetches a snapshot. */
+    private static final int FOR_A_FETCH_TIMES = 8;
+
     private final RaftLog.Limits limits;
     private final Store store;
     private final Applier applier;
@@ -36,8 +39,8 @@ final class Compaction {
 
     void applied(RaftNodeImpl node, LogEntry entry) {
         bytesSinceSnapshot += Codec.bytes(entry);
-        if (entry.getIndex() % limits.entries() == 0
-                || dueByBytes(node.state().log().snapshotIndex())) {
+        long snapshotIndex = node.state().log().snapshotIndex();
+        if (dueByCount(entry.getIndex(), snapshotIndex) || dueByBytes(snapshotIndex)) {
             compact(node, Codec.position(entry));
         }
     }
@@ -52,11 +55,23 @@ final class Compaction {
         return Math.max(limits.bytes(), snapshotBytes);
     }
 
+    /** At each multiple of this there is a snapshot, whatever any follower needs. */
+    static int mostEntries(RaftLog.Limits limits) {
+        return Math.multiplyExact(FOR_A_FETCH_TIMES, limits.entries());
+    }
+
+    private boolean dueByCount(long index, long snapshotIndex) {
+        return index % limits.entries() == 0 && (index % mostEntries(limits) == 0 || nobodyFetches(snapshotIndex));
+    }
+
     /** A follower that is fetching the last snapshot would have to start again, and might never finish. */
+    private boolean nobodyFetches(long snapshotIndex) {
+        return neededIndexes.get().allMatch(needed -> needed > snapshotIndex);
+    }
+
     private boolean dueByBytes(long snapshotIndex) {
         return bytesSinceSnapshot >= limitBytes()
-                && (bytesSinceSnapshot >= FOR_A_LAGGARD_TIMES * limitBytes()
-                        || neededIndexes.get().allMatch(needed -> needed > snapshotIndex));
+                && (bytesSinceSnapshot >= FOR_A_LAGGARD_TIMES * limitBytes() || nobodyFetches(snapshotIndex));
     }
 
     private void compact(RaftNodeImpl node, Position position) {

@@ -24,7 +24,7 @@ final class Startup {
                 .setLeaderHeartbeatTimeoutSecs(Patience.WARY_MILLIS / RaftTime.TICK_MILLIS)
                 .setLeaderElectionTimeoutMillis(CANDIDACY_MILLIS)
                 .setAppendEntriesRequestBatchSize(MAX_BATCH_ENTRIES)
-                .setCommitCountToTakeSnapshot(group.limits().entries())
+                .setCommitCountToTakeSnapshot(Compaction.mostEntries(group.limits()))
                 .setMaxPendingLogEntryCount(SPARE_ENTRIES + stored.entries().size())
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)

@@ -3,6 +3,7 @@ package tidewell.verification.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.replication.RaftLog;
@@ -56,6 +57,29 @@ class NarrowLinkTest {
         cluster.onLoop(0, leader -> leader.log.disconnected(2));
 
         assertThat(time.runUntil(cluster::settled, 3_000)).isTrue();
+    }
+
+    /** It takes 84 s, and the log gains 400 entries in 50 s. */
+    @Test
+    void aSnapshotIsNotReplacedWhileItIsFetched() {
+        time.runUntil(cluster::settled, 3_000);
+        cluster.crash(2);
+        cluster.replica(0).tenant.state = Collections.nCopies(32, ByteString.copyFrom(new byte[ENTRY_BYTES]));
+        write(60);
+        cluster.filter(this::isSmall);
+
+        cluster.start(2);
+        write(300);
+
+        assertThat(time.runUntil(cluster::settled, 1_000)).isTrue();
+        assertThat(time.findings()).isEmpty();
+    }
+
+    private void write(int seconds) {
+        for (int entry = 0; entry < 8 * seconds; entry++) {
+            assertThat(cluster.replica(0).tenant.write()).isTrue();
+            time.run(125);
+        }
     }
 
     private void fallBehind() {

@@ -1,6 +1,7 @@
 package tidewell.verification.log;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidewell.replication.RaftLog;
 
@@ -9,6 +10,9 @@ final class Scribe implements Stateless {
     private final long name;
     private @Nullable RaftLog log;
     private int written;
+
+    /** Of no meaning but its size. */
+    List<ByteString> state = List.of();
 
     Scribe(long name) {
         this.name = name;
@@ -20,6 +24,11 @@ final class Scribe implements Stateless {
 
     boolean write(int paddingBytes) {
         return log != null && log.propose(ByteString.copyFromUtf8(name + "/" + written++ + " ".repeat(paddingBytes)));
+    }
+
+    @Override
+    public List<ByteString> snapshot() {
+        return state;
     }
 
     @Override
