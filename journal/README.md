@@ -154,6 +154,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L13i: An old catalog that lacked a whole pool was changed and backed up](L13i-pool-on-no-list.md)
 - [L13j: An old catalog overlooked a log that had moved](L13j-log-that-had-moved.md)
 - [L14: A returning node behind a slow link got the same data again and again](L14-narrow-link.md)
+- [L14b: A snapshot on a slow link was begun anew for ever](L14b-a-snapshot-begun-anew.md)
 - [L15: A start that hung](L15-start-that-hung.md)
 - [L16: Bytes of a failed sync were believed by the next process](L16-failed-sync.md)
 - [L17: Targets were refused for up to a minute after several nodes restarted](L17-refusals-after-restarts.md)
@@ -431,6 +432,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S5g: A rest before a reversal became the baseline](S5g-a-rest-before-a-reversal.md)
 - [S5h: A standby draw made a rest before a reversal the baseline](S5h-standby-draw-in-a-reversal.md)
 - [S5i: An agent that started in a rest before a reversal took that for its baseline](S5i-a-start-in-a-reversal.md)
+- [S5j: After a small load against the baseline, a rest still became the baseline](S5j-a-small-load-against-the-baseline.md)
 - [S6: An orderly stop of `tidewell sunspec` lost the open record](S6-orderly-stop.md)
 - [S7: A counter that reset killed the example agent, and one that stuck paid nothing](S7-faulty-counter.md)
 - [S7b: A counter that was behind the power readings was counted twice](S7b-late-counter.md)

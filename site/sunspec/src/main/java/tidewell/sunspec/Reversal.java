@@ -15,8 +15,8 @@ final class Reversal {
     private long untilMillis = Long.MIN_VALUE;
     private boolean standing;
 
-    /** An earlier agent has left a setpoint in its registers, and may have ended only just now. */
-    void inherited(long nowMillis) {
+    /** It may be steered against its baseline now, by too little to show or by an earlier agent. */
+    void mayBeAgainst(long nowMillis) {
         untilMillis = nowMillis + LONGEST_MILLIS;
     }
 

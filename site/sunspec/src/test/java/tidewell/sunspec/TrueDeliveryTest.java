@@ -293,6 +293,19 @@ class TrueDeliveryTest {
     }
 
     @Test
+    void norIsOneAfterALoadThatWasTooSmallToTellFromStandstill() {
+        device.ownWatts = 900;
+        device.reversalMillis = 20_000;
+        var bench = Bench.ready(device);
+        bench.keep(-1_150, 34_000);
+        bench.keep(-1_050, 32_000);
+        bench.keep(1_000, 16_000);
+
+        assertThat(bench.report.getBaselineW()).isEqualTo(900);
+        assertThat(device.releases).isZero();
+    }
+
+    @Test
     void norIsItForAnAgentThatStartsDuringIt() {
         device.ownWatts = 1_500;
         device.reversalMillis = 20_000;
