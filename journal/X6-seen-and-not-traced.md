@@ -41,3 +41,8 @@ None of these has a fix or a test.
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
 | E1 | `KilledBackupTest`, once | Two pools never delivered at the same time on a new day, after the restore of a split. | It did not repeat in 27 runs, 8 of them on the commit that failed, 20 with two runs on one core, and 3 with 87 targets each. The test needed the first pool's target of 10 s to last until the second delivered. It now asks whether each has delivered. That this was the cause is not shown, nor what would have taken over 10 s. |
+| C10 | `answers`, 9004, and 8908 | Just after a restart of all, the warning for the epoch in force came up to 0.13 s late. | In 9004 the nodes had warned in time, but under an older epoch. The cores were busy. |
+| E2, B10 | 8901 | 11 periods were refused away from faults, the first just after a restart of all. | The audit itself stalled for 1.6 s. It looks like [L17](L17-refusals-after-restarts.md). |
+| C27 | `rejoin`, 9931 | One revision of 1,970 stated other power than units were told. | It seems to have been planned before a pause of 11 s. None of its commands reached a unit. |
+| C11 | 8908, and two runs by hand | `restored` did not come for 14 s with ideal units. Just after a restart or a falling award, an `unconfirmed` had three times the true size, or the wrong sign. | Nothing more. |
+| E11 | `upgrade`, 9005 | A unit got a burst of over 6 commands. | Its coordinator still ran 0.4.0. |
