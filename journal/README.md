@@ -131,6 +131,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L2: A group that grew from one replica led alone](L2-grown-from-one.md)
 - [L2b: A sole voter waited for ever for a former member](L2b-caller-that-left.md)
 - [L2c: A drained founder on an old disk led alone while the others ran](L2c-drained-founder.md)
+- [L2d: The former home of an only replica leads alone on an old disk](L2d-former-home-on-an-old-disk.md)
 - [L3: A pool that grew to five accepted targets with three dead](L3-two-of-five.md)
 - [L4: A node of the old cluster overwrote a restored one](L4-old-node-after-restore.md)
 - [L5: One death during a move stopped all mending](L5-death-during-a-move.md)
@@ -153,6 +154,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L13h: After a power cut, the catalog and a damaged log waited for each other](L13h-damaged-log-after-a-blackout.md)
 - [L13i: An old catalog that lacked a whole pool was changed and backed up](L13i-pool-on-no-list.md)
 - [L13j: An old catalog overlooked a log that had moved](L13j-log-that-had-moved.md)
+- [L13k: A leftover log held up all changes after a restart of all](L13k-leftover-log.md)
 - [L14: A returning node behind a slow link got the same data again and again](L14-narrow-link.md)
 - [L14b: A snapshot on a slow link was begun anew for ever](L14b-a-snapshot-begun-anew.md)
 - [L15: A start that hung](L15-start-that-hung.md)

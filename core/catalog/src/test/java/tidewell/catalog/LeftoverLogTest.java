@@ -1,0 +1,52 @@
+package tidewell.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.wire.Outcome.Status;
+import tidewell.testkit.ExpectedToFail;
+
+/** A node's replica is replaced while it is dead. It still has the log, but no copy of the directory that says so. */
+class LeftoverLogTest {
+    private static final List<Integer> ALL = List.of(0, 1, 2, 3);
+
+    private Cluster cluster;
+    private int away;
+
+    @BeforeEach
+    void replaceAReplica(@TempDir Path root) {
+        cluster = new Cluster(root, 4, 1);
+        cluster.insist(0, Edits.pools(8000));
+        cluster.run(3_000);
+        away = hosts().getLast();
+        cluster.kill(away);
+        cluster.await(() -> !hosts().contains(away), 600_000);
+        cluster.run(10_000);
+        cluster.wipe(away);
+        cluster.logsOnDisk.put(away, List.of("p0"));
+    }
+
+    @Test
+    @ExpectedToFail("L13k")
+    void itHoldsUpNoChangeAfterALaterRestartOfAll() {
+        cluster.start(away);
+        cluster.run(10_000);
+        ALL.forEach(cluster::kill);
+        ALL.forEach(cluster::start);
+        cluster.run(30_000);
+
+        var outcome = cluster.ask(0, Edits.units(Stream.of(Edits.unit("u", "p0"))));
+
+        assertThat(outcome.getProblem()).isEmpty();
+        assertThat(outcome.getStatus()).isEqualTo(Status.DONE);
+    }
+
+    private List<Integer> hosts() {
+        return List.copyOf(Directory.hosts(cluster.directory().poolRow("p0").orElseThrow()));
+    }
+}
