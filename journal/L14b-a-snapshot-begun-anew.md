@@ -10,4 +10,6 @@ Found by: a developer, on a rerun of the case of [L14](L14-narrow-link.md).
 
 **Test.** `NarrowLinkTest.aSnapshotIsNotReplacedWhileItIsFetched`.
 
+**Rerun.** The case is ready after 165 s. A healthy node's folder alone takes 166 s on one link.
+
 **Cost.** A leader holds up to eight times the entries for such a follower, within the same limit of bytes. A link that cannot carry a snapshot in 3,200 entries is still too slow.

@@ -9,3 +9,5 @@ Found by: a tester of the fix of M11c.
 **Why it stays.** Only 0.4.0's own code could give the right answer. Put where it reads them, those rows would be paid twice whenever the heir has heard the unit too. Left out during an upgrade, they would be lost on every node for good.
 
 **Test.** `AvailabilityInASplitTest.whatTheReleaseBeforeCanReadHasTheSameRowsForIt`, marked. It runs no code of 0.4.0.
+
+**Cost.** None, since nothing was changed.

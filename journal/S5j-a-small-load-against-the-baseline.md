@@ -10,4 +10,6 @@ Found by: a tester of the fix of [S5h](S5h-standby-draw-in-a-reversal.md).
 
 **Test.** `TrueDeliveryTest.norIsOneAfterALoadThatWasTooSmall...`.
 
+**Rerun.** All six units were paid within 3.1%. The script judged nothing, since a control had one false `met` ([X6](X6-seen-and-not-traced.md#not-traced)).
+
 **Cost.** S5g's wait also follows a setpoint that the battery never reached.

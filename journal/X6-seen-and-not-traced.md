@@ -46,3 +46,4 @@ None of these has a fix or a test.
 | C27 | `rejoin`, 9931 | One revision of 1,970 stated other power than units were told. | It seems to have been planned before a pause of 11 s. None of its commands reached a unit. |
 | C11 | 8908, and two runs by hand | `restored` did not come for 14 s with ideal units. Just after a restart or a falling award, an `unconfirmed` had three times the true size, or the wrong sign. | Nothing more. |
 | E11 | `upgrade`, 9005 | A unit got a burst of over 6 commands. | Its coordinator still ran 0.4.0. |
+| C6 | testers' pools of one SunSpec unit | Now and then a single `met` was false by the tester's checker, with a battery that rests before it reverses. | It shows before and after S5f to S5j, and may be the checker's mistake. |
