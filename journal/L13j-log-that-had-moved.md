@@ -15,4 +15,4 @@ A node also notes, outside the catalog's folder, the version by which a log left
 
 **Rejected.** Starting no blank log until the catalog is certain: that can need the pool's coordinator.
 
-**Cost.** A small file in `departures/` for each log that has left. A node that dies between learning of a move and setting the log aside leaves a leftover, which holds up changes after most members restart.
+**Cost.** A small file in `departures/` for each log that has left. A node that dies between learning of a move and setting the log aside leaves a leftover, which holds up changes if most members restart before it is [cleared away](L13k-leftover-log.md).

@@ -37,7 +37,7 @@ public interface PoolHost {
     /** Asks this node, if it coordinates the pool, to hand that over. */
     void handOver(String pool, int node);
 
-    /** The pools and shards whose logs were on the disk at the start, and have not been hosted since. */
+    /** The pools and shards whose logs were on the disk at the start, and have been neither hosted nor dropped since. */
     Collection<String> idleLogs();
 
     /** The latest that is known of each running replica, without waiting for any. */

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.wire.Outcome.Status;
-import tidewell.testkit.ExpectedToFail;
 
 /** A node's replica is replaced while it is dead. It still has the log, but no copy of the directory that says so. */
 class LeftoverLogTest {
@@ -32,7 +31,6 @@ class LeftoverLogTest {
     }
 
     @Test
-    @ExpectedToFail("L13k")
     void itHoldsUpNoChangeAfterALaterRestartOfAll() {
         cluster.start(away);
         cluster.run(10_000);
@@ -44,6 +42,29 @@ class LeftoverLogTest {
 
         assertThat(outcome.getProblem()).isEmpty();
         assertThat(outcome.getStatus()).isEqualTo(Status.DONE);
+    }
+
+    @Test
+    void itIsKeptWhileTheLeaderIsInDoubt() {
+        ALL.forEach(cluster::kill);
+        ALL.forEach(cluster::start);
+        cluster.run(30_000);
+        assertThat(cluster.node(away).dropped).isEmpty();
+
+        cluster.vouch(cluster.directory().seats());
+        cluster.run(3_000);
+
+        assertThat(cluster.node(away).dropped).containsExactly("p0");
+        assertThat(cluster.node(away).departure("p0")).isPresent();
+    }
+
+    @Test
+    void theLogOfAPoolThatTheCatalogLacksIsKept() {
+        cluster.logsOnDisk.put(away, List.of("p0", "p1"));
+        cluster.start(away);
+        cluster.run(10_000);
+
+        assertThat(cluster.node(away).dropped).containsExactly("p0");
     }
 
     private List<Integer> hosts() {

@@ -123,12 +123,15 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     @Override
     public void drop(String name) {
         HostedPool pool = pools.remove(name);
-        if (pool == null) {
+        if (pool != null) {
+            pool.stop();
+            index(Shards.poolOf(name)).dropped(Shards.numberOf(name));
+        } else if (!idleLogs.remove(name)) {
             return;
         }
-        pool.stop();
-        index(Shards.poolOf(name)).dropped(Shards.numberOf(name));
-        dropped.add(pool.folder(), Instant.EPOCH.plus(premises.clock().wallMicros(), ChronoUnit.MICROS));
+        dropped.add(
+                premises.logs().resolve(name),
+                Instant.EPOCH.plus(premises.clock().wallMicros(), ChronoUnit.MICROS));
     }
 
     @Override

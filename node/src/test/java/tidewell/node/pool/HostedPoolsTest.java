@@ -148,6 +148,18 @@ class HostedPoolsTest {
         }
     }
 
+    @Test
+    void anIdleLogThatIsDroppedIsSetAsideToo() throws Exception {
+        Files.writeString(Files.createDirectories(logs.resolve("b~1")).resolve("1.log"), "entries");
+        try (var restarted = new HostedPools(premises, _ -> {})) {
+            restarted.drop("b~1");
+
+            assertThat(restarted.idleLogs()).isEmpty();
+            assertThat(logs).isEmptyDirectory();
+            assertThat(logs.resolveSibling("dropped")).isDirectoryRecursivelyContaining("glob:**/b~1/1.log");
+        }
+    }
+
     private HostedPool host(String name) {
         return host(pools, name);
     }

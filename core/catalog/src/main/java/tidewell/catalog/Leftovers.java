@@ -1,0 +1,36 @@
+package tidewell.catalog;
+
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.News;
+import tidewell.catalog.wire.Outcome;
+
+/**
+ * Clears away the logs that left this node without its setting them aside. Such a log may also be the one sign that the
+ * catalog is old, so it goes only by the word of a leader that is current and {@linkplain Certainty certain}.
+ */
+final class Leftovers {
+    private final Hosting hosting;
+    private final RequestSender sender;
+    private boolean asking;
+
+    Leftovers(Hosting hosting, RequestSender sender) {
+        this.hosting = hosting;
+        this.sender = sender;
+    }
+
+    /** News may come from a deposed leader, so it only prompts the question. A leader of 0.4.0 names no author, and never doubts. */
+    void heardFromLeader(News news) {
+        boolean certain = news.hasAuthor() && !news.getUncertain();
+        if (asking || !certain || hosting.leftovers().isEmpty()) {
+            return;
+        }
+        asking = true;
+        var question = CatalogRequest.newBuilder().setSurvey(true).setOnlyIfCertain(true);
+        sender.submit(question.build().toByteString(), outcome -> {
+            asking = false;
+            if (outcome.getStatus() == Outcome.Status.DONE) {
+                hosting.dropLeftovers(outcome.getVersion());
+            }
+        });
+    }
+}
