@@ -17,3 +17,5 @@ It was not kept, since it breaks E9 and is still not safe: the node that answers
 
 **Not built.** Waiting for a catalog that is current, or for `vouch`. That should close it, and every restart of a pool with one replica would need the catalog's majority or a person.
 It also needs a way to vouch for a log that has not started, and a line in `status`.
+
+**Cost.** None, since nothing was changed.
