@@ -5,117 +5,117 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 
 ## Delivery
 
-- [Steering a forecast](steering.md)
-- [Silent units: holds, evidence and proof](substitution.md)
-- [The planner against a plain split and an oracle](planner-comparison.md)
-- [Links that are late, and not lost](late-links.md)
-- [Bringing a pool back to half charge](rebalancing.md)
-- [Keep-alives: fewer rows, and the same doubt](keep-alive.md)
-- [Work that fits each unit](work-for-each-unit.md)
-- [A reserve that plans keep](reserve.md)
-- [How long a silence stays in doubt](holds-and-trips.md)
-- [Commands that are safe if nothing follows](safe-commands.md)
+- [Steering a forecast](decisions/steering.md)
+- [Silent units: holds, evidence and proof](decisions/substitution.md)
+- [The planner against a plain split and an oracle](decisions/planner-comparison.md)
+- [Links that are late, and not lost](decisions/late-links.md)
+- [Bringing a pool back to half charge](decisions/rebalancing.md)
+- [Keep-alives: fewer rows, and the same doubt](decisions/keep-alive.md)
+- [Work that fits each unit](decisions/work-for-each-unit.md)
+- [A reserve that plans keep](decisions/reserve.md)
+- [How long a silence stays in doubt](decisions/holds-and-trips.md)
+- [Commands that are safe if nothing follows](decisions/safe-commands.md)
 
 ## Real batteries
 
-- [Simulating batteries as they are](real-hardware.md)
-- [Following a unit through a late, stepped meter](dated-readings.md)
-- [How often to ask for reports](report-pace.md)
-- [A second link that is nearly quiet](standby-link.md)
-- [The agent, and how a maker's is tested](agent.md)
-- [A stock inverter](sunspec.md)
-- [Inverters that ring](ringing.md)
-- [Fitting a kind's response](fitting-a-kind.md)
-- [A loss that late meters have yet to show](hidden-losses.md)
-- [Every family of the lab](lab-families.md)
+- [Simulating batteries as they are](decisions/real-hardware.md)
+- [Following a unit through a late, stepped meter](decisions/dated-readings.md)
+- [How often to ask for reports](decisions/report-pace.md)
+- [A second link that is nearly quiet](decisions/standby-link.md)
+- [The agent, and how a maker's is tested](decisions/agent.md)
+- [A stock inverter](decisions/sunspec.md)
+- [Inverters that ring](decisions/ringing.md)
+- [Fitting a kind's response](decisions/fitting-a-kind.md)
+- [A loss that late meters have yet to show](decisions/hidden-losses.md)
+- [Every family of the lab](decisions/lab-families.md)
 
 ## Verdicts and notices
 
-- [Proving a target, and the notices that it costs](proof.md)
-- [Proof when no instant has a reading from every unit](proof-by-sample.md)
-- [The error that a kind shares, and a false `met` traced](shared-error.md)
-- [Knowing how old a target is](late-targets.md)
-- [One bound for a target's age](one-bound-for-age.md)
-- [Judging a target for as long as it stands](target-in-force.md)
-- [What a node does when it fails, stalls or starts](node-stalls.md)
+- [Proving a target, and the notices that it costs](decisions/proof.md)
+- [Proof when no instant has a reading from every unit](decisions/proof-by-sample.md)
+- [The error that a kind shares, and a false `met` traced](decisions/shared-error.md)
+- [Knowing how old a target is](decisions/late-targets.md)
+- [One bound for a target's age](decisions/one-bound-for-age.md)
+- [Judging a target for as long as it stands](decisions/target-in-force.md)
+- [What a node does when it fails, stalls or starts](decisions/node-stalls.md)
 
 ## Replication and failover
 
-- [The Raft library, and what had to be built around it](raft-library.md)
-- [What the log assumes of MicroRaft and of the file system](what-the-log-assumes.md)
-- [Every start asks all the other replicas](restart-rule.md)
-- [One node dead, and a second restarts](dead-members.md)
-- [Quick elections that slow links do not set off](election-timing.md)
-- [A failover that targets hardly notice](short-windows.md)
-- [A successor that has just restarted](young-successor.md)
-- [Raft under overload](raft-under-load.md)
-- [Restarting under load, and the ahead-of-time cache](restarts.md)
-- [Three connections to each peer](peer-transport.md)
+- [The Raft library, and what had to be built around it](decisions/raft-library.md)
+- [What the log assumes of MicroRaft and of the file system](decisions/what-the-log-assumes.md)
+- [Every start asks all the other replicas](decisions/restart-rule.md)
+- [One node dead, and a second restarts](decisions/dead-members.md)
+- [Quick elections that slow links do not set off](decisions/election-timing.md)
+- [A failover that targets hardly notice](decisions/short-windows.md)
+- [A successor that has just restarted](decisions/young-successor.md)
+- [Raft under overload](decisions/raft-under-load.md)
+- [Restarting under load, and the ahead-of-time cache](decisions/restarts.md)
+- [Three connections to each peer](decisions/peer-transport.md)
 
 ## Shards and scale
 
-- [Shards with logs of their own](shards.md)
-- [Sharded pools under faults, splits and wind-downs](shard-faults.md)
-- [Shards live on the replicas, and all their holders are active](shards-on-replicas.md)
-- [One record over many chains](one-record.md)
-- [A pool of 250,000 units](large-pools.md)
-- [Two million units](two-million.md)
-- [What limits the design at 1,000 machines](thousand-machines.md)
+- [Shards with logs of their own](decisions/shards.md)
+- [Sharded pools under faults, splits and wind-downs](decisions/shard-faults.md)
+- [Shards live on the replicas, and all their holders are active](decisions/shards-on-replicas.md)
+- [One record over many chains](decisions/one-record.md)
+- [A pool of 250,000 units](decisions/large-pools.md)
+- [Two million units](decisions/two-million.md)
+- [What limits the design at 1,000 machines](decisions/thousand-machines.md)
 
 ## Cost
 
-- [The baseline](baseline.md)
-- [Where a node's CPU goes](cost.md)
-- [Followers that skim](skimming.md)
-- [What the planner costs](planner-cost.md)
-- [What a group costs when it does nothing](cheap-groups.md)
-- [Ticking in step with the operator](ticks.md)
-- [Threads that the pools share](shared-threads.md)
-- [Reading reports in rounds](reading-reports.md)
-- [Relaying each batch once](relaying-once.md)
-- [Why a node's memory grew](memory.md)
-- [Surviving the first targets](cold-start.md)
-- [Towards three million, in shards](three-million.md)
+- [The baseline](decisions/baseline.md)
+- [Where a node's CPU goes](decisions/cost.md)
+- [Followers that skim](decisions/skimming.md)
+- [What the planner costs](decisions/planner-cost.md)
+- [What a group costs when it does nothing](decisions/cheap-groups.md)
+- [Ticking in step with the operator](decisions/ticks.md)
+- [Threads that the pools share](decisions/shared-threads.md)
+- [Reading reports in rounds](decisions/reading-reports.md)
+- [Relaying each batch once](decisions/relaying-once.md)
+- [Why a node's memory grew](decisions/memory.md)
+- [Surviving the first targets](decisions/cold-start.md)
+- [Towards three million, in shards](decisions/three-million.md)
 
 ## The record and money
 
-- [Sealing: the log says where a segment ends](sealing.md)
-- [Rows are stored as the errors of a prediction](row-coding.md)
-- [A second segment format that the first release can read](segment-format-2.md)
-- [Energy that no record shows](stated-energy.md)
-- [Whose clock goes into the record](agreed-time.md)
-- [Restoring a cluster that had moved on](restore.md)
-- [A cluster that is 60 days old](old-archives.md)
-- [The archive's figures](archive-figures.md)
-- [Awards as steps in a pool's settings](awards.md)
-- [The energy schedule, and what to propose](energy-schedule.md)
+- [Sealing: the log says where a segment ends](decisions/sealing.md)
+- [Rows are stored as the errors of a prediction](decisions/row-coding.md)
+- [A second segment format that the first release can read](decisions/segment-format-2.md)
+- [Energy that no record shows](decisions/stated-energy.md)
+- [Whose clock goes into the record](decisions/agreed-time.md)
+- [Restoring a cluster that had moved on](decisions/restore.md)
+- [A cluster that is 60 days old](decisions/old-archives.md)
+- [The archive's figures](decisions/archive-figures.md)
+- [Awards as steps in a pool's settings](decisions/awards.md)
+- [The energy schedule, and what to propose](decisions/energy-schedule.md)
 
 ## Operating
 
-- [The catalog: versioned rows that any node can pass on](catalog.md)
-- [Placement: heaviest pool first, onto the lightest nodes](placement.md)
-- [Changing the cluster under load](membership.md)
-- [Silent misreads of fleet tables](fleet-tables.md)
-- [One condition for a pool, and what "covers" means](pool-condition.md)
-- [The dashboard asks one node](dashboard.md)
-- [Trying the install guide and the runbook](runbook-trials.md)
+- [The catalog: versioned rows that any node can pass on](decisions/catalog.md)
+- [Placement: heaviest pool first, onto the lightest nodes](decisions/placement.md)
+- [Changing the cluster under load](decisions/membership.md)
+- [Silent misreads of fleet tables](decisions/fleet-tables.md)
+- [One condition for a pool, and what "covers" means](decisions/pool-condition.md)
+- [The dashboard asks one node](decisions/dashboard.md)
+- [Trying the install guide and the runbook](decisions/runbook-trials.md)
 
 ## Interfaces
 
-- [One kind of identity on every port](identities.md)
-- [Who gets an HTTP connection](http-server.md)
-- [Bounding all clients together](greedy-clients.md)
-- [Giving an IEC 104 setpoint a seq](iec104-setpoints.md)
-- [Protocols and formats against their texts](standards.md)
+- [One kind of identity on every port](decisions/identities.md)
+- [Who gets an HTTP connection](decisions/http-server.md)
+- [Bounding all clients together](decisions/greedy-clients.md)
+- [Giving an IEC 104 setpoint a seq](decisions/iec104-setpoints.md)
+- [Protocols and formats against their texts](decisions/standards.md)
 
 ## Checking
 
-- [One simulated fleet, for real sockets and for virtual time](simulator.md)
-- [A checker that adds up](checker.md)
-- [How a drill injects faults](drill-faults.md)
-- [Random faults on real processes](fault-campaign.md)
-- [Simulating the real code, and proving that the checks can fail](verification.md)
-- [Checking the promises from outside](audit.md)
+- [One simulated fleet, for real sockets and for virtual time](decisions/simulator.md)
+- [A checker that adds up](decisions/checker.md)
+- [How a drill injects faults](decisions/drill-faults.md)
+- [Random faults on real processes](decisions/fault-campaign.md)
+- [Simulating the real code, and proving that the checks can fail](decisions/verification.md)
+- [Checking the promises from outside](decisions/audit.md)
 
 ## Bugs of 0.4.0
 
@@ -123,369 +123,369 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 
 ### The log and the catalog
 
-- [L1: A true vouch lost accepted targets](L1-true-vouch.md)
-- [L1b: A true word for a disk founded a pool a second time](L1b-word-for-a-copy.md)
-- [L1c: A voter that was given up could merge back through 0.4.0](L1c-given-up-among-releases.md)
-- [L1d: Giving voters up lost entries that a running voter held](L1d-voter-that-had-not-answered.md)
-- [L1e: A late answer made a dead replica seem back, and entries were lost](L1e-late-answer.md)
-- [L2: A group that grew from one replica led alone](L2-grown-from-one.md)
-- [L2b: A sole voter waited for ever for a former member](L2b-caller-that-left.md)
-- [L2c: A drained founder on an old disk led alone while the others ran](L2c-drained-founder.md)
-- [L2d: The former home of an only replica leads alone on an old disk](L2d-former-home-on-an-old-disk.md)
-- [L3: A pool that grew to five accepted targets with three dead](L3-two-of-five.md)
-- [L4: A node of the old cluster overwrote a restored one](L4-old-node-after-restore.md)
-- [L5: One death during a move stopped all mending](L5-death-during-a-move.md)
-- [L5b: A pool that shrank to one replica never let its only voter go](L5b-only-voter-leaves.md)
-- [L5c: Draining all nodes of a pool at once never ended](L5c-all-replicas-leave.md)
-- [L6: An empty disk never rejoined once the other founders were replaced](L6-empty-disk.md)
-- [L7: Losing one site during a move stopped the pool](L7-site-lost-in-a-move.md)
-- [L8: vouch refused the deadlock that it is for](L8-vouch-refused.md)
-- [L9: A pool or shard that was placed on a dead node never started](L9-never-founded.md)
-- [L10: A replica was released before its removal was committed](L10-early-release.md)
-- [L11: Each new leader of the catalog began the three minutes anew](L11-dead-clock.md)
-- [L12: A cut-off node listed old pools, and a new pool got 404](L12-current-listings.md)
-- [L13: A majority on sound disks had no coordinator](L13-majority-without-a-coordinator.md)
-- [L13b: Two histories of the catalog were merged](L13b-two-histories.md)
-- [L13c: The rebuild never began if the node that knew more started late](L13c-rebuild-never-began.md)
-- [L13d: A former member's log broke the rebuilt catalog](L13d-former-members-log.md)
-- [L13e: Members on old disks confirmed changes while a node that knew more was silent](L13e-changes-on-old-disks.md)
-- [L13f: Two sound disks of three wait for a full one (open)](L13f-two-full-disks.md)
-- [L13g: An old catalog was changed and backed up before a pool's log was heard](L13g-only-a-log-knows-more.md)
-- [L13h: After a power cut, the catalog and a damaged log waited for each other](L13h-damaged-log-after-a-blackout.md)
-- [L13i: An old catalog that lacked a whole pool was changed and backed up](L13i-pool-on-no-list.md)
-- [L13j: An old catalog overlooked a log that had moved](L13j-log-that-had-moved.md)
-- [L13k: A leftover log held up all changes after a restart of all](L13k-leftover-log.md)
-- [L14: A returning node behind a slow link got the same data again and again](L14-narrow-link.md)
-- [L14b: A snapshot on a slow link was begun anew for ever](L14b-a-snapshot-begun-anew.md)
-- [L15: A start that hung](L15-start-that-hung.md)
-- [L16: Bytes of a failed sync were believed by the next process](L16-failed-sync.md)
-- [L17: Targets were refused for up to a minute after several nodes restarted](L17-refusals-after-restarts.md)
-- [L18: A change that its client had given up undid later ones](L18-overtaken-change.md)
-- [L18b: A change that lay in its client's link undid a later one (partly open)](L18b-held-in-the-clients-link.md)
-- [L18c: A held change undid a later one that had changed nothing](L18c-forgotten-with-its-leader.md)
-- [L19: A confirmed change was not followed by a pool that was cut off (partly open)](L19-confirmed-and-not-followed.md)
-- [L19b: A unit on a move was suspended or sold without its old pool](L19b-unit-on-a-move.md)
-- [L19c: A sale was refused while units were enrolled one by one](L19c-sale-in-a-busy-pool.md)
-- [L19d: A moving unit's rating was lowered without its old pool](L19d-rating-of-a-moving-unit.md)
-- [L19e: The repeat of a change of sign was confirmed while a node lacked it](L19e-repeat-of-a-change-of-sign.md)
-- [L19f: A rating that its pool had missed was confirmed once the unit was on a move](L19f-repeat-for-a-moving-unit.md)
-- [L19g: A node on an old disk took setpoints with the wrong sign, or for the wrong pool](L19g-sign-on-an-old-disk.md)
+- [L1: A true vouch lost accepted targets](bugs/L1-true-vouch.md)
+- [L1b: A true word for a disk founded a pool a second time](bugs/L1b-word-for-a-copy.md)
+- [L1c: A voter that was given up could merge back through 0.4.0](bugs/L1c-given-up-among-releases.md)
+- [L1d: Giving voters up lost entries that a running voter held](bugs/L1d-voter-that-had-not-answered.md)
+- [L1e: A late answer made a dead replica seem back, and entries were lost](bugs/L1e-late-answer.md)
+- [L2: A group that grew from one replica led alone](bugs/L2-grown-from-one.md)
+- [L2b: A sole voter waited for ever for a former member](bugs/L2b-caller-that-left.md)
+- [L2c: A drained founder on an old disk led alone while the others ran](bugs/L2c-drained-founder.md)
+- [L2d: The former home of an only replica leads alone on an old disk](bugs/L2d-former-home-on-an-old-disk.md)
+- [L3: A pool that grew to five accepted targets with three dead](bugs/L3-two-of-five.md)
+- [L4: A node of the old cluster overwrote a restored one](bugs/L4-old-node-after-restore.md)
+- [L5: One death during a move stopped all mending](bugs/L5-death-during-a-move.md)
+- [L5b: A pool that shrank to one replica never let its only voter go](bugs/L5b-only-voter-leaves.md)
+- [L5c: Draining all nodes of a pool at once never ended](bugs/L5c-all-replicas-leave.md)
+- [L6: An empty disk never rejoined once the other founders were replaced](bugs/L6-empty-disk.md)
+- [L7: Losing one site during a move stopped the pool](bugs/L7-site-lost-in-a-move.md)
+- [L8: vouch refused the deadlock that it is for](bugs/L8-vouch-refused.md)
+- [L9: A pool or shard that was placed on a dead node never started](bugs/L9-never-founded.md)
+- [L10: A replica was released before its removal was committed](bugs/L10-early-release.md)
+- [L11: Each new leader of the catalog began the three minutes anew](bugs/L11-dead-clock.md)
+- [L12: A cut-off node listed old pools, and a new pool got 404](bugs/L12-current-listings.md)
+- [L13: A majority on sound disks had no coordinator](bugs/L13-majority-without-a-coordinator.md)
+- [L13b: Two histories of the catalog were merged](bugs/L13b-two-histories.md)
+- [L13c: The rebuild never began if the node that knew more started late](bugs/L13c-rebuild-never-began.md)
+- [L13d: A former member's log broke the rebuilt catalog](bugs/L13d-former-members-log.md)
+- [L13e: Members on old disks confirmed changes while a node that knew more was silent](bugs/L13e-changes-on-old-disks.md)
+- [L13f: Two sound disks of three wait for a full one (open)](bugs/L13f-two-full-disks.md)
+- [L13g: An old catalog was changed and backed up before a pool's log was heard](bugs/L13g-only-a-log-knows-more.md)
+- [L13h: After a power cut, the catalog and a damaged log waited for each other](bugs/L13h-damaged-log-after-a-blackout.md)
+- [L13i: An old catalog that lacked a whole pool was changed and backed up](bugs/L13i-pool-on-no-list.md)
+- [L13j: An old catalog overlooked a log that had moved](bugs/L13j-log-that-had-moved.md)
+- [L13k: A leftover log held up all changes after a restart of all](bugs/L13k-leftover-log.md)
+- [L14: A returning node behind a slow link got the same data again and again](bugs/L14-narrow-link.md)
+- [L14b: A snapshot on a slow link was begun anew for ever](bugs/L14b-a-snapshot-begun-anew.md)
+- [L15: A start that hung](bugs/L15-start-that-hung.md)
+- [L16: Bytes of a failed sync were believed by the next process](bugs/L16-failed-sync.md)
+- [L17: Targets were refused for up to a minute after several nodes restarted](bugs/L17-refusals-after-restarts.md)
+- [L18: A change that its client had given up undid later ones](bugs/L18-overtaken-change.md)
+- [L18b: A change that lay in its client's link undid a later one (partly open)](bugs/L18b-held-in-the-clients-link.md)
+- [L18c: A held change undid a later one that had changed nothing](bugs/L18c-forgotten-with-its-leader.md)
+- [L19: A confirmed change was not followed by a pool that was cut off (partly open)](bugs/L19-confirmed-and-not-followed.md)
+- [L19b: A unit on a move was suspended or sold without its old pool](bugs/L19b-unit-on-a-move.md)
+- [L19c: A sale was refused while units were enrolled one by one](bugs/L19c-sale-in-a-busy-pool.md)
+- [L19d: A moving unit's rating was lowered without its old pool](bugs/L19d-rating-of-a-moving-unit.md)
+- [L19e: The repeat of a change of sign was confirmed while a node lacked it](bugs/L19e-repeat-of-a-change-of-sign.md)
+- [L19f: A rating that its pool had missed was confirmed once the unit was on a move](bugs/L19f-repeat-for-a-moving-unit.md)
+- [L19g: A node on an old disk took setpoints with the wrong sign, or for the wrong pool](bugs/L19g-sign-on-an-old-disk.md)
 
 ### Notices and verdicts
 
-- [N1: One report of one unit stopped every replica of its pool](N1-one-report.md)
-- [N2: `repeat` numbers were used again](N2-repeats.md)
-- [N2b: An alarm was dropped as the copy of a marked notice](N2b-marked-and-alarm.md)
-- [N2c: "The schedule is not followed" had the key of a verdict](N2c-schedule-and-verdict.md)
-- [N3: Replicas that were behind warned of nothing](N3-blind-replicas.md)
-- [N3b: A waiting replica's first warning came late](N3b-first-warning.md)
-- [N3c: An old `met` ended the warning of a replica that was behind](N3c-old-met.md)
-- [N3d: An old target's verdict put off the warning of a lapse](N3d-old-verdict-hid-a-lapse.md)
-- [N3e: A restarted coordinator said `restored` far off the target](N3e-target-that-seemed-young.md)
-- [N3f: With no replica running, the other nodes streamed only heartbeats](N3f-no-replica-and-only-heartbeats.md)
-- [N3g: `met` for power that came after the deadline](N3g-met-after-the-deadline.md)
-- [N3h: When the last replica was lost, warnings paused for longer than a deadline](N3h-gap-until-the-lookout.md)
-- [N3i: A lookout's alarm could have the key of a replica's](N3i-key-of-the-lookout.md)
-- [N3j: After a change of the band, a standing target was judged by the old one](N3j-a-standing-target-kept-its-band.md)
-- [N3k: After a deadline was lowered, a node's own warnings kept the old one](N3k-lowered-deadline.md)
-- [N4: A schedule that ran alone was not watched](N4-schedule-alone.md)
-- [N5: A split took a standing target to zero](N5-split-under-a-target.md)
-- [N6: Raising `keep_target_ms` brought a target back](N6-run-out.md)
-- [N6b: A target that ran out with no revision could come back](N6b-run-out-unlogged.md)
-- [N6c: A target that had run out on arrival was answered `accepted`](N6c-run-out-on-arrival.md)
-- [N7: A coarse meter that froze gave false `met` and silent misses](N7-frozen-coarse-meter.md)
-- [N7b: A frozen reading could bear itself out](N7b-borne-out-by-itself.md)
-- [N8: `met` was said on a prediction](N8-predicted-met.md)
-- [N9: Meters that began to read 5% low gave a lasting false `met`](N9-meters-read-low.md)
-- [N9b: Low meters still gave a false `met` while units were on the move](N9b-low-meters-on-moving-units.md)
-- [N9c: Meters that began to read 5% high gave a false `met`](N9c-meters-read-high.md)
-- [N10 to N12: What the replicas made of the planner's word](N10-roles.md)
-- [N10: The planner said `short` without proof](N10-short-by-bounds.md)
-- [N10b: False `short` from units that no shard counted](N10b-short-with-shards.md)
-- [N10c: Notices of a target that is cut to its award](N10c-awards.md)
-- [N10d: A follower raised an alarm ahead of a sound coordinator](N10d-follower-spoke-first.md)
-- [N10e: A test expected a `short` that readings could not prove](N10e-a-short-by-chance.md)
-- [N10f: `short` for a target that was reached once limits rose](N10f-limits-that-rise.md)
-- [N10g: Two false `short`s of what the pool itself gives up](N10g-short-of-what-is-given-up.md)
-- [N10h: Reached targets were `short` by a proof that covered none of their time](N10h-short-from-no-bounds.md)
-- [N10i: `short` for a target that was reached as it fell due](N10i-reached-as-it-fell-due.md)
-- [N10j: No `short` for 15 s after a shard's failover](N10j-no-short-after-a-shards-failover.md)
-- [N10k: In an upgrade, an overtaken target got a false `short` (partly open)](N10k-short-of-the-release-before.md)
-- [N10l: With a long deadline, targets that power had reached were called `short`](N10l-deadlines-longer-than-a-proof.md)
-- [N10m: Doubts of a few kW silenced the `short` for a cut to the award](N10m-a-cut-silenced-by-doubts.md)
-- [N11: A notice gave as little as 1% of the lack](N11-size-of-a-notice.md)
-- [N11b: Notices that gave a fraction of the lack](N11b-sizes-that-understate.md)
-- [N11c: A `short` for a target beyond all units was too small (partly open)](N11c-size-at-full-power.md)
-- [N11d: Under a long deadline, a `short` gave several times the lack](N11d-size-under-a-long-deadline.md)
-- [N12: `restored` comes late, or never, on late meters](N12-restored-on-late-meters.md)
-- [N12b: A pool whose units had all tripped only awaited meters](N12b-marked-in-a-blackout.md)
-- [N12c: `restored` came seconds into a new fault](N12c-restored-into-a-fault.md)
-- [N12d: A follower that woke said `restored` in a new fault](N12d-restored-on-waking.md)
-- [N12e: A wrong energy counter held `restored` back for ever](N12e-wrong-counters.md)
-- [N12f: A `restored` named a target that had run out](N12f-restored-of-a-target-that-ran-out.md)
-- [N12g: A target of zero that ran out during a plan was never wound down](N12g-run-out-while-planning.md)
-- [N13: `accepted` came before a shard had stored its setpoints](N13-accepted-waits.md)
-- [N13b: A planned handover answered `unknown` at once](N13b-unknown-at-a-handover.md)
-- [N13c: After a restart, a target that a shard never stored was `accepted` on a retry](N13c-accepted-after-a-restart.md)
-- [N14: "Was sent before" was false, and not in the record](N14-reminders.md)
-- [N14b: The record showed marked notices as alarms](N14b-marked-in-the-record.md)
-- [N14c: A marked notice got no last word during an upgrade](N14c-no-last-word-in-an-upgrade.md)
-- [N14d: A replica of 0.4.0 that was never heard counted as upgraded](N14d-unheard-replica-counted-as-upgraded.md)
-- [N15: Notices that were owed waited for a new target](N15-owed-notices.md)
-- [N15b: A replica that was moved away took its last warnings with it](N15b-warnings-of-a-dropped-replica.md)
-- [N16: One unit with a wrong epoch made every target `unconfirmed`](N16-false-epoch.md)
-- [N17: After a restore the planner confused neighbouring revisions](N17-stamps.md)
-- [N18: A standing target grew a full record](N18-full-record.md)
-- [N18b: With no majority, setpoints lasted for up to 13 s](N18b-baseline-in-ten-seconds.md)
-- [N19: Late answers, `unknown` on a one-way cut, and bursts](N19-answers-and-bursts.md)
-- [N19b: A cut-off node with no replica of the pool answered `unknown`](N19b-cut-off-without-a-replica.md)
-- [N19c: A request on a new connection waited behind other clients' handshakes](N19c-behind-other-handshakes.md)
-- [N19d: A target was refused for a restart that was long over](N19d-restarted-long-ago.md)
-- [N20: Slow links, a target's age, and a suspend (partly open)](N20-slow-links-age-suspend.md)
-- [N20b: A pipelined target with part of a request behind it looked new](N20b-part-of-a-request-behind.md)
-- [N21: One cut link took a shard out, and splits closed makers' connections](N21-one-cut-link.md)
-- [N22: A refused target cancelled the accepted one before it](N22-overtaken-by-nothing.md)
-- [N22b: Under a schedule, a late overtaken target was still wiped out](N22b-taken-up-under-a-schedule.md)
-- [N23: Meters were awaited for a target that no fleet could meet](N23-meters-awaited-after-a-short.md)
-- [N24: After a cut of the deadline, an older target went unobserved](N24-unwatched-after-a-lower-deadline.md)
-- [N25: A cut target was still `short` after it had run out](N25-cut-of-a-target-that-ran-out.md)
-- [N25b: A cut of the keep could bring a false `restored`](N25b-restored-at-a-cut-of-the-keep.md)
-- [N26: `operator_silent` was lost with a coordinator](N26-silence-lost-with-a-coordinator.md)
-- [N27: The followed part of a cut target was never judged](N27-followed-part-of-a-cut-target.md)
-- [N27b: A cut was counted twice if its award grew after the deadline](N27b-cut-counted-twice.md)
-- [N27c: A successor doubted cut targets anew, and some were never judged](N27c-cuts-judged-anew-or-never.md)
-- [N28: A restart of all nodes ended a target as if the operator were silent (partly open)](N28-false-silence-after-a-restart.md)
-- [N29: A lost proposal lent its due time to a later target](N29-due-time-of-a-lost-proposal.md)
+- [N1: One report of one unit stopped every replica of its pool](bugs/N1-one-report.md)
+- [N2: `repeat` numbers were used again](bugs/N2-repeats.md)
+- [N2b: An alarm was dropped as the copy of a marked notice](bugs/N2b-marked-and-alarm.md)
+- [N2c: "The schedule is not followed" had the key of a verdict](bugs/N2c-schedule-and-verdict.md)
+- [N3: Replicas that were behind warned of nothing](bugs/N3-blind-replicas.md)
+- [N3b: A waiting replica's first warning came late](bugs/N3b-first-warning.md)
+- [N3c: An old `met` ended the warning of a replica that was behind](bugs/N3c-old-met.md)
+- [N3d: An old target's verdict put off the warning of a lapse](bugs/N3d-old-verdict-hid-a-lapse.md)
+- [N3e: A restarted coordinator said `restored` far off the target](bugs/N3e-target-that-seemed-young.md)
+- [N3f: With no replica running, the other nodes streamed only heartbeats](bugs/N3f-no-replica-and-only-heartbeats.md)
+- [N3g: `met` for power that came after the deadline](bugs/N3g-met-after-the-deadline.md)
+- [N3h: When the last replica was lost, warnings paused for longer than a deadline](bugs/N3h-gap-until-the-lookout.md)
+- [N3i: A lookout's alarm could have the key of a replica's](bugs/N3i-key-of-the-lookout.md)
+- [N3j: After a change of the band, a standing target was judged by the old one](bugs/N3j-a-standing-target-kept-its-band.md)
+- [N3k: After a deadline was lowered, a node's own warnings kept the old one](bugs/N3k-lowered-deadline.md)
+- [N4: A schedule that ran alone was not watched](bugs/N4-schedule-alone.md)
+- [N5: A split took a standing target to zero](bugs/N5-split-under-a-target.md)
+- [N6: Raising `keep_target_ms` brought a target back](bugs/N6-run-out.md)
+- [N6b: A target that ran out with no revision could come back](bugs/N6b-run-out-unlogged.md)
+- [N6c: A target that had run out on arrival was answered `accepted`](bugs/N6c-run-out-on-arrival.md)
+- [N7: A coarse meter that froze gave false `met` and silent misses](bugs/N7-frozen-coarse-meter.md)
+- [N7b: A frozen reading could bear itself out](bugs/N7b-borne-out-by-itself.md)
+- [N8: `met` was said on a prediction](bugs/N8-predicted-met.md)
+- [N9: Meters that began to read 5% low gave a lasting false `met`](bugs/N9-meters-read-low.md)
+- [N9b: Low meters still gave a false `met` while units were on the move](bugs/N9b-low-meters-on-moving-units.md)
+- [N9c: Meters that began to read 5% high gave a false `met`](bugs/N9c-meters-read-high.md)
+- [N10 to N12: What the replicas made of the planner's word](bugs/N10-roles.md)
+- [N10: The planner said `short` without proof](bugs/N10-short-by-bounds.md)
+- [N10b: False `short` from units that no shard counted](bugs/N10b-short-with-shards.md)
+- [N10c: Notices of a target that is cut to its award](bugs/N10c-awards.md)
+- [N10d: A follower raised an alarm ahead of a sound coordinator](bugs/N10d-follower-spoke-first.md)
+- [N10e: A test expected a `short` that readings could not prove](bugs/N10e-a-short-by-chance.md)
+- [N10f: `short` for a target that was reached once limits rose](bugs/N10f-limits-that-rise.md)
+- [N10g: Two false `short`s of what the pool itself gives up](bugs/N10g-short-of-what-is-given-up.md)
+- [N10h: Reached targets were `short` by a proof that covered none of their time](bugs/N10h-short-from-no-bounds.md)
+- [N10i: `short` for a target that was reached as it fell due](bugs/N10i-reached-as-it-fell-due.md)
+- [N10j: No `short` for 15 s after a shard's failover](bugs/N10j-no-short-after-a-shards-failover.md)
+- [N10k: In an upgrade, an overtaken target got a false `short` (partly open)](bugs/N10k-short-of-the-release-before.md)
+- [N10l: With a long deadline, targets that power had reached were called `short`](bugs/N10l-deadlines-longer-than-a-proof.md)
+- [N10m: Doubts of a few kW silenced the `short` for a cut to the award](bugs/N10m-a-cut-silenced-by-doubts.md)
+- [N11: A notice gave as little as 1% of the lack](bugs/N11-size-of-a-notice.md)
+- [N11b: Notices that gave a fraction of the lack](bugs/N11b-sizes-that-understate.md)
+- [N11c: A `short` for a target beyond all units was too small (partly open)](bugs/N11c-size-at-full-power.md)
+- [N11d: Under a long deadline, a `short` gave several times the lack](bugs/N11d-size-under-a-long-deadline.md)
+- [N12: `restored` comes late, or never, on late meters](bugs/N12-restored-on-late-meters.md)
+- [N12b: A pool whose units had all tripped only awaited meters](bugs/N12b-marked-in-a-blackout.md)
+- [N12c: `restored` came seconds into a new fault](bugs/N12c-restored-into-a-fault.md)
+- [N12d: A follower that woke said `restored` in a new fault](bugs/N12d-restored-on-waking.md)
+- [N12e: A wrong energy counter held `restored` back for ever](bugs/N12e-wrong-counters.md)
+- [N12f: A `restored` named a target that had run out](bugs/N12f-restored-of-a-target-that-ran-out.md)
+- [N12g: A target of zero that ran out during a plan was never wound down](bugs/N12g-run-out-while-planning.md)
+- [N13: `accepted` came before a shard had stored its setpoints](bugs/N13-accepted-waits.md)
+- [N13b: A planned handover answered `unknown` at once](bugs/N13b-unknown-at-a-handover.md)
+- [N13c: After a restart, a target that a shard never stored was `accepted` on a retry](bugs/N13c-accepted-after-a-restart.md)
+- [N14: "Was sent before" was false, and not in the record](bugs/N14-reminders.md)
+- [N14b: The record showed marked notices as alarms](bugs/N14b-marked-in-the-record.md)
+- [N14c: A marked notice got no last word during an upgrade](bugs/N14c-no-last-word-in-an-upgrade.md)
+- [N14d: A replica of 0.4.0 that was never heard counted as upgraded](bugs/N14d-unheard-replica-counted-as-upgraded.md)
+- [N15: Notices that were owed waited for a new target](bugs/N15-owed-notices.md)
+- [N15b: A replica that was moved away took its last warnings with it](bugs/N15b-warnings-of-a-dropped-replica.md)
+- [N16: One unit with a wrong epoch made every target `unconfirmed`](bugs/N16-false-epoch.md)
+- [N17: After a restore the planner confused neighbouring revisions](bugs/N17-stamps.md)
+- [N18: A standing target grew a full record](bugs/N18-full-record.md)
+- [N18b: With no majority, setpoints lasted for up to 13 s](bugs/N18b-baseline-in-ten-seconds.md)
+- [N19: Late answers, `unknown` on a one-way cut, and bursts](bugs/N19-answers-and-bursts.md)
+- [N19b: A cut-off node with no replica of the pool answered `unknown`](bugs/N19b-cut-off-without-a-replica.md)
+- [N19c: A request on a new connection waited behind other clients' handshakes](bugs/N19c-behind-other-handshakes.md)
+- [N19d: A target was refused for a restart that was long over](bugs/N19d-restarted-long-ago.md)
+- [N20: Slow links, a target's age, and a suspend (partly open)](bugs/N20-slow-links-age-suspend.md)
+- [N20b: A pipelined target with part of a request behind it looked new](bugs/N20b-part-of-a-request-behind.md)
+- [N21: One cut link took a shard out, and splits closed makers' connections](bugs/N21-one-cut-link.md)
+- [N22: A refused target cancelled the accepted one before it](bugs/N22-overtaken-by-nothing.md)
+- [N22b: Under a schedule, a late overtaken target was still wiped out](bugs/N22b-taken-up-under-a-schedule.md)
+- [N23: Meters were awaited for a target that no fleet could meet](bugs/N23-meters-awaited-after-a-short.md)
+- [N24: After a cut of the deadline, an older target went unobserved](bugs/N24-unwatched-after-a-lower-deadline.md)
+- [N25: A cut target was still `short` after it had run out](bugs/N25-cut-of-a-target-that-ran-out.md)
+- [N25b: A cut of the keep could bring a false `restored`](bugs/N25b-restored-at-a-cut-of-the-keep.md)
+- [N26: `operator_silent` was lost with a coordinator](bugs/N26-silence-lost-with-a-coordinator.md)
+- [N27: The followed part of a cut target was never judged](bugs/N27-followed-part-of-a-cut-target.md)
+- [N27b: A cut was counted twice if its award grew after the deadline](bugs/N27b-cut-counted-twice.md)
+- [N27c: A successor doubted cut targets anew, and some were never judged](bugs/N27c-cuts-judged-anew-or-never.md)
+- [N28: A restart of all nodes ended a target as if the operator were silent (partly open)](bugs/N28-false-silence-after-a-restart.md)
+- [N29: A lost proposal lent its due time to a later target](bugs/N29-due-time-of-a-lost-proposal.md)
 
 ### Power
 
-- [P1: The substitute wave overshot by a quarter (partly open)](P1-substitute-wave.md)
-- [P1b: An allocation was not what units were told](P1b-allocated-and-told.md)
-- [P1c: A revision left out orders of silent units (partly open)](P1c-orders-of-silent-units.md)
-- [P1d: Standing orders drove power past a fall](P1d-standing-orders-in-a-fall.md)
-- [P1e: A change of a unit's row made the planner forget its load](P1e-amended-units.md)
-- [P1f: A successor misstated commands that it had missed (partly open)](P1f-commands-that-a-successor-missed.md)
-- [P2: Shards delivered the same power twice](P2-same-power-twice.md)
-- [P2b: Shards kept shares that cancelled each other](P2b-shares-that-cancel.md)
-- [P2c: Load was handed over while slow units still carried it](P2c-load-that-lingers.md)
-- [P2d: A log went on delivering load that had gone to another](P2d-a-share-that-has-moved.md)
-- [P2e: A split stopped its parent's opposed loads all at once (partly open as P2)](P2e-the-last-units-of-a-parent.md)
-- [P2f: A shard's revision did not add up within its pool's band](P2f-a-share-beyond-the-target.md)
-- [P2g: A successor gave a split's parent its load back](P2g-a-successor-in-a-split.md)
-- [P2h: An heir that was back took load that its parent still delivered (partly open as P2)](P2h-an-heir-that-comes-back.md)
-- [P2i: If the operator fell silent during a split, power fell ahead of its ramp](P2i-a-split-during-the-ramp.md)
-- [P3: Power strayed as a pool wound down (partly open)](P3-stray-power.md)
-- [P3b: A drill exported its record while the pool still wound down](P3b-export-before-rest.md)
-- [P3c: Power strayed after a schedule had ended](P3c-end-of-a-schedule.md)
-- [P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)](P3d-holds-that-end-unevenly.md)
-- [P3e: Power strayed when a second coordinator was lost in a wind-down (partly open)](P3e-two-successors-in-a-wind-down.md)
-- [P4: Overshoot with no fault, and beyond the award (partly open)](P4-overshoot-without-fault.md)
-- [P4b: Units that follow again came on top of their substitutes](P4b-units-that-follow-again.md)
-- [P4c: A pool stayed well short of its award after a reversal (partly open)](P4c-short-of-the-award.md)
-- [P4d: Units that follow again during a reversal overshoot (partly open)](P4d-following-again-in-a-reversal.md)
-- [P4e: A small real pool misses targets at which the signal turns (open)](P4e-targets-at-a-turn.md)
-- [P4f: A small pool is off its schedule after the last target is ramped down (open)](P4f-off-a-schedule-after-a-fall.md)
-- [P4g: Units with no lag overshoot a pool's first large move (open)](P4g-units-with-no-lag.md)
-- [P5: A meter's lag of over 10 s was accepted and cut](P5-very-late-meters.md)
-- [P6: `covered` and the power in time offered power that was not there](P6-power-in-time.md)
-- [P6b: Trial loads made a pool of sleepers stray at a target of zero](P6b-sleepers-strayed-at-zero.md)
-- [P6c: A sound, idle pool is `uncovered` until it has had targets](P6c-idle-pool-uncovered.md)
-- [P6d: Sleepers overshot a small target as they woke](P6d-sleepers-overshot-a-small-target.md)
-- [P6e: Other pools of sleepers still overshoot a small target (open)](P6e-other-sleepers-overshoot.md)
-- [P7: The list of troubles named sound units, and missed broken ones](P7-troubles.md)
-- [P7b: A sound unit was listed on its way to a higher setpoint](P7b-listed-on-its-way.md)
-- [P7c: Sound units were still listed as not following](P7c-listed-on-one-reading.md)
-- [P7d: Units that never follow, and are never listed](P7d-never-listed.md)
-- [P7e: Two ways in which a sound unit was taken to have failed](P7e-sound-units-failed.md)
-- [P7f: Test loads cost notices (partly fixed)](P7f-test-loads-cost-notices.md)
-- [P7g: A maker that never followed went unnamed](P7g-a-dead-maker-unnamed.md)
-- [P8: One log was given more units than it could steer](P8-size-of-one-log.md)
-- [P9: False reports drew a setpoint of four times the nameplate](P9-claimed-setpoint.md)
-- [P9b: A weak unit got a setpoint beyond its rating (partly open)](P9b-setpoints-of-weak-units.md)
-- [P18: A retired unit got a second zero](P18-a-second-zero-for-a-retired-unit.md)
+- [P1: The substitute wave overshot by a quarter (partly open)](bugs/P1-substitute-wave.md)
+- [P1b: An allocation was not what units were told](bugs/P1b-allocated-and-told.md)
+- [P1c: A revision left out orders of silent units (partly open)](bugs/P1c-orders-of-silent-units.md)
+- [P1d: Standing orders drove power past a fall](bugs/P1d-standing-orders-in-a-fall.md)
+- [P1e: A change of a unit's row made the planner forget its load](bugs/P1e-amended-units.md)
+- [P1f: A successor misstated commands that it had missed (partly open)](bugs/P1f-commands-that-a-successor-missed.md)
+- [P2: Shards delivered the same power twice](bugs/P2-same-power-twice.md)
+- [P2b: Shards kept shares that cancelled each other](bugs/P2b-shares-that-cancel.md)
+- [P2c: Load was handed over while slow units still carried it](bugs/P2c-load-that-lingers.md)
+- [P2d: A log went on delivering load that had gone to another](bugs/P2d-a-share-that-has-moved.md)
+- [P2e: A split stopped its parent's opposed loads all at once (partly open as P2)](bugs/P2e-the-last-units-of-a-parent.md)
+- [P2f: A shard's revision did not add up within its pool's band](bugs/P2f-a-share-beyond-the-target.md)
+- [P2g: A successor gave a split's parent its load back](bugs/P2g-a-successor-in-a-split.md)
+- [P2h: An heir that was back took load that its parent still delivered (partly open as P2)](bugs/P2h-an-heir-that-comes-back.md)
+- [P2i: If the operator fell silent during a split, power fell ahead of its ramp](bugs/P2i-a-split-during-the-ramp.md)
+- [P3: Power strayed as a pool wound down (partly open)](bugs/P3-stray-power.md)
+- [P3b: A drill exported its record while the pool still wound down](bugs/P3b-export-before-rest.md)
+- [P3c: Power strayed after a schedule had ended](bugs/P3c-end-of-a-schedule.md)
+- [P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)](bugs/P3d-holds-that-end-unevenly.md)
+- [P3e: Power strayed when a second coordinator was lost in a wind-down (partly open)](bugs/P3e-two-successors-in-a-wind-down.md)
+- [P4: Overshoot with no fault, and beyond the award (partly open)](bugs/P4-overshoot-without-fault.md)
+- [P4b: Units that follow again came on top of their substitutes](bugs/P4b-units-that-follow-again.md)
+- [P4c: A pool stayed well short of its award after a reversal (partly open)](bugs/P4c-short-of-the-award.md)
+- [P4d: Units that follow again during a reversal overshoot (partly open)](bugs/P4d-following-again-in-a-reversal.md)
+- [P4e: A small real pool misses targets at which the signal turns (open)](bugs/P4e-targets-at-a-turn.md)
+- [P4f: A small pool is off its schedule after the last target is ramped down (open)](bugs/P4f-off-a-schedule-after-a-fall.md)
+- [P4g: Units with no lag overshoot a pool's first large move (open)](bugs/P4g-units-with-no-lag.md)
+- [P5: A meter's lag of over 10 s was accepted and cut](bugs/P5-very-late-meters.md)
+- [P6: `covered` and the power in time offered power that was not there](bugs/P6-power-in-time.md)
+- [P6b: Trial loads made a pool of sleepers stray at a target of zero](bugs/P6b-sleepers-strayed-at-zero.md)
+- [P6c: A sound, idle pool is `uncovered` until it has had targets](bugs/P6c-idle-pool-uncovered.md)
+- [P6d: Sleepers overshot a small target as they woke](bugs/P6d-sleepers-overshot-a-small-target.md)
+- [P6e: Other pools of sleepers still overshoot a small target (open)](bugs/P6e-other-sleepers-overshoot.md)
+- [P7: The list of troubles named sound units, and missed broken ones](bugs/P7-troubles.md)
+- [P7b: A sound unit was listed on its way to a higher setpoint](bugs/P7b-listed-on-its-way.md)
+- [P7c: Sound units were still listed as not following](bugs/P7c-listed-on-one-reading.md)
+- [P7d: Units that never follow, and are never listed](bugs/P7d-never-listed.md)
+- [P7e: Two ways in which a sound unit was taken to have failed](bugs/P7e-sound-units-failed.md)
+- [P7f: Test loads cost notices (partly fixed)](bugs/P7f-test-loads-cost-notices.md)
+- [P7g: A maker that never followed went unnamed](bugs/P7g-a-dead-maker-unnamed.md)
+- [P8: One log was given more units than it could steer](bugs/P8-size-of-one-log.md)
+- [P9: False reports drew a setpoint of four times the nameplate](bugs/P9-claimed-setpoint.md)
+- [P9b: A weak unit got a setpoint beyond its rating (partly open)](bugs/P9b-setpoints-of-weak-units.md)
+- [P18: A retired unit got a second zero](bugs/P18-a-second-zero-for-a-retired-unit.md)
 
 ### Money
 
-- [M1: A checkpoint lowered what is paid](M1-one-stream.md)
-- [M1b: With all commands late, the fix of M1 paid less than before](M1b-all-commands-late.md)
-- [M1d: A lost record was taken off for too long while all commands were late](M1d-a-lost-record-among-late-commands.md)
-- [M1e: Prompt commands under a wide fence were placed 1.5 s late](M1e-wide-fence-prompt-commands.md)
-- [M2: Energy was paid that no meter showed](M2-no-invented-energy.md)
-- [M2b: A watt-hour beyond the ratings was paid for each record and each fall](M2b-a-digit-for-each-record.md)
-- [M2c: Units that had not followed were taken for slow, and paid for a long fall](M2c-taken-for-slow.md)
-- [M3: Records that got their receipt vanished if the unit had a new slot](M3-former-slot.md)
-- [M3b: A record was stored but not paid after both a restore and a new slot](M3b-new-slot-and-restore.md)
-- [M3c: A unit that stayed linked was never told its new slot](M3c-new-slot-never-told.md)
-- [M3d: A unit that was told its former slot again had its records stored there](M3d-told-its-former-slot.md)
-- [M3e: Under a standing target of zero, a unit that is told its former slot lost records](M3e-two-slots-under-a-target-of-zero.md)
-- [M3f: In a pool's first split, a unit that is told its former slot lost records](M3f-two-slots-in-a-first-split.md)
-- [M3g: A unit that was enrolled again could stay unheard for a whole cut](M3g-told-its-former-slot-for-a-whole-cut.md)
-- [M3h: A retired slot that had changed shards took a later slot's records](M3h-a-retired-slot-that-changes-shards.md)
-- [M3i: A record never got past a slot that its unit had not used](M3i-a-slot-that-was-never-used.md)
-- [M4: A seal just after a restart paid a future owner](M4-no-format-one.md)
-- [M4b: A replica of 0.4.0 that was down was taken for upgraded](M4b-down-and-taken-for-upgraded.md)
-- [M5: After a move, the new pool billed the old pool's deliveries, or dropped them](M5-journal-knows-its-pool.md)
-- [M6: Giving one unit another maker cut off its old maker's other units](M6-change-of-maker.md)
-- [M6b: A former maker's records were not stored after a split, a restore or a new slot](M6b-former-maker-after-a-split.md)
-- [M6c: A maker that got a unit back lost the records of its earlier time](M6c-given-back.md)
-- [M6d: A maker that had a unit twice could still lose the records of its first time](M6d-given-back-across-logs.md)
-- [M6e: A maker that got a unit back in a new slot lost the records of its first time](M6e-maker-back-in-a-new-slot.md)
-- [M7: A record had no time, a gap no meter, and a trip lost the open record](M7-counters.md)
-- [M7b: The stated time in band is off the truth (partly fixed)](M7b-time-in-band.md)
-- [M7c: A trip lost what the unit had counted, and the pool had not stored](M7c-notes.md)
-- [M7d: A note on slow flash held up commands and the end of a hold](M7d-slow-flash.md)
-- [M7e: An old note took the place of a newer report](M7e-older-note.md)
-- [M7f: A simulated agent read its energy counter at the wrong time](M7f-a-counter-read-out-of-time.md)
-- [M8: Under a schedule, owners' energy was far from the pool's](M8-owners-under-a-schedule.md)
-- [M9: Under a schedule, missing records were paid as delivery](M9-missing-records.md)
-- [M10: Later settings rewrote earlier quarters](M10-settings-of-their-time.md)
-- [M10b: A target was requested for longer than it was kept, or for less](M10b-run-out-with-no-revision.md)
-- [M10c: A change of the keep, dated by a wrong clock, cut requests that it never touched](M10c-keep-and-wrong-clocks.md)
-- [M11: Paid availability was lost, misplaced or too high](M11-availability.md)
-- [M11b: In an upgrade, a minute of availability can go to the wrong owner](M11b-owner-of-a-minute-in-an-upgrade.md)
-- [M11c: A split cost units a minute of availability](M11c-a-minute-lost-in-a-split.md)
-- [M11d: After a split under a target of zero, the last shard kept no availability](M11d-an-heir-under-a-target-of-zero.md)
-- [M11e: 0.4.0 leaves out the minute of a handover (open)](M11e-a-split-during-an-upgrade.md)
-- [M12: Owners' delivered energy was called what is paid](M12-dividing-the-pay.md)
-- [M13: The statement threw after the clocks stepped back under a schedule](M13-clock-step.md)
-- [M13b: An outage dropped out of the stated schedule](M13b-schedule-in-an-outage.md)
-- [M13c: Clocks that stepped ahead and back doubled the stated schedule](M13c-outage-by-a-wrong-clock.md)
-- [M14: A forwarded target was recorded as due too early](M14-due-too-early.md)
-- [M14b: A target that came late was requested only from its predecessor's last change](M14b-due-before-a-revision.md)
-- [M15: A new time for a planned sale was dropped, and the wrong owner was paid](M15-time-of-a-sale.md)
-- [M15b: Today's listing left a former owner in a restored fleet](M15b-owners-in-a-listing.md)
-- [M15c: A retirement undid the changes of a unit's owner and ratings](M15c-changes-of-a-retired-unit.md)
-- [M15d: A table changed the seller unseen, or still dropped a sale's new time](M15d-sellers-in-a-table.md)
-- [M15e: A `former_owner` with no time was passed over in silence](M15e-seller-passed-over.md)
-- [M16: The audit misjudged shortfall, PJM's scores and requested energy](M16-the-audits-own-figures.md)
-- [M16b: The audit held its own delay against a target's date](M16b-an-age-that-was-written-late.md)
-- [M17: Today's statement booked the future as shortfall](M17-requested-in-the-future.md)
+- [M1: A checkpoint lowered what is paid](bugs/M1-one-stream.md)
+- [M1b: With all commands late, the fix of M1 paid less than before](bugs/M1b-all-commands-late.md)
+- [M1d: A lost record was taken off for too long while all commands were late](bugs/M1d-a-lost-record-among-late-commands.md)
+- [M1e: Prompt commands under a wide fence were placed 1.5 s late](bugs/M1e-wide-fence-prompt-commands.md)
+- [M2: Energy was paid that no meter showed](bugs/M2-no-invented-energy.md)
+- [M2b: A watt-hour beyond the ratings was paid for each record and each fall](bugs/M2b-a-digit-for-each-record.md)
+- [M2c: Units that had not followed were taken for slow, and paid for a long fall](bugs/M2c-taken-for-slow.md)
+- [M3: Records that got their receipt vanished if the unit had a new slot](bugs/M3-former-slot.md)
+- [M3b: A record was stored but not paid after both a restore and a new slot](bugs/M3b-new-slot-and-restore.md)
+- [M3c: A unit that stayed linked was never told its new slot](bugs/M3c-new-slot-never-told.md)
+- [M3d: A unit that was told its former slot again had its records stored there](bugs/M3d-told-its-former-slot.md)
+- [M3e: Under a standing target of zero, a unit that is told its former slot lost records](bugs/M3e-two-slots-under-a-target-of-zero.md)
+- [M3f: In a pool's first split, a unit that is told its former slot lost records](bugs/M3f-two-slots-in-a-first-split.md)
+- [M3g: A unit that was enrolled again could stay unheard for a whole cut](bugs/M3g-told-its-former-slot-for-a-whole-cut.md)
+- [M3h: A retired slot that had changed shards took a later slot's records](bugs/M3h-a-retired-slot-that-changes-shards.md)
+- [M3i: A record never got past a slot that its unit had not used](bugs/M3i-a-slot-that-was-never-used.md)
+- [M4: A seal just after a restart paid a future owner](bugs/M4-no-format-one.md)
+- [M4b: A replica of 0.4.0 that was down was taken for upgraded](bugs/M4b-down-and-taken-for-upgraded.md)
+- [M5: After a move, the new pool billed the old pool's deliveries, or dropped them](bugs/M5-journal-knows-its-pool.md)
+- [M6: Giving one unit another maker cut off its old maker's other units](bugs/M6-change-of-maker.md)
+- [M6b: A former maker's records were not stored after a split, a restore or a new slot](bugs/M6b-former-maker-after-a-split.md)
+- [M6c: A maker that got a unit back lost the records of its earlier time](bugs/M6c-given-back.md)
+- [M6d: A maker that had a unit twice could still lose the records of its first time](bugs/M6d-given-back-across-logs.md)
+- [M6e: A maker that got a unit back in a new slot lost the records of its first time](bugs/M6e-maker-back-in-a-new-slot.md)
+- [M7: A record had no time, a gap no meter, and a trip lost the open record](bugs/M7-counters.md)
+- [M7b: The stated time in band is off the truth (partly fixed)](bugs/M7b-time-in-band.md)
+- [M7c: A trip lost what the unit had counted, and the pool had not stored](bugs/M7c-notes.md)
+- [M7d: A note on slow flash held up commands and the end of a hold](bugs/M7d-slow-flash.md)
+- [M7e: An old note took the place of a newer report](bugs/M7e-older-note.md)
+- [M7f: A simulated agent read its energy counter at the wrong time](bugs/M7f-a-counter-read-out-of-time.md)
+- [M8: Under a schedule, owners' energy was far from the pool's](bugs/M8-owners-under-a-schedule.md)
+- [M9: Under a schedule, missing records were paid as delivery](bugs/M9-missing-records.md)
+- [M10: Later settings rewrote earlier quarters](bugs/M10-settings-of-their-time.md)
+- [M10b: A target was requested for longer than it was kept, or for less](bugs/M10b-run-out-with-no-revision.md)
+- [M10c: A change of the keep, dated by a wrong clock, cut requests that it never touched](bugs/M10c-keep-and-wrong-clocks.md)
+- [M11: Paid availability was lost, misplaced or too high](bugs/M11-availability.md)
+- [M11b: In an upgrade, a minute of availability can go to the wrong owner](bugs/M11b-owner-of-a-minute-in-an-upgrade.md)
+- [M11c: A split cost units a minute of availability](bugs/M11c-a-minute-lost-in-a-split.md)
+- [M11d: After a split under a target of zero, the last shard kept no availability](bugs/M11d-an-heir-under-a-target-of-zero.md)
+- [M11e: 0.4.0 leaves out the minute of a handover (open)](bugs/M11e-a-split-during-an-upgrade.md)
+- [M12: Owners' delivered energy was called what is paid](bugs/M12-dividing-the-pay.md)
+- [M13: The statement threw after the clocks stepped back under a schedule](bugs/M13-clock-step.md)
+- [M13b: An outage dropped out of the stated schedule](bugs/M13b-schedule-in-an-outage.md)
+- [M13c: Clocks that stepped ahead and back doubled the stated schedule](bugs/M13c-outage-by-a-wrong-clock.md)
+- [M14: A forwarded target was recorded as due too early](bugs/M14-due-too-early.md)
+- [M14b: A target that came late was requested only from its predecessor's last change](bugs/M14b-due-before-a-revision.md)
+- [M15: A new time for a planned sale was dropped, and the wrong owner was paid](bugs/M15-time-of-a-sale.md)
+- [M15b: Today's listing left a former owner in a restored fleet](bugs/M15b-owners-in-a-listing.md)
+- [M15c: A retirement undid the changes of a unit's owner and ratings](bugs/M15c-changes-of-a-retired-unit.md)
+- [M15d: A table changed the seller unseen, or still dropped a sale's new time](bugs/M15d-sellers-in-a-table.md)
+- [M15e: A `former_owner` with no time was passed over in silence](bugs/M15e-seller-passed-over.md)
+- [M16: The audit misjudged shortfall, PJM's scores and requested energy](bugs/M16-the-audits-own-figures.md)
+- [M16b: The audit held its own delay against a target's date](bugs/M16b-an-age-that-was-written-late.md)
+- [M17: Today's statement booked the future as shortfall](bugs/M17-requested-in-the-future.md)
 
 ### Backup, restore and queries
 
-- [R1: `backup` ruined a good backup under retention](R1-retention.md)
-- [R1b: Retention cut down a first segment that had no time](R1b-undated-segment.md)
-- [R2: A restore lost awards, schedules, moved units and retirements](R2-whole-fleet.md)
-- [R3: After a restore, a pool that was split gave too few rows](R3-split-restore.md)
-- [R3b: After a restore, units that owed a record to a shard that had been split were never paid again](R3b-spent-shard-after-a-restore.md)
-- [R3c: A cloud whose Hello was partly shed after a restore stayed unheard](R3c-hello-shed-after-a-restore.md)
-- [R3d: One unit that the backup lacked kept its cloud's batches unheard](R3d-unit-that-the-backup-lacks.md)
-- [R3e: After a restore, devices behind a bridge lost their records, or had them stored under another unit](R3e-old-slots-behind-a-bridge.md)
-- [R3f: After a restore, an older agent behind a broker can take another unit's receipt (open)](R3f-a-receipt-ahead-of-the-welcome.md)
-- [R4: `backup` overwrote the fleet with an empty table](R4-empty-table.md)
-- [R4b: What 0.4.0's `backup` added to a listed folder was not restored](R4b-earlier-release-on-a-listed-folder.md)
-- [R5: `restore` undid the fleet of an idle cluster](R5-idle-cluster.md)
-- [R6: One lost or splitting pool stopped all backups, and came back empty](R6-lost-pool.md)
-- [R6b: A shard that was restored alone stopped its pool's backups](R6b-shard-restored-alone.md)
-- [R6c: Restoring one log changed the tokens in the record of the others](R6c-tokens-after-a-leap.md)
-- [R6d: A backup without the catalog forgot a move that the folder had](R6d-backup-without-the-catalog.md)
-- [R6e: A restore made a move again that had arrived](R6e-move-made-twice.md)
-- [R6f: A restore made a move again that had ended in a third pool](R6f-move-that-ended-elsewhere.md)
-- [R7: Tables of awards and trades were misread](R7-misread-schedules.md)
-- [R7b: Some ranges of times were still read as offsets](R7b-ranges-with-seconds.md)
-- [R7c: `08:00-0900` was still read as an offset](R7c-range-in-two-notations.md)
-- [R7d: A trade that came too late for its ramp was dropped in silence](R7d-trade-too-late-for-its-ramp.md)
-- [R8: `verify` passed altered and incomplete folders](R8-verify.md)
-- [R8b: `verify` passed a backup whose list was altered](R8b-altered-list.md)
-- [R9: Answers of 200 lacked notices and availability](R9-notices-by-period.md)
-- [R10: Raising `retention_days` left every node unready](R10-retention-raised.md)
-- [R11: Commands hung on a silent node](R11-silent-node.md)
-- [R11b: `backup` waited for a paused node again for each pool](R11b-silent-for-each-pool.md)
-- [R12: A deadline that 0.3.0 allowed could not be restored](R12-old-deadline.md)
-- [R13: An older backup, restored after two restores, left the pool dead](R13-leap.md)
-- [R14: Planned owners, a pool named `lock`, and revocations](R14-small-faults.md)
-- [R14b: Two more names of pools got in the way](R14b-names-of-pools.md)
-- [R14c: Two spellings of a pool in one backup stopped the whole restore](R14c-two-spellings-in-one-backup.md)
-- [R15: An old listing retired units that served in another pool](R15-old-listing.md)
-- [R15b: A listing left out units that arrived while it was read](R15b-listing-during-a-move.md)
-- [R16: After a restore, commands that were applied were called `refused`](R16-refused-after-a-restore.md)
-- [R16b: Applied commands stayed `refused` if 0.4.0 had sealed the restored log](R16b-sealed-by-the-release-before.md)
-- [R17: A lost pool could not be restored once a replica of it had moved](R17-lost-after-a-move.md)
-- [R18: Neither remedy for damage in the only replica worked](R18-damage-in-the-only-replica.md)
-- [R18b: After a vouch for a damaged shard, checkpoints named its lost segments](R18b-shard-after-a-vouch.md)
-- [R18c: After a vouch for a damaged log, applied commands were called `refused`](R18c-refused-after-a-vouch.md)
-- [R18d: A shard that was mended under a standing target gave out its old stamps again](R18d-old-stamps-of-a-mended-shard.md)
-- [R18e: Just after a vouch, a damaged log took records and targets before its leap](R18e-target-before-the-leap.md)
-- [R19: A second `restore` said "Restored", and left the record without its segments](R19-restored-without-its-segments.md)
-- [R20: A split of a lost or just restored log claimed its epochs for the shards](R20-split-with-no-epoch.md)
-- [R21: After a restore of the wrong backup had been stopped, the right one was only half restored](R21-two-backups-in-one-restore.md)
-- [R21b: A backup during the restore of an older one overwrote the newer fleet](R21b-a-backup-after-the-wrong-restore.md)
-- [R21c: Where only shards were lost, a second restore left one on the older backup with no word](R21c-the-wrong-restore-of-shards.md)
-- [R21d: Two backups of 0.4.0 with the same record were taken for one](R21d-two-backups-of-one-date.md)
-- [R22: After a restore, `statement` first corrected nothing, and then too much](R22-correction-after-a-restore.md)
-- [R22b: New commands made up for lost ones in a correction (partly open)](R22b-new-evidence-for-lost.md)
-- [R23: One pool's failure stopped the statements of the others](R23-one-pool-stops-the-statements.md)
-- [R23b: `statement --archive` passed over a pool whose folder was missing](R23b-a-listed-pool-that-is-missing.md)
+- [R1: `backup` ruined a good backup under retention](bugs/R1-retention.md)
+- [R1b: Retention cut down a first segment that had no time](bugs/R1b-undated-segment.md)
+- [R2: A restore lost awards, schedules, moved units and retirements](bugs/R2-whole-fleet.md)
+- [R3: After a restore, a pool that was split gave too few rows](bugs/R3-split-restore.md)
+- [R3b: After a restore, units that owed a record to a shard that had been split were never paid again](bugs/R3b-spent-shard-after-a-restore.md)
+- [R3c: A cloud whose Hello was partly shed after a restore stayed unheard](bugs/R3c-hello-shed-after-a-restore.md)
+- [R3d: One unit that the backup lacked kept its cloud's batches unheard](bugs/R3d-unit-that-the-backup-lacks.md)
+- [R3e: After a restore, devices behind a bridge lost their records, or had them stored under another unit](bugs/R3e-old-slots-behind-a-bridge.md)
+- [R3f: After a restore, an older agent behind a broker can take another unit's receipt (open)](bugs/R3f-a-receipt-ahead-of-the-welcome.md)
+- [R4: `backup` overwrote the fleet with an empty table](bugs/R4-empty-table.md)
+- [R4b: What 0.4.0's `backup` added to a listed folder was not restored](bugs/R4b-earlier-release-on-a-listed-folder.md)
+- [R5: `restore` undid the fleet of an idle cluster](bugs/R5-idle-cluster.md)
+- [R6: One lost or splitting pool stopped all backups, and came back empty](bugs/R6-lost-pool.md)
+- [R6b: A shard that was restored alone stopped its pool's backups](bugs/R6b-shard-restored-alone.md)
+- [R6c: Restoring one log changed the tokens in the record of the others](bugs/R6c-tokens-after-a-leap.md)
+- [R6d: A backup without the catalog forgot a move that the folder had](bugs/R6d-backup-without-the-catalog.md)
+- [R6e: A restore made a move again that had arrived](bugs/R6e-move-made-twice.md)
+- [R6f: A restore made a move again that had ended in a third pool](bugs/R6f-move-that-ended-elsewhere.md)
+- [R7: Tables of awards and trades were misread](bugs/R7-misread-schedules.md)
+- [R7b: Some ranges of times were still read as offsets](bugs/R7b-ranges-with-seconds.md)
+- [R7c: `08:00-0900` was still read as an offset](bugs/R7c-range-in-two-notations.md)
+- [R7d: A trade that came too late for its ramp was dropped in silence](bugs/R7d-trade-too-late-for-its-ramp.md)
+- [R8: `verify` passed altered and incomplete folders](bugs/R8-verify.md)
+- [R8b: `verify` passed a backup whose list was altered](bugs/R8b-altered-list.md)
+- [R9: Answers of 200 lacked notices and availability](bugs/R9-notices-by-period.md)
+- [R10: Raising `retention_days` left every node unready](bugs/R10-retention-raised.md)
+- [R11: Commands hung on a silent node](bugs/R11-silent-node.md)
+- [R11b: `backup` waited for a paused node again for each pool](bugs/R11b-silent-for-each-pool.md)
+- [R12: A deadline that 0.3.0 allowed could not be restored](bugs/R12-old-deadline.md)
+- [R13: An older backup, restored after two restores, left the pool dead](bugs/R13-leap.md)
+- [R14: Planned owners, a pool named `lock`, and revocations](bugs/R14-small-faults.md)
+- [R14b: Two more names of pools got in the way](bugs/R14b-names-of-pools.md)
+- [R14c: Two spellings of a pool in one backup stopped the whole restore](bugs/R14c-two-spellings-in-one-backup.md)
+- [R15: An old listing retired units that served in another pool](bugs/R15-old-listing.md)
+- [R15b: A listing left out units that arrived while it was read](bugs/R15b-listing-during-a-move.md)
+- [R16: After a restore, commands that were applied were called `refused`](bugs/R16-refused-after-a-restore.md)
+- [R16b: Applied commands stayed `refused` if 0.4.0 had sealed the restored log](bugs/R16b-sealed-by-the-release-before.md)
+- [R17: A lost pool could not be restored once a replica of it had moved](bugs/R17-lost-after-a-move.md)
+- [R18: Neither remedy for damage in the only replica worked](bugs/R18-damage-in-the-only-replica.md)
+- [R18b: After a vouch for a damaged shard, checkpoints named its lost segments](bugs/R18b-shard-after-a-vouch.md)
+- [R18c: After a vouch for a damaged log, applied commands were called `refused`](bugs/R18c-refused-after-a-vouch.md)
+- [R18d: A shard that was mended under a standing target gave out its old stamps again](bugs/R18d-old-stamps-of-a-mended-shard.md)
+- [R18e: Just after a vouch, a damaged log took records and targets before its leap](bugs/R18e-target-before-the-leap.md)
+- [R19: A second `restore` said "Restored", and left the record without its segments](bugs/R19-restored-without-its-segments.md)
+- [R20: A split of a lost or just restored log claimed its epochs for the shards](bugs/R20-split-with-no-epoch.md)
+- [R21: After a restore of the wrong backup had been stopped, the right one was only half restored](bugs/R21-two-backups-in-one-restore.md)
+- [R21b: A backup during the restore of an older one overwrote the newer fleet](bugs/R21b-a-backup-after-the-wrong-restore.md)
+- [R21c: Where only shards were lost, a second restore left one on the older backup with no word](bugs/R21c-the-wrong-restore-of-shards.md)
+- [R21d: Two backups of 0.4.0 with the same record were taken for one](bugs/R21d-two-backups-of-one-date.md)
+- [R22: After a restore, `statement` first corrected nothing, and then too much](bugs/R22-correction-after-a-restore.md)
+- [R22b: New commands made up for lost ones in a correction (partly open)](bugs/R22b-new-evidence-for-lost.md)
+- [R23: One pool's failure stopped the statements of the others](bugs/R23-one-pool-stops-the-statements.md)
+- [R23b: `statement --archive` passed over a pool whose folder was missing](bugs/R23b-a-listed-pool-that-is-missing.md)
 
 ### Sites
 
-- [S1: One failed write of the Java agent's journal lost records and left a setpoint on](S1-failing-journal.md)
-- [S2: One bad SunSpec reading became the baseline](S2-one-bad-reading.md)
-- [S3: An inverter that was back under its own control was billed](S3-own-control.md)
-- [S3b: An inverter that refused its release was steered again on its old baseline](S3b-refused-release.md)
-- [S3c: What a late meter showed after a release was never paid](S3c-late-meter-after-a-release.md)
-- [S4: A setpoint outlived a dead `tidewell sunspec`, or ended early](S4-revert-timer.md)
-- [S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery](S5-house-and-sun.md)
-- [S5b: A hybrid inverter in the sun moved its battery the wrong way](S5b-setpoint-and-sun.md)
-- [S5c: After a cloud a hybrid's battery left its setpoint for minutes, and its records hid that](S5c-clouds.md)
-- [S5d: Under a thin cloud a hybrid with a small setpoint recorded nothing](S5d-thin-cloud.md)
-- [S5e: In the sun, a hybrid's losses were paid as delivery (partly open)](S5e-losses-in-the-sun.md)
-- [S5f: A battery that got full under a setpoint kept its baseline](S5f-full-under-a-setpoint.md)
-- [S5g: A rest before a reversal became the baseline](S5g-a-rest-before-a-reversal.md)
-- [S5h: A standby draw made a rest before a reversal the baseline](S5h-standby-draw-in-a-reversal.md)
-- [S5i: An agent that started in a rest before a reversal took that for its baseline](S5i-a-start-in-a-reversal.md)
-- [S5j: After a small load against the baseline, a rest still became the baseline](S5j-a-small-load-against-the-baseline.md)
-- [S6: An orderly stop of `tidewell sunspec` lost the open record](S6-orderly-stop.md)
-- [S7: A counter that reset killed the example agent, and one that stuck paid nothing](S7-faulty-counter.md)
-- [S7b: A counter that was behind the power readings was counted twice](S7b-late-counter.md)
-- [S7c: A coarse or late counter moved energy between the directions (partly fixed)](S7c-coarse-counter.md)
-- [S7e: Late power readings stood in for a sound counter](S7e-late-readings-beside-a-sound-counter.md)
-- [S8: Behind `tidewell sunspec`, a frozen power register proved targets and was paid](S8-frozen-register.md)
-- [S8b: A frozen power register became the baseline (partly fixed)](S8b-frozen-baseline.md)
-- [S8c: Nudges broke a maker's gap between setpoints (partly open)](S8c-nudges-within-a-gap.md)
-- [S9: `tidewell sunspec`, paused past a hold, made an impossible record](S9-paused-agent.md)
+- [S1: One failed write of the Java agent's journal lost records and left a setpoint on](bugs/S1-failing-journal.md)
+- [S2: One bad SunSpec reading became the baseline](bugs/S2-one-bad-reading.md)
+- [S3: An inverter that was back under its own control was billed](bugs/S3-own-control.md)
+- [S3b: An inverter that refused its release was steered again on its old baseline](bugs/S3b-refused-release.md)
+- [S3c: What a late meter showed after a release was never paid](bugs/S3c-late-meter-after-a-release.md)
+- [S4: A setpoint outlived a dead `tidewell sunspec`, or ended early](bugs/S4-revert-timer.md)
+- [S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery](bugs/S5-house-and-sun.md)
+- [S5b: A hybrid inverter in the sun moved its battery the wrong way](bugs/S5b-setpoint-and-sun.md)
+- [S5c: After a cloud a hybrid's battery left its setpoint for minutes, and its records hid that](bugs/S5c-clouds.md)
+- [S5d: Under a thin cloud a hybrid with a small setpoint recorded nothing](bugs/S5d-thin-cloud.md)
+- [S5e: In the sun, a hybrid's losses were paid as delivery (partly open)](bugs/S5e-losses-in-the-sun.md)
+- [S5f: A battery that got full under a setpoint kept its baseline](bugs/S5f-full-under-a-setpoint.md)
+- [S5g: A rest before a reversal became the baseline](bugs/S5g-a-rest-before-a-reversal.md)
+- [S5h: A standby draw made a rest before a reversal the baseline](bugs/S5h-standby-draw-in-a-reversal.md)
+- [S5i: An agent that started in a rest before a reversal took that for its baseline](bugs/S5i-a-start-in-a-reversal.md)
+- [S5j: After a small load against the baseline, a rest still became the baseline](bugs/S5j-a-small-load-against-the-baseline.md)
+- [S6: An orderly stop of `tidewell sunspec` lost the open record](bugs/S6-orderly-stop.md)
+- [S7: A counter that reset killed the example agent, and one that stuck paid nothing](bugs/S7-faulty-counter.md)
+- [S7b: A counter that was behind the power readings was counted twice](bugs/S7b-late-counter.md)
+- [S7c: A coarse or late counter moved energy between the directions (partly fixed)](bugs/S7c-coarse-counter.md)
+- [S7e: Late power readings stood in for a sound counter](bugs/S7e-late-readings-beside-a-sound-counter.md)
+- [S8: Behind `tidewell sunspec`, a frozen power register proved targets and was paid](bugs/S8-frozen-register.md)
+- [S8b: A frozen power register became the baseline (partly fixed)](bugs/S8b-frozen-baseline.md)
+- [S8c: Nudges broke a maker's gap between setpoints (partly open)](bugs/S8c-nudges-within-a-gap.md)
+- [S9: `tidewell sunspec`, paused past a hold, made an impossible record](bugs/S9-paused-agent.md)
 
 ### Interfaces
 
-- [I1: An older IEC 104 setpoint replaced a newer one](I1-setpoint-order.md)
-- [I1b: Setpoints were refused with no fault](I1b-setpoints-refused-with-no-fault.md)
-- [I1c: Through a station of 0.4.0 an older setpoint replaced a newer (partly open)](I1c-order-through-an-old-station.md)
-- [I2: A held target came back](I2-hold-revived.md)
-- [I2b: A slow master's setpoint was not held](I2b-hold-for-a-slow-master.md)
-- [I3: A master heard of a miss after 4.3 to 4.7 s](I3-late-points.md)
-- [I4: Reads within the limits ended a node with OutOfMemoryError](I4-readers-memory.md)
-- [I4b: Other requests within the limits ended a node](I4b-more-ways-to-fill-the-heap.md)
-- [I4c: An orderly stop logged a failure of the IEC 104 station](I4c-error-at-a-stop.md)
-- [I5: A confirmed setpoint was not followed, and a refused one took effect](I5-true-confirmations.md)
-- [I5b: A setpoint in force could be refused during an upgrade](I5b-retry-across-releases.md)
-- [I6: With `hold`, a master that only read fought an HTTP operator](I6-hold-only-setpoints.md)
-- [I6b: An upgrade dropped a held setpoint](I6b-hold-through-an-upgrade.md)
-- [I7: One home could take the MQTT port, and bare sockets kept the operator off IEC 104](I7-places-by-identity.md)
-- [I7b: One identity could take every place for requests](I7b-places-for-requests.md)
-- [I8: A revoked admin's open request still took effect](I8-revoked-request.md)
-- [I9: A pool that could commit nothing was ready](I9-one-readiness.md)
-- [I9b: A replica that was not ready still exported its figures](I9b-stale-metrics.md)
-- [I10: The dashboard and the status showed what was no longer true](I10-true-views.md)
-- [I10b: During a split, the status left units out and called all well](I10b-units-missing-in-a-split.md)
-- [I11: A flood got no reason, and an operator could confirm a guess of the owners](I11-flood-and-guess.md)
-- [I11: A name could become a formula](I11-formula-in-a-name.md)
-- [I12: A listing that a full disk cut short exited with 0](I12-output-cut-short.md)
-- [I13: A node that lost its disk let a revoked operator steer (partly open)](I13-forgotten-revocation.md)
-- [I13b: A sole founder on an empty disk waited for no revocations](I13b-founder-that-knew-no-peer.md)
-- [I14: A setpoint could be refused, and then take effect](I14-conflict-for-a-free-seq.md)
-- [I15: A pool's troubles were denied by a node that could not know](I15-troubles-of-an-unknown-pool.md)
-- [I16: A drained node's last word on a healthy pool was `no_coordinator`](I16-conditions-of-a-pool-that-left.md)
-- [I17: Renewing a unit's certificate took its agent off until a restart](I17-renewed-certificate-of-an-agent.md)
+- [I1: An older IEC 104 setpoint replaced a newer one](bugs/I1-setpoint-order.md)
+- [I1b: Setpoints were refused with no fault](bugs/I1b-setpoints-refused-with-no-fault.md)
+- [I1c: Through a station of 0.4.0 an older setpoint replaced a newer (partly open)](bugs/I1c-order-through-an-old-station.md)
+- [I2: A held target came back](bugs/I2-hold-revived.md)
+- [I2b: A slow master's setpoint was not held](bugs/I2b-hold-for-a-slow-master.md)
+- [I3: A master heard of a miss after 4.3 to 4.7 s](bugs/I3-late-points.md)
+- [I4: Reads within the limits ended a node with OutOfMemoryError](bugs/I4-readers-memory.md)
+- [I4b: Other requests within the limits ended a node](bugs/I4b-more-ways-to-fill-the-heap.md)
+- [I4c: An orderly stop logged a failure of the IEC 104 station](bugs/I4c-error-at-a-stop.md)
+- [I5: A confirmed setpoint was not followed, and a refused one took effect](bugs/I5-true-confirmations.md)
+- [I5b: A setpoint in force could be refused during an upgrade](bugs/I5b-retry-across-releases.md)
+- [I6: With `hold`, a master that only read fought an HTTP operator](bugs/I6-hold-only-setpoints.md)
+- [I6b: An upgrade dropped a held setpoint](bugs/I6b-hold-through-an-upgrade.md)
+- [I7: One home could take the MQTT port, and bare sockets kept the operator off IEC 104](bugs/I7-places-by-identity.md)
+- [I7b: One identity could take every place for requests](bugs/I7b-places-for-requests.md)
+- [I8: A revoked admin's open request still took effect](bugs/I8-revoked-request.md)
+- [I9: A pool that could commit nothing was ready](bugs/I9-one-readiness.md)
+- [I9b: A replica that was not ready still exported its figures](bugs/I9b-stale-metrics.md)
+- [I10: The dashboard and the status showed what was no longer true](bugs/I10-true-views.md)
+- [I10b: During a split, the status left units out and called all well](bugs/I10b-units-missing-in-a-split.md)
+- [I11: A flood got no reason, and an operator could confirm a guess of the owners](bugs/I11-flood-and-guess.md)
+- [I11: A name could become a formula](bugs/I11-formula-in-a-name.md)
+- [I12: A listing that a full disk cut short exited with 0](bugs/I12-output-cut-short.md)
+- [I13: A node that lost its disk let a revoked operator steer (partly open)](bugs/I13-forgotten-revocation.md)
+- [I13b: A sole founder on an empty disk waited for no revocations](bugs/I13b-founder-that-knew-no-peer.md)
+- [I14: A setpoint could be refused, and then take effect](bugs/I14-conflict-for-a-free-seq.md)
+- [I15: A pool's troubles were denied by a node that could not know](bugs/I15-troubles-of-an-unknown-pool.md)
+- [I16: A drained node's last word on a healthy pool was `no_coordinator`](bugs/I16-conditions-of-a-pool-that-left.md)
+- [I17: Renewing a unit's certificate took its agent off until a restart](bugs/I17-renewed-certificate-of-an-agent.md)
 
 ### Tests and documents
 
-- [X1: Tests that could fail by chance](X1-chance-failures.md)
-- [X2: The stored sample of 0.4.0 was not the release's](X2-samples-of-the-release.md)
-- [X3: Checks of the audit that had been loosened](X3-loosened-checks.md)
-- [X3: `ReleasedDataTest` failed once on the digest of `notices.csv`](X3-new-notice-in-old-data.md)
-- [X4: What the audit could not see](X4-blind-spots.md)
-- [X5: Statements of the docs that the code or the figures contradicted](X5-docs-against-code.md)
-- [X6: Breaches that fault runs showed before any test did (partly open)](X6-seen-and-not-traced.md)
-- [X7: A drill counted late records as lost (fixed)](X7-late-records-counted-as-lost.md)
-- [X8: Three checks of the audit failed a sound system](X8-three-checks-of-the-audit.md)
-- [X9: A checker took a schedule's overshoot for the return of an old target (fixed)](X9-overshoot-taken-for-a-return.md)
+- [X1: Tests that could fail by chance](bugs/X1-chance-failures.md)
+- [X2: The stored sample of 0.4.0 was not the release's](bugs/X2-samples-of-the-release.md)
+- [X3: Checks of the audit that had been loosened](bugs/X3-loosened-checks.md)
+- [X3: `ReleasedDataTest` failed once on the digest of `notices.csv`](bugs/X3-new-notice-in-old-data.md)
+- [X4: What the audit could not see](bugs/X4-blind-spots.md)
+- [X5: Statements of the docs that the code or the figures contradicted](bugs/X5-docs-against-code.md)
+- [X6: Breaches that fault runs showed before any test did (partly open)](bugs/X6-seen-and-not-traced.md)
+- [X7: A drill counted late records as lost (fixed)](bugs/X7-late-records-counted-as-lost.md)
+- [X8: Three checks of the audit failed a sound system](bugs/X8-three-checks-of-the-audit.md)
+- [X9: A checker took a schedule's overshoot for the return of an old target (fixed)](bugs/X9-overshoot-taken-for-a-return.md)

@@ -744,10 +744,10 @@ def main() -> None:
     parser.add_argument("--limit-w", type=int, default=5_000)
     # Keeps new setpoints as far apart as the maker demands. The gain was not measured. Off (0) by default, since a
     # gap slows the unit's response. Set it, as in the fleet's table, if the maker names one. See
-    # journal/real-hardware.md.
+    # journal/decisions/real-hardware.md.
     parser.add_argument("--command-gap-ms", type=int, default=0, help="the least time between two new setpoints")
     # Encrypts the link, and proves who the unit is. Off by default, since it needs a folder from `tidewell pki`. Turn
-    # it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See journal/identities.md.
+    # it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See journal/decisions/identities.md.
     parser.add_argument("--tls", type=Path, help="the unit's folder from `tidewell pki`")
     options = parser.parse_args()
     if not re.fullmatch(r"[\w.-]+", options.pool, re.ASCII):

@@ -60,16 +60,17 @@ public record NodeConfig(
             @Default("{}") Map<Integer, Yaml> routes,
             // Encrypts every port, and admits only the cluster's identities. Off by default, since it needs a folder
             // from `tidewell pki`, and cost about a fifth more CPU. Turn it on for anything but a trial on loopback:
-            // other addresses are refused without it. See journal/identities.md.
+            // other addresses are refused without it. See journal/decisions/identities.md.
             @Nullable String tls,
             // Lets a grid operator's master station steer pools. The gain was not measured. Off by default, since it
             // opens one more port that takes targets. Set it when an operator speaks IEC 104. See
-            // journal/iec104-setpoints.md.
+            // journal/decisions/iec104-setpoints.md.
             @Nullable @Range(min = 1, max = MAX_PORT) Integer iec104Port,
             @Nullable String iec104Points,
             // Bounds the disk, where 0.4.0's record grew by about 4 GB a day at 60,000 units. Off (0) by default,
             // since deleted rows prove no activation. Set it once you know how long proof is owed, and backups run
-            // more often than that. See journal/sealing.md, journal/archive-figures.md and journal/R1-retention.md.
+            // more often than that. See journal/decisions/sealing.md, journal/decisions/archive-figures.md and
+            // journal/bugs/R1-retention.md.
             @Default("0") @Range(max = 36_500) int retentionDays,
 
             @Default("100000") @Range(min = 1, max = 10_000_000)

@@ -32,7 +32,7 @@ import tidewell.settlement.segment.SegmentFolder;
 
 /**
  * Makes an archive of a scenario in virtual time, unless the folder exists, and measures it. The arguments are the
- * scenario, of over an hour, and the folder. The command is in journal/archive-figures.md.
+ * scenario, of over an hour, and the folder. The command is in journal/decisions/archive-figures.md.
  */
 public final class ArchiveFigures {
     private static final int QUERIES = 101;

@@ -14,7 +14,7 @@ import tidewell.settlement.segment.SegmentFolder;
 
 /**
  * Compares the stated energy of pools with the truth, in virtual time. The arguments are a folder, which keeps the runs
- * for the next time, and then recipes. The command is in journal/stated-energy.md.
+ * for the next time, and then recipes. The command is in journal/decisions/stated-energy.md.
  */
 public final class EnergyFigures {
     private EnergyFigures() {}

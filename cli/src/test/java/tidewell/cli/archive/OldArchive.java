@@ -22,7 +22,7 @@ import tidewell.settlement.wire.Revision;
 
 /**
  * Writes 60 days of a pool's segments, as many as the largest pool of 60,000 units seals but with 20 units in each.
- * The argument is the pool's folder. The commands that time it are in journal/old-archives.md.
+ * The argument is the pool's folder. The commands that time it are in journal/decisions/old-archives.md.
  */
 public final class OldArchive {
     private static final int SEGMENTS = 104_000;

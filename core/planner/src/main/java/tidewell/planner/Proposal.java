@@ -7,7 +7,7 @@ import tidewell.protocol.log.PoolSettings;
 
 /**
  * The power to trade for one quarter-hour, so that a pool stays able to deliver both ways. It is positive for a sale,
- * and stands in place of whatever is scheduled for then. See journal/energy-schedule.md.
+ * and stands in place of whatever is scheduled for then. See journal/decisions/energy-schedule.md.
  */
 public record Proposal(long fromSecond, long watts) {
     /** Beyond this, the present charge says too little. */

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The kernel's own failures, on file systems that the test mounts. */
 // -Dmounts=true adds the kernel's own full disks and failed write-backs to the simulated ones. The gain was not
 // measured. Off by default, since it needs root and loop devices. Turn it on after a change to how the log writes or
-// syncs. See journal/what-the-log-assumes.md.
+// syncs. See journal/decisions/what-the-log-assumes.md.
 @EnabledIfSystemProperty(named = "mounts", matches = "true", disabledReason = "needs root and loop devices")
 class MountedDiskTest {
     private static final int SMALL = 100;

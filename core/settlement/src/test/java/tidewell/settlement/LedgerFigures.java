@@ -29,7 +29,7 @@ import tidewell.testkit.VirtualTime;
 
 /**
  * Measures the CPU time of one replica's ledger, for a made-up pool in which every unit has a command and a record each
- * second. The arguments are a new folder, the units and the seconds. The command is in journal/sealing.md.
+ * second. The arguments are a new folder, the units and the seconds. The command is in journal/decisions/sealing.md.
  */
 public final class LedgerFigures {
     private static final int UNITS_PER_ENTRY = 10_000;

@@ -97,7 +97,7 @@ public final class PointTable {
         // With `hold`, a setpoint stays in force while its master lives, and does not ramp to zero after
         // keep_target_ms. The gain was not measured. Off by default, since a master whose link answers while its
         // control has stopped would be followed for ever. Turn it on for a master that sends only on a change. See
-        // journal/iec104-setpoints.md.
+        // journal/decisions/iec104-setpoints.md.
         boolean hold = row.has("hold") && row.flag("hold");
         if (hold && coding.use != Coding.Use.COMMAND) {
             throw row.error("hold", "only a setpoint can be held. Leave it empty.");

@@ -29,7 +29,7 @@ public final class VouchCommand implements Subcommand, Runnable {
 
     // Ends a wait for a voter that will never return. The gain was not measured. Off by default, since entries that
     // only its disk held are lost. Use it only when `status` asks for it and that disk is gone for good. See
-    // journal/L1-true-vouch.md.
+    // journal/bugs/L1-true-vouch.md.
     @Option(
             names = "--gone",
             split = ",",
@@ -38,7 +38,7 @@ public final class VouchCommand implements Subcommand, Runnable {
     private List<Integer> gone = new ArrayList<>();
 
     // Carries --gone out; there is no gain to measure. Off by default, since that cannot be undone. Turn it on after
-    // reading what may be lost. See journal/L1-true-vouch.md.
+    // reading what may be lost. See journal/bugs/L1-true-vouch.md.
     @Option(
             names = "--yes",
             description = "Accepts what --gone may lose. Without it, the command only says what that is.")

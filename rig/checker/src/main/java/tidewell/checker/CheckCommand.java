@@ -35,7 +35,8 @@ public final class CheckCommand implements Subcommand, Callable<Integer> {
     Path part;
 
     // Scored 500,000 units in 4 s, where the whole tables took 45 s. Off by default, since it needs a summary from
-    // --part for every simulator. Turn it on when the simulators ran on other machines. See journal/checker.md.
+    // --part for every simulator. Turn it on when the simulators ran on other machines. See
+    // journal/decisions/checker.md.
     @Option(names = "--merge", description = "Use the summaries in DIR/parts in place of the large tables.")
     boolean merge;
 

@@ -36,7 +36,7 @@ public final class DrillCommand extends LongCommand {
 
     // Tests the order of targets too: campaigns offered about 13,000 conflicting ones with it, and none was accepted.
     // Off by default, since it adds requests that a scenario does not ask for. Turn it on to repeat a campaign's run.
-    // See journal/drill-faults.md and journal/fault-campaign.md.
+    // See journal/decisions/drill-faults.md and journal/decisions/fault-campaign.md.
     @Option(
             names = "--second-operator",
             description = "Repeat, reorder and contradict targets on further connections, as a campaign does.")

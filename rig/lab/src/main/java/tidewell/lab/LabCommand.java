@@ -65,7 +65,7 @@ public final class LabCommand implements Subcommand, Runnable {
     Integer shards;
 
     // Tries a split under load; there is no gain to measure. Off by default, since a split disturbs the family's own
-    // figures. Turn it on after a change to shards. See journal/P2-same-power-twice.md.
+    // figures. Turn it on after a change to shards. See journal/bugs/P2-same-power-twice.md.
     @Option(
             names = "--split-at",
             paramLabel = "SECONDS",
@@ -78,7 +78,7 @@ public final class LabCommand implements Subcommand, Runnable {
 
     // Raised a day of RegA from 49% delivered to over 99.9%, at 30 minutes' notice. Off by default, since it assumes
     // a desk that trades every proposal. Turn it on for runs of hours, in which charge drifts. See
-    // journal/energy-schedule.md.
+    // journal/decisions/energy-schedule.md.
     @Option(
             names = "--trade",
             paramLabel = "MINUTES",

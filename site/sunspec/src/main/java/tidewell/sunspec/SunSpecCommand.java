@@ -70,7 +70,8 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     private Path journal = Path.of("");
 
     // Encrypts the link, and proves who the unit is. Off by default, since it needs a folder from `tidewell pki`.
-    // Turn it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See journal/identities.md.
+    // Turn it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See
+    // journal/decisions/identities.md.
     @Option(names = "--tls", paramLabel = "DIR", description = "The unit's folder from `tidewell pki`.")
     private @Nullable Path tls;
 
@@ -82,14 +83,14 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
 
     // Keeps new setpoints as far apart as the maker demands. The gain was not measured. Off (0) by default, since a
     // gap slows the unit's response. Set it, as in the fleet's table, if the maker names one. See
-    // journal/real-hardware.md.
+    // journal/decisions/real-hardware.md.
     @Option(names = "--command-gap-ms", description = "The maker's least time between two new setpoints.")
     private int commandGapMillis;
 
     // Keeps the sun out of WSet, which would otherwise move such a battery by the sun's power too. The gain was not
     // measured on a device. Off by default, since model 704 controls the AC terminals: there, leaving out 2 kW of sun
     // made +1 kW give 1 kW less. Turn it on if the inverter's manual says that WSet is the battery's alone. See
-    // journal/S5b-setpoint-and-sun.md.
+    // journal/bugs/S5b-setpoint-and-sun.md.
     @Option(names = "--wset-without-sun", description = "On this hybrid inverter, WSet is the battery's power alone.")
     private boolean wsetWithoutSun;
 

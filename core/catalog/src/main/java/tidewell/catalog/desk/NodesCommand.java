@@ -135,7 +135,7 @@ public final class NodesCommand implements Subcommand {
             @Parameters(paramLabel = "NODE", description = "Default: all.") @Nullable List<Integer> ids,
             // Restarts the nodes with no person at hand. The gain was not measured. Off by default, since only the
             // administrator knows how a node is restarted. Give it where one command can restart any node. See
-            // journal/membership.md.
+            // journal/decisions/membership.md.
             @Option(
                             names = "--with",
                             paramLabel = "COMMAND",

@@ -68,7 +68,8 @@ public final class ScheduleCommand implements Subcommand {
                     int noticeMinutes,
             // Keeps a pool's charge in range with no step by hand: taking every proposal raised a day of RegA from
             // 49% delivered to over 99.9%. Off by default, since the pool then delivers energy whether or not anyone
-            // bought it. Turn it on only where all that it prints is then traded. See journal/energy-schedule.md.
+            // bought it. Turn it on only where all that it prints is then traded. See
+            // journal/decisions/energy-schedule.md.
             @Option(
                             names = "--accept",
                             description = "Also loads it. The pools will then deliver it, so it must be traded.")

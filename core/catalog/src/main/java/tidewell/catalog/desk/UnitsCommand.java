@@ -34,7 +34,7 @@ public final class UnitsCommand implements Subcommand {
             @Parameters(paramLabel = "FILE") Path file,
             // Changes many units' pools with one table. The gain was not measured. Off by default, since a mistyped
             // pool would take a unit from the pool that counts on it. Turn it on when the move is meant. See
-            // journal/M5-journal-knows-its-pool.md for what a move does to records.
+            // journal/bugs/M5-journal-knows-its-pool.md for what a move does to records.
             @Option(names = "--move", description = "Moves units that are listed under another pool than their own.")
                     boolean move) {
         upload.file(ROUTE, file, move);

@@ -30,13 +30,13 @@ final class Upload {
     NodeOptions node;
 
     // Shows a table's mistakes before they take effect, in 3.7 s for 500,000 units. Off by default, since a table is
-    // given in order to apply it. Turn it on first for a large or unfamiliar table. See journal/catalog.md.
+    // given in order to apply it. Turn it on first for a large or unfamiliar table. See journal/decisions/catalog.md.
     @Option(names = "--dry-run", description = "Says what would change, and changes nothing.")
     private boolean dryRun;
 
     // Admits a battery that would last under 60 s or over 200 hours. The gain was not measured. Off by default, since
     // such ratings are nearly always a thousandfold off. Turn it on once the data sheet bears them out. See
-    // journal/fleet-tables.md.
+    // journal/decisions/fleet-tables.md.
     @Option(names = "--odd-ratings", description = "Takes units' ratings that look as if they were in the wrong unit.")
     private boolean oddRatings;
 

@@ -56,7 +56,7 @@ public final class RestoreCommand extends ClusterCommand {
     private @Nullable Path unitsNow;
 
     // Lets a lost pool take targets again. The gain was not measured. Off by default, since its past activations can
-    // then never be proved. Use it only when no disk and no backup has the record. See journal/R6-lost-pool.md.
+    // then never be proved. Use it only when no disk and no backup has the record. See journal/bugs/R6-lost-pool.md.
     @Option(
             names = "--give-up",
             paramLabel = "POOL",

@@ -114,7 +114,7 @@ public final class PkiCommand implements Subcommand {
             @Parameters(paramLabel = "NAME") String name,
             // Ends the old certificates of an identity and keeps it working. The gain was not measured. Off by
             // default, since after a theft none may be left. Turn it on after a renewal, once the new one is handed
-            // over. See journal/identities.md.
+            // over. See journal/decisions/identities.md.
             @Option(names = "--keep-newest", description = "Revokes only those that `issue` has replaced.")
                     boolean keepNewest) {
         int count = Authority.open(root).revoke(role, name, keepNewest);

@@ -19,7 +19,7 @@ final class NodeList {
     private List<String> addresses;
 
     // Encrypts the link, and proves who is asking. Off by default, since it needs a folder from `tidewell pki`. Turn
-    // it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See journal/identities.md.
+    // it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See journal/decisions/identities.md.
     @Option(names = "--tls", paramLabel = "DIR", description = "An administrator's identity, made by `tidewell pki`.")
     private @Nullable Path tls;
 

@@ -51,7 +51,7 @@ public final class ConformanceCommand implements Subcommand, Callable<Integer> {
     private int port;
 
     // Tests an agent's TLS as well. The gain was not measured. Off by default, since it needs a folder from `tidewell
-    // pki`. Turn it on for an agent that will use TLS. See journal/identities.md.
+    // pki`. Turn it on for an agent that will use TLS. See journal/decisions/identities.md.
     @Option(names = "--tls", paramLabel = "DIR", description = "Serve TLS as this node identity from `tidewell pki`.")
     private @Nullable Path identity;
 

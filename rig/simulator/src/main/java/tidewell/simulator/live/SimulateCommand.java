@@ -58,13 +58,13 @@ public final class SimulateCommand implements Subcommand, Runnable {
     private @Nullable Long startAtMicros;
 
     // Gives a cluster units to try by hand; there is no gain to measure. Off by default, since a scored run needs the
-    // same start as its operator. Turn it on to try an installation. See journal/simulator.md.
+    // same start as its operator. Turn it on to try an installation. See journal/decisions/simulator.md.
     @Option(names = "--free-running", description = "Run alone: start when ready, and go on until interrupted.")
     private boolean freeRunning;
 
     // Encrypts the link, and proves who each maker and unit is. Off by default, since it needs a folder from
     // `tidewell pki`. Turn it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See
-    // journal/identities.md.
+    // journal/decisions/identities.md.
     @Option(
             names = "--tls",
             paramLabel = "DIR",

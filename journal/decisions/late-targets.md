@@ -57,5 +57,5 @@ waits for nothing out of the epoll set, and then modifies it as if it were still
 Epoll also calls on a descriptor's bare number, and a review showed a closed connection being dated
 by the next one to get that number. The call now runs on the socket's own thread.
 
-The kernel dates only the last bytes, so a TLS goodbye makes a target look younger ([pipelined requests](N20-slow-links-age-suspend.md) are allowed for). The stall watch therefore stays,
+The kernel dates only the last bytes, so a TLS goodbye makes a target look younger ([pipelined requests](../bugs/N20-slow-links-age-suspend.md) are allowed for). The stall watch therefore stays,
 as does `Beat` for waits in the network. The 3 s in which an answer is owed now count from the same arrival: the audit had seen 3.5 to 3.7 s from cold nodes.

@@ -4,7 +4,7 @@ Found by: a tester of upgrades and operations.
 
 **Showed.** Two of three nodes were upgraded, and the third was down for 30 s. The pool sealed a segment of format 4. Back on 0.4.0, that node was never ready, and `nodes restart` waited for it.
 
-**Cause.** The ledger asked whether all members of the log were upgraded, but [a dead member leaves the log](dead-members.md) after 0.4 s. The rule of [N14d](N14d-unheard-replica-counted-as-upgraded.md) for marks and overtaken targets did the same.
+**Cause.** The ledger asked whether all members of the log were upgraded, but [a dead member leaves the log](../decisions/dead-members.md) after 0.4 s. The rule of [N14d](N14d-unheard-replica-counted-as-upgraded.md) for marks and overtaken targets did the same.
 
 **Fix.** A placement names those of its lineup that the catalog does not know to be upgraded. Both rules count them beside the log's members. The other uses of the members are about majorities, or about whom to send to.
 

@@ -46,7 +46,7 @@ Each "fixed" has a test that fails without its fix.
 | A command has one object, and no sequence bit | Stricter than lib60870, which reads the first object of any. The station closes, and logs why. |
 | The bits of CP56Time2a, and IV and NT in both quality bytes | j60870 reads the time tags and IV as meant, and the station reads lib60870's tags. NT has lib60870's value, but was not seen live. |
 
-Kept on purpose, and [declared](../docs/reference/iec104.md):
+Kept on purpose, and [declared](../../docs/reference/iec104.md):
 
 - **Test frames** go every 250 ms even while data flows, and get 2 s in place of t1. Clause 5.2 sends them only when idle. They are the proof of age.
 - **No redundancy groups.** A group has one started connection and one event buffer. Across nodes that needs a replicated buffer, for

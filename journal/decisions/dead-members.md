@@ -56,7 +56,7 @@ The drill now delivers 98.5% at 6,000 units (1ed6040, one run on a shared machin
 The catalog's leader moves its replicas after three minutes without a poll. One minute would catch reboots, and a copy of a long record costs
 hours of disk and network. Five was the aim for being whole again. The node's state does not change, so nothing must be undone if it returns.
 
-A replica is never copied into a [site](../docs/operating/membership.md#sites) that has its share. The other way would make a group proof against
+A replica is never copied into a [site](../../docs/operating/membership.md#sites) that has its share. The other way would make a group proof against
 one more node while a site is down, but would start a third of all replicas copying onto the nodes that have just taken over the load, and then back.
 
 ## A restore after a replacement

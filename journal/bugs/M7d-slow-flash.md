@@ -14,4 +14,4 @@ One write is under way at most, so a power cut still tears only the last entry.
 **Cost.** A record or a new token waits for a note that is under way, so the agent can stand for two syncs after steering, where 0.4.0 stood for one.
 
 **Wear.** With a command every 2 s the example agent made 2.97 syncs a second, and the kernel counted 1.07 GB a day, without the file system's own journal. That is six times the syncs of 0.4.0.
-It is the price of the notes, and [the guide](../docs/operating/sites.md#the-journals-flash) now gives it.
+It is the price of the notes, and [the guide](../../docs/operating/sites.md#the-journals-flash) now gives it.

@@ -54,7 +54,7 @@ Nothing on the path of a target, and nothing that runs unasked, sends between al
 
 ## The limits that come first
 
-1. **The largest pool.** A pool is never split, so it must [fit one node](../docs/reference/limits.md#the-size-of-a-pool), and more machines do nothing for it.
+1. **The largest pool.** A pool is never split, so it must [fit one node](../../docs/reference/limits.md#the-size-of-a-pool), and more machines do nothing for it.
 2. **The number of pools.** 200 pools give work to 600 nodes at most. 2,000,000 units need about 30 cores, so 1,000 machines would be for a fleet
    far beyond the 5,000,000 units that one table may hold.
 3. **People's time.** A rolling restart takes [about 12 s a node](membership.md), so over three hours. Nodes that share no pool could restart

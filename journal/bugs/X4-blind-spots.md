@@ -8,7 +8,7 @@ Found by: the outside review of 0.4.0.
 read no log. Its faults had no single link, hung disk, change of `replicas`, lost site or second vouch, and its master never held or sent two values close together.
 
 **Fix.** Notices are judged after repeats are dropped, by `seq`, for every target that took effect. The modes `links`, `outages` and `resize` have those faults.
-[The list of promises](../audit/promises.md) names each row's check.
+[The list of promises](../../audit/promises.md) names each row's check.
 
 **Test.** `python3 -m audit outages --seed 8109 --agents plain --tidewell PATH`, with the launcher of 8d23074:
 

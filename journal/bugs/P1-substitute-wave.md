@@ -4,7 +4,7 @@ Found by: the outside review of 0.4.0.
 
 **Showed.** A maker's cloud lost its units and kept its link: 25% overshoot. Links that failed after two trips gave 15%, commands that were 1.2 s late 8%, and a paused shard 12%.
 
-**Cause.** The first two were taken for trips and replaced at once, while their holds ran. Late commands missed the [short windows](short-windows.md) late in a period, so their units were taken for deaf and replaced, and the second copies then landed on top.
+**Cause.** The first two were taken for trips and replaced at once, while their holds ran. Late commands missed the [short windows](../decisions/short-windows.md) late in a period, so their units were taken for deaf and replaced, and the second copies then landed on top.
 
 **Fix.** No unit is presumed stopped before its hold has ended. A recent trip still shortens the holds. Every revision gets its whole fence window, and the second copies are gone.
 

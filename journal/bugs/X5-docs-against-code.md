@@ -13,7 +13,7 @@ Found by: the outside review of 0.4.0.
 | D3 | What was committed leaves within a second of a cut. | A shard commands for its grant, and the limit grows on slow links. | The code is unchanged. Promise 5 now gives both, and the [paused sender](N19-answers-and-bursts.md). |
 | D4 | Without a majority all units rest within 10 s. | A hold could begin 3 s late. | The code is mended ([N18b](N18b-baseline-in-ten-seconds.md)). |
 | D5 | Only meters prove a target. | Learned responses counted. | The code is mended ([N7](N7-frozen-coarse-meter.md), [N8](N8-predicted-met.md)). A response still gives the shape between two readings, as the page says. Promise 3 no longer assumes anything of silent units. |
-| D6, D7 | The changelog's "Fixed", and the audit's result in the figures. | Both claimed more than the runs showed. | See the [changelog](../CHANGELOG.md) and the [figures](../docs/figures.md). |
+| D6, D7 | The changelog's "Fixed", and the audit's result in the figures. | Both claimed more than the runs showed. | See the [changelog](../../CHANGELOG.md) and the [figures](../../docs/figures.md). |
 | D8 | The same `seq` and value always give the same epoch. | Only for 2,048 targets, and not after a new start or a restore. | The reference gives all three limits, and the OpenAPI description the first. |
 | D9 | The tests open what each release wrote. | The sample of 0.4.0 was older than the release. | There are two from the release ([X2](X2-samples-of-the-release.md)). |
 | D10 | Targets are refused for load only at the rate limit, or after a stall. | Also when the record is full, or they have waited too long. | The limits name all four. |
@@ -25,4 +25,4 @@ Found by: the outside review of 0.4.0.
 Two more were found. The runbook quoted a finding that `status` does not have, and expected `short` in a maker's outage, where silent units give `unconfirmed`.
 The HTTP reference showed a cause that no node gives.
 
-**Test.** `PagesTest` checks links and commands, and `WalkthroughTest` runs them. No test reads the prose: [the audit](../audit/promises.md) checks what it promises.
+**Test.** `PagesTest` checks links and commands, and `WalkthroughTest` runs them. No test reads the prose: [the audit](../../audit/promises.md) checks what it promises.

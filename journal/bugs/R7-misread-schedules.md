@@ -14,7 +14,7 @@ any sign of a split number. Other tables now also see short rows between two str
 
 **No fix is possible** for `1200,5,800` under `up_kw,down_kw,scheduled_kw`, when every row is full. It is an expected failure.
 A reader sees only the bytes, and these are the same for 1200.5 and 800 with the last cell left out, and for three whole numbers. So it must take both, or refuse both.
-To refuse both is to refuse any two whole numbers side by side, as in `18000,0` and `12000,15000`: the example of [the manual](../docs/operating/awards.md), here and in 0.4.0.
+To refuse both is to refuse any two whole numbers side by side, as in `18000,0` and `12000,15000`: the example of [the manual](../../docs/operating/awards.md), here and in 0.4.0.
 No bound helps, since 5 kW down is a lawful award. A warning would come with nearly every sound table. One row that is short or long anywhere in the table does get it refused.
 
 Tables of units and pools still take short rows, as `docs/reference/tables.md` says.

@@ -86,5 +86,5 @@ a meter with no noise that the planner took for a noisy or slow one, which has b
 ## On a quiet machine
 
 At a load of over 100, one pool of 400,000 delivered 0 to 10%, and one of 200,000 nothing. That left open whether shards should be the default at all. On a quiet machine of 32 cores,
-[three runs](../docs/figures.md#speed-and-cost) gave 100% each, against 20 to 50% in one log. So they stay on. They took 2.7 times the CPU, which has not been profiled: one log is bound by its thread and
+[three runs](../../docs/figures.md#speed-and-cost) gave 100% each, against 20 to 50% in one log. So they stay on. They took 2.7 times the CPU, which has not been profiled: one log is bound by its thread and
 sheds reports, and a run of 30 s is mostly compiling.
