@@ -24,18 +24,12 @@ final class Attention {
 
     private final Parts parts;
     private final Skimmer skimmer;
-    private int informant = ReplicatedLog.NOBODY;
     private long steadySinceMillis;
 
     Attention(Parts parts, Skimmer skimmer) {
         this.parts = parts;
         this.skimmer = skimmer;
         steadySinceMillis = parts.world().nowMillis();
-    }
-
-    /** The leader has sent its figures. One of an older release does not, and its followers must work out their own. */
-    void leaderInforms(int node) {
-        informant = node;
     }
 
     void tick() {
@@ -48,7 +42,8 @@ final class Attention {
     private boolean isLeaderSteady() {
         int leader = parts.log().leader();
         Peers peers = parts.peers();
-        return leader == informant
+        return leader != ReplicatedLog.NOBODY
+                && leader != parts.world().node()
                 && (parts.groups().isShard()
                         ? peers.heardWithin(leader, SHARD_FALTERING_MILLIS)
                         : peers.heardWithin(leader, FALTERING_MILLIS) && peers.roundTripMillis(leader) <= NEAR_MILLIS);

@@ -46,7 +46,6 @@ final class Notices {
     private final Deque<Timed> latelyMet = new ArrayDeque<>();
     private long warnedMillis = -PeerClock.UNBOUNDED_MILLIS;
     private long shortMillis = -PeerClock.UNBOUNDED_MILLIS;
-    private boolean marking = true;
 
     Notices(Surroundings world, PoolState state, TargetInForce target) {
         this.target = target;
@@ -63,15 +62,6 @@ final class Notices {
                 .setCause(cause)
                 .setRaisedUs(world.clock().wallMicros())
                 .setNode(world.node());
-    }
-
-    /** A mark promises a last word, which every replica must be able to give. */
-    void marking(boolean allFinishVerdicts) {
-        marking = allFinishVerdicts;
-    }
-
-    boolean isMarking() {
-        return marking;
     }
 
     /** Numbers a notice that is not its target's verdict. */

@@ -13,7 +13,7 @@ import tidewell.protocol.log.PoolSettings;
  * @param reading which of the pool's signs and addresses it was read by, counted from 1, or 0 if that is not known
  */
 public record Offer(long seq, long targetWatts, long ageMillis, long setpointId, long slackMillis, long reading) {
-    /** Release 0.4.0 neither sends nor logs an id, whichever way a target came. */
+    /** Only in the log: an epoch that follows no target, or a target that 0.4.0 stored, whichever way it came. */
     public static final long UNKNOWN_ORIGIN = 0;
 
     /** It came over HTTP, with the operator's own seq. */
@@ -23,7 +23,7 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId,
     private static final int MAX_TIMES_SOLD = 10;
 
     public Offer(long seq, long targetWatts, long ageMillis) {
-        this(seq, targetWatts, ageMillis, UNKNOWN_ORIGIN);
+        this(seq, targetWatts, ageMillis, OWN_SEQ);
     }
 
     public Offer(long seq, long targetWatts, long ageMillis, long setpointId) {
@@ -57,18 +57,14 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId,
 
     /** Whether two attempts with the same seq and value, and these ids, may be at one target. */
     static boolean mayBeOne(long earlierId, long laterId) {
-        return laterId <= UNKNOWN_ORIGIN || earlierId == UNKNOWN_ORIGIN || earlierId == laterId;
+        return laterId == OWN_SEQ || earlierId == laterId;
     }
 
     public Offer olderBy(long millis) {
         return new Offer(seq, targetWatts, ageMillis + millis, setpointId, slackMillis, reading);
     }
 
-    /**
-     * It has come from another node, whose wall clock is believed only within the longest that the way can have taken.
-     *
-     * @param sentMicros 0 from a node of 0.4.0
-     */
+    /** It has come from another node, whose wall clock is believed only within the longest that the way can have taken. */
     public Offer afterWayOfAtMost(long mostMillis, long sentMicros, long nowMicros) {
         long doubtMillis = Math.clamp(mostMillis - (nowMicros - sentMicros) / 1_000, 0, Math.max(0, mostMillis));
         return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis + doubtMillis, reading);

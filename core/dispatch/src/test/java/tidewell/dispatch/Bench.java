@@ -9,7 +9,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import tidewell.dispatch.wire.PeerMessage;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Loop;
@@ -159,9 +158,6 @@ final class Bench {
         /** It hears its peers, and gets no entry. */
         boolean logHeldUp;
 
-        /** Its summaries lack what those of 0.4.0 lack. */
-        boolean releaseBefore;
-
         boolean caughtUp = true;
         private final long originMillis = (++processes % 2 == 0 ? 1 : -1) * processes * 1_000_003;
         private final Queue<Runnable> overdue = new ArrayDeque<>();
@@ -206,21 +202,12 @@ final class Bench {
             }
         }
 
-        private void send(int to, ByteString bytes) {
-            ByteString message = releaseBefore ? asTheReleaseBefore(bytes) : bytes;
+        private void send(int to, ByteString message) {
             Node peer = node(to);
             if (!cutOff && !mute && !peer.cutOff) {
                 peer.received.add(message);
                 peer.schedule(() -> peer.replica.receive(id, message), delayMillis);
             }
-        }
-
-        private static ByteString asTheReleaseBefore(ByteString bytes) {
-            var message = Messages.trusted(PeerMessage.parser(), bytes).toBuilder();
-            if (message.hasSummary()) {
-                message.getSummaryBuilder().clearFinishesVerdicts();
-            }
-            return message.build().toByteString();
         }
 
         private void runUnlessPaused(Runnable task) {

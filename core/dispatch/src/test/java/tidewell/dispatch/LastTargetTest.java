@@ -3,10 +3,8 @@ package tidewell.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
 
 /** What the IEC 104 station orders its setpoints by. */
 class LastTargetTest {
@@ -29,41 +27,12 @@ class LastTargetTest {
                         refused -> assertThat(refused.cause()).isEqualTo(Answer.Cause.CONFLICT));
     }
 
-    /** A refusal would tell the master that a setpoint which is in force never takes effect. */
-    @Test
-    void aRetryIsKnownThoughTheCoordinatorBeforeLoggedNoId() {
-        assertThat(setpoint(1, 5_000, Offer.UNKNOWN_ORIGIN)).isEqualTo(new Answer.Accepted(1));
-        assertThat(setpoint(1, 5_000, 71)).isEqualTo(new Answer.Accepted(1));
-        assertThat(setpoint(1, 5_000, Offer.OWN_SEQ)).isEqualTo(new Answer.Accepted(1));
-    }
-
     @Test
     void aTargetOverHttpIsNoRepeatOfTheOneBeforeAndNoSetpointsFirstTry() {
         setpoint(1, 5_000, Offer.OWN_SEQ);
         setpoint(2, 5_000, Offer.OWN_SEQ);
         assertThat(bench.lastTarget(2).loggedForMillis()).isBetween(900L, 1_002L);
         assertThat(setpoint(2, 5_000, 71)).isInstanceOf(Answer.Refused.class);
-    }
-
-    /** A station of 0.4.0 tries again under the next seq, whatever has come in between. */
-    @Test
-    void aSetpointThatAnOldStationHadReadBeforeTheLastWasLoggedDoesNotReplaceIt() {
-        setpoint(1, 82_250, 71);
-        List<Answer> older = bench.node(1).offer(2, 82_000, 1_010);
-        bench.run(100);
-        assertThat(older).singleElement().isInstanceOf(Answer.Refused.class);
-
-        List<Answer> newer = bench.node(1).offer(2, 83_000, 500);
-        bench.run(100);
-        assertThat(newer).containsExactly(new Answer.Accepted(2));
-    }
-
-    /** Its station sends no more than a newer one's would bring, so no coordinator can tell. */
-    @Test
-    @ExpectedToFail("I1c")
-    void norDoesOneThatWasHeldUpOnItsWayToThatStation() {
-        setpoint(1, 82_250, 71);
-        assertThat(setpoint(2, 82_000, Offer.UNKNOWN_ORIGIN)).isInstanceOf(Answer.Refused.class);
     }
 
     /** Two round trips for the read and two for the target would be too many for its deadline. */

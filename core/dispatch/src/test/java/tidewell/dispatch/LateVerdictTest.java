@@ -62,57 +62,6 @@ class LateVerdictTest {
         assertThatTheAlarmFollowed();
     }
 
-    /** It would stream the notice without its mark, and leave the target without a last word if it took over. */
-    @Test
-    void noNoticeIsMarkedWhileAReplicaRunsTheReleaseBefore() {
-        bench.node(2).releaseBefore = true;
-        bench.run(1_000);
-        say(AWAITING);
-        bench.node(2).planner.outlook = new Outlook.Unconfirmed(2_000, "it knows no mark");
-        bench.answer(0, 1, 50_000);
-        bench.run(4_000);
-        assertThat(bench.heard)
-                .extracting(Notice::getKind, Notice::getAwaitingMeters)
-                .containsExactly(tuple(UNCONFIRMED, false));
-
-        bench.restart(2);
-        bench.run(1_000);
-        bench.answer(0, 2, 60_000);
-        bench.run(4_000);
-        assertThat(bench.heard).anyMatch(notice -> notice.getEpoch() == 2 && notice.getAwaitingMeters());
-    }
-
-    @Test
-    void norByAProcessThatHasNeverHeardThatReplica() {
-        bench.node(2).releaseBefore = true;
-        bench.run(1_000);
-        bench.node(2).mute = true;
-        bench.restart(1);
-        bench.run(1_000);
-        say(AWAITING);
-        bench.node(2).planner.outlook = new Outlook.Unconfirmed(2_000, "it knows no mark");
-        bench.answer(0, 1, 50_000);
-        bench.run(100);
-
-        bench.node(0).paused = true;
-        bench.run(3_900);
-
-        assertThat(bench.node(1).notices).isNotEmpty().noneMatch(Notice::getAwaitingMeters);
-    }
-
-    @Test
-    void norWhileThatReplicaIsDownAndHasLeftTheLog() {
-        bench.nodes.forEach(node -> node.replica.notUpgraded(List.of(2)));
-        bench.node(2).cutOff = true;
-        bench.members = List.of(0, 1);
-        bench.run(1_000);
-        say(AWAITING);
-        bench.answer(0, 1, 50_000);
-        bench.run(4_000);
-
-        assertThat(bench.node(0).notices).isNotEmpty().noneMatch(Notice::getAwaitingMeters);
-    }
-
     @Test
     void aLateMetDoesNotEndALapseFromAfterItsDeadline() {
         awaitMeters();

@@ -22,7 +22,6 @@ class OutdatedSettingsTest {
                 .contains("sign or address");
         assertThat(bench.allocations()).isEmpty();
         assertThat(answer(node, new Offer(1, -5_000, 0).readBy(changed))).isInstanceOf(Answer.Accepted.class);
-        assertThat(answer(node, new Offer(2, -5_000, 0))).as("from 0.4.0").isInstanceOf(Answer.Accepted.class);
     }
 
     @Test

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPools;
 
-/** Asks a node for how long each of its pools may go without a proof or a warning. A node of 0.4.0 does not answer. */
+/** Asks a node for how long each of its pools may go without a proof or a warning. */
 final class Assurances {
     private record Question(List<String> pools) {}
 

@@ -85,8 +85,6 @@ public final class Lookout {
     private final Clock clock;
     private final BiConsumer<String, Notice> board;
     private final Set<Integer> answered = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> everAnswered = new HashSet<>();
-    private final Set<Integer> upgraded = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> assuredUntilMillis = new ConcurrentHashMap<>();
     private final Map<String, Post> posts = new HashMap<>();
     private long looks;
@@ -116,14 +114,18 @@ public final class Lookout {
         return new Lookout(view, clock, premises.notices()::post);
     }
 
+    /** Every look is on the loop, the first too, so that no two run at once. */
     public void keepLooking(Loop loop) {
-        loop.schedule(() -> keepLooking(loop), LOOK_EVERY_MILLIS);
+        loop.execute(() -> look(loop));
+    }
+
+    private void look(Loop loop) {
+        loop.schedule(() -> look(loop), LOOK_EVERY_MILLIS);
         boolean asking = looks++ % ASKED_EVERY_LOOKS == 0;
         wokeAtLook = clock.nowMillis() - lookedMillis > PAUSE_MILLIS ? looks : wokeAtLook;
         lookedMillis = clock.nowMillis();
         Set<Integer> heard = Set.copyOf(answered);
         answered.removeAll(heard);
-        everAnswered.addAll(heard);
         List<Placement> pools = view.pools().get();
         List<String> names = pools.stream().map(Placement::pool).toList();
         Set<String> listed = Set.copyOf(names);
@@ -141,10 +143,7 @@ public final class Lookout {
             List<Integer> speakers = own ? List.of() : pool.replicas();
             relied.addAll(speakers);
             count(pool, post, runs || speakers.stream().anyMatch(heard::contains));
-            if (post.silent >= SILENT_LOOKS
-                    || (post.isOverdue()
-                            && looks - wokeAtLook >= SILENT_LOOKS
-                            && speakers.stream().noneMatch(this::isOfReleaseBefore))) {
+            if (post.silent >= SILENT_LOOKS || (post.isOverdue() && looks - wokeAtLook >= SILENT_LOOKS)) {
                 warnIfDue(pool, post, own ? "this node has no running replica" : "this node hears no replica");
             }
             boolean near = post.left >= 0 && post.left < NEAR_LOOKS;
@@ -178,21 +177,13 @@ public final class Lookout {
     }
 
     private void ask(int node, List<String> pools) {
-        var _ = view.assuredThere().apply(node, pools).thenAccept(leftMillisByPool -> {
-            upgraded.add(node);
-            assured(leftMillisByPool);
-        });
+        var _ = view.assuredThere().apply(node, pools).thenAccept(this::assured);
     }
 
     /** On any thread. */
     private void assured(Map<String, Long> leftMillisByPool) {
         long nowMillis = clock.nowMillis();
         leftMillisByPool.forEach((pool, millis) -> assuredUntilMillis.merge(pool, nowMillis + millis, Math::max));
-    }
-
-    /** Its replica may be at work, though it assures nobody. */
-    private boolean isOfReleaseBefore(int node) {
-        return everAnswered.contains(node) && !upgraded.contains(node);
     }
 
     private void warnIfDue(Placement pool, Post post, String cause) {

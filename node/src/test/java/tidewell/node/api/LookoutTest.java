@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import tidewell.catalog.Placement;
 import tidewell.protocol.Layout;
@@ -35,7 +37,6 @@ class LookoutTest {
     private final VirtualTime time = new VirtualTime(0);
     private final Set<Integer> up = new HashSet<>(REPLICAS);
     private final List<Notice> told = new ArrayList<>();
-    private final Set<Integer> ofReleaseBefore = new HashSet<>();
     private Placement pool = POOL;
     private boolean runsHere;
     private boolean atWork;
@@ -156,19 +157,24 @@ class LookoutTest {
     }
 
     @Test
-    void norWhileOneOfTheReleaseBeforeMayBeAtWork() {
-        ofReleaseBefore.add(2);
-        atWork = true;
-        lookFrom(4);
-        time.pass(10_000);
-        atWork = false;
-        time.pass(10_000);
-        assertThat(told).isEmpty();
+    void theThreadThatStartsItTakesNoLookBesideTheLoops() {
+        var looks = new AtomicInteger();
+        Supplier<List<Placement>> pools = () -> {
+            looks.incrementAndGet();
+            return List.of(pool);
+        };
+        var view = new Lookout.View(4, pools, _ -> false, this::ping, this::assuredHere, this::assured);
+
+        new Lookout(view, time, (_, notice) -> told.add(notice)).keepLooking(time);
+
+        assertThat(looks).hasValue(0);
+        time.pass(150);
+        assertThat(looks).hasValue(2);
     }
 
     private CompletableFuture<Map<String, Long>> assured(int node, List<String> pools) {
         var answer = new CompletableFuture<Map<String, Long>>();
-        if (up.contains(node) && !ofReleaseBefore.contains(node)) {
+        if (up.contains(node)) {
             time.schedule(
                     () -> {
                         Map<String, Long> left =
