@@ -35,11 +35,12 @@ final class OpenRecords {
     private static final int WATTS_AND_MILLIS = 4;
     private static final int UP_AND_DOWN = 5;
     private static final int FALL_UP_AND_DOWN = 6;
-    private static final int FLAGS = 7;
+    private static final int DOUBT_AND_FLAGS = 7;
     private static final int COLUMNS = 8;
 
     private static final int FIRST_SINCE_BOOT = 1;
     private static final int BRIDGED = 2;
+    private static final int HAS_DOUBT = 4;
 
     interface Past {
         /** The record is stored, or it is a former maker's, of whose records the unit's list shows nothing. */
@@ -129,19 +130,26 @@ final class OpenRecords {
         rows[row + WATTS_AND_MILLIS] = pair(open.getDeliveredW(), open.getInForceMs());
         rows[row + UP_AND_DOWN] = pair(counters.getUpJ(), counters.getDownJ());
         rows[row + FALL_UP_AND_DOWN] = pair(counters.getFallUpJ(), counters.getFallDownJ());
-        rows[row + FLAGS] = (open.getFirstSinceBoot() ? FIRST_SINCE_BOOT : 0) | (counters.getBridged() ? BRIDGED : 0);
+        rows[row + DOUBT_AND_FLAGS] = pair(
+                counters.getDoubtJ(),
+                (open.getFirstSinceBoot() ? FIRST_SINCE_BOOT : 0)
+                        | (counters.getBridged() ? BRIDGED : 0)
+                        | (counters.hasDoubtJ() ? HAS_DOUBT : 0));
     }
 
     private DeliveryRecord cutShort(int row) {
-        long flags = rows[row + FLAGS];
+        long flags = rows[row + DOUBT_AND_FLAGS];
+        Counters.Builder counters = Counters.newBuilder();
+        if ((flags & HAS_DOUBT) != 0) {
+            counters.setDoubtJ(first(flags));
+        }
         return DeliveryRecord.newBuilder()
                 .setEpoch(Stamp.epoch(rows[row + STAMP]))
                 .setRevision(Stamp.revision(rows[row + STAMP]))
                 .setDeliveredW(first(rows[row + WATTS_AND_MILLIS]))
                 .setInForceMs((int) rows[row + WATTS_AND_MILLIS])
                 .setFirstSinceBoot((flags & FIRST_SINCE_BOOT) != 0)
-                .setCounters(Counters.newBuilder()
-                        .setStartClockMs(rows[row + START_CLOCK_MILLIS])
+                .setCounters(counters.setStartClockMs(rows[row + START_CLOCK_MILLIS])
                         .setUpJ(first(rows[row + UP_AND_DOWN]))
                         .setDownJ((int) rows[row + UP_AND_DOWN])
                         .setFallUpJ(first(rows[row + FALL_UP_AND_DOWN]))

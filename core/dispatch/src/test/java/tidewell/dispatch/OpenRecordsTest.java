@@ -29,6 +29,7 @@ class OpenRecordsTest {
                         .setDownJ(-2)
                         .setFallUpJ(3)
                         .setFallDownJ(4)
+                        .setDoubtJ(-5)
                         .setBridged(true))
                 .build();
     }

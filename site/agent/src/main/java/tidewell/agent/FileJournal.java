@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,7 +30,7 @@ import tidewell.protocol.unit.DeliveryRecord;
  * A journal in one file: a record, a note or a new token is one small append and one sync, and a receipt is no
  * write at all. Every entry repeats the token and the last receipt. The file is replaced only when it is mostly stale.
  * Its first line names its pool, except in version 1. {@link PoolJournals} keeps one for each pool. The first record
- * with counters has the file written anew as version 3, whose entries have room for them.
+ * with counters has the file written anew as version 3, whose entries have room for them, and the first with a doubt as version 4.
  *
  * <p>Notes come at any time in a hold, so a thread of their own writes them. Only one write is ever under way.
  */
@@ -37,7 +38,7 @@ public final class FileJournal implements Journal {
     /** Nine hours of commands at the highest rate allowed, in a file of at most 8 MB. */
     public static final int DEFAULT_CAPACITY = 65_536;
 
-    private static final Pattern HEADER = Pattern.compile("tidewell journal (?:1|([23]) ([\\w.-]*))\n");
+    private static final Pattern HEADER = Pattern.compile("tidewell journal (?:1|([234]) ([\\w.-]*))\n");
     private static final int PLAIN_BODY_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
     private static final int COUNTERS_BYTES = Long.BYTES + 4 * Integer.BYTES;
     private static final int FIRST_SINCE_BOOT = 1;
@@ -45,8 +46,28 @@ public final class FileJournal implements Journal {
     private static final int BRIDGED = 4;
     private static final int CUT_SHORT = 8;
     private static final int NOTE = 16;
+    private static final int HAS_DOUBT = 32;
     private static final int NOTE_WAIT_MILLIS = 20;
     private static final DeliveryRecord NO_RECORD = DeliveryRecord.getDefaultInstance();
+
+    /** What an entry has room for. Each has all that those before it have. */
+    private enum Room {
+        MEAN("2", 0),
+        COUNTERS("3", COUNTERS_BYTES),
+        DOUBT("4", COUNTERS_BYTES + Integer.BYTES);
+
+        final String version;
+        final int entryBytes;
+
+        Room(String version, int moreBytes) {
+            this.version = version;
+            entryBytes = PLAIN_BODY_BYTES + moreBytes + Integer.BYTES;
+        }
+
+        static Room of(DeliveryRecord record) {
+            return record.getCounters().hasDoubtJ() ? DOUBT : record.hasCounters() ? COUNTERS : MEAN;
+        }
+    }
 
     private final Path file;
     private final int capacity;
@@ -55,8 +76,8 @@ public final class FileJournal implements Journal {
     private int entries;
     /** As the file has it. Empty if that names none. */
     private String pool = "";
-    /** The file is of version 3. */
-    private boolean counted;
+
+    private Room entryRoom = Room.MEAN;
     /** The last note's write. Until that is done, {@link #entries} is its thread's. */
     private CompletableFuture<Void> noting = CompletableFuture.allOf();
 
@@ -153,8 +174,11 @@ public final class FileJournal implements Journal {
             throw new IOException(file + " is not a journal of this version");
         }
         pool = Objects.requireNonNullElse(header.group(2), "");
-        counted = "3".equals(header.group(1));
-        int entryBytes = entryBytes(counted);
+        entryRoom = Arrays.stream(Room.values())
+                .filter(room -> room.version.equals(header.group(1)))
+                .findAny()
+                .orElse(Room.MEAN);
+        int entryBytes = entryRoom.entryBytes;
         int bodyBytes = entryBytes - Integer.BYTES;
         for (int at = header.end(); at + entryBytes <= bytes.length; at += entryBytes) {
             ByteBuffer entry = ByteBuffer.wrap(bytes, at, entryBytes).slice();
@@ -188,6 +212,9 @@ public final class FileJournal implements Journal {
                     .setBridged((flags & BRIDGED) != 0)
                     .setCutShort((flags & CUT_SHORT) != 0);
         }
+        if ((flags & HAS_DOUBT) != 0) {
+            record.getCountersBuilder().setDoubtJ(entry.getInt());
+        }
         record.setFirstSinceBoot((flags & FIRST_SINCE_BOOT) != 0);
         if ((flags & NOTE) != 0) {
             memory.note(record.build());
@@ -200,7 +227,7 @@ public final class FileJournal implements Journal {
         awaitNote();
         convertFor(record);
         if (entries - memory.records().size() > capacity) {
-            rewriteUnchecked(counted);
+            rewriteUnchecked(entryRoom);
         }
         extend(entry(token, record, false));
     }
@@ -211,27 +238,27 @@ public final class FileJournal implements Journal {
     }
 
     private void convertFor(DeliveryRecord record) {
-        if (record.hasCounters() && !counted) {
-            rewriteUnchecked(true);
+        if (Room.of(record).entryBytes > entryRoom.entryBytes) {
+            rewriteUnchecked(Room.of(record));
         }
     }
 
-    private void rewriteUnchecked(boolean withCounters) {
+    private void rewriteUnchecked(Room room) {
         try {
-            rewrite(pool, withCounters);
+            rewrite(pool, room);
         } catch (IOException problem) {
             throw cannotWrite(problem);
         }
     }
 
     private ByteBuffer entry(long token, DeliveryRecord record, boolean isNote) {
-        return put(ByteBuffer.allocate(entryBytes(counted)), token, record, isNote, counted);
+        return put(ByteBuffer.allocate(entryRoom.entryBytes), token, record, isNote, entryRoom);
     }
 
     /** Writes at the end of the last whole entry, and so over one that was torn. */
     private void extend(ByteBuffer entry) {
         try (var channel = FileChannel.open(file, WRITE)) {
-            channel.position(header(pool, counted).length + (long) entries * entryBytes(counted));
+            channel.position(header(pool, entryRoom).length + (long) entries * entryRoom.entryBytes);
             writeDurably(channel, entry);
         } catch (IOException problem) {
             throw cannotWrite(problem);
@@ -243,28 +270,24 @@ public final class FileJournal implements Journal {
         return new UncheckedIOException("cannot write the journal " + file, problem);
     }
 
-    private static int entryBytes(boolean withCounters) {
-        return PLAIN_BODY_BYTES + (withCounters ? COUNTERS_BYTES : 0) + Integer.BYTES;
-    }
-
-    private static byte[] header(String pool, boolean withCounters) {
-        String version = withCounters ? "3 " : pool.isEmpty() ? "1" : "2 ";
+    private static byte[] header(String pool, Room room) {
+        String version = room == Room.MEAN && pool.isEmpty() ? "1" : room.version + " ";
         return ("tidewell journal " + version + pool + "\n").getBytes(US_ASCII);
     }
 
     void rewrite(String ofPool) throws IOException {
-        rewrite(ofPool, counted);
+        rewrite(ofPool, entryRoom);
     }
 
-    private void rewrite(String ofPool, boolean withCounters) throws IOException {
+    private void rewrite(String ofPool, Room room) throws IOException {
         awaitNote();
-        byte[] header = header(ofPool, withCounters);
+        byte[] header = header(ofPool, room);
         int kept = memory.records().size() + (memory.noted().isPresent() ? 2 : 1);
-        ByteBuffer bytes = ByteBuffer.allocate(header.length + kept * entryBytes(withCounters))
-                .put(header);
-        memory.records().forEach(record -> put(bytes, token(), record, false, withCounters));
-        memory.noted().ifPresent(note -> put(bytes, token(), note, true, withCounters));
-        put(bytes, token(), NO_RECORD, false, withCounters);
+        ByteBuffer bytes =
+                ByteBuffer.allocate(header.length + kept * room.entryBytes).put(header);
+        memory.records().forEach(record -> put(bytes, token(), record, false, room));
+        memory.noted().ifPresent(note -> put(bytes, token(), note, true, room));
+        put(bytes, token(), NO_RECORD, false, room);
         Path next = file.resolveSibling(file.getFileName() + ".new");
         try (var channel = FileChannel.open(next, CREATE, WRITE, TRUNCATE_EXISTING)) {
             writeDurably(channel, bytes);
@@ -272,7 +295,7 @@ public final class FileJournal implements Journal {
         Files.move(next, file, ATOMIC_MOVE);
         entries = kept;
         pool = ofPool;
-        counted = withCounters;
+        entryRoom = room;
         syncFolderOf(file);
     }
 
@@ -282,7 +305,7 @@ public final class FileJournal implements Journal {
         }
     }
 
-    private ByteBuffer put(ByteBuffer bytes, long token, DeliveryRecord record, boolean isNote, boolean withCounters) {
+    private ByteBuffer put(ByteBuffer bytes, long token, DeliveryRecord record, boolean isNote, Room room) {
         int start = bytes.position();
         Counters counters = record.getCounters();
         bytes.putLong(token)
@@ -294,13 +317,17 @@ public final class FileJournal implements Journal {
                         | (record.hasCounters() ? HAS_COUNTERS : 0)
                         | (counters.getBridged() ? BRIDGED : 0)
                         | (counters.getCutShort() ? CUT_SHORT : 0)
+                        | (counters.hasDoubtJ() ? HAS_DOUBT : 0)
                         | (isNote ? NOTE : 0)));
-        if (withCounters) {
+        if (room != Room.MEAN) {
             bytes.putLong(counters.getStartClockMs())
                     .putInt(counters.getUpJ())
                     .putInt(counters.getDownJ())
                     .putInt(counters.getFallUpJ())
                     .putInt(counters.getFallDownJ());
+        }
+        if (room == Room.DOUBT) {
+            bytes.putInt(counters.getDoubtJ());
         }
         return bytes.putInt(checksum(bytes.slice(start, bytes.position() - start)));
     }

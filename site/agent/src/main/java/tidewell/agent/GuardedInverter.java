@@ -40,6 +40,16 @@ final class GuardedInverter {
         }
     }
 
+    /** The running total of doubt, or NaN. */
+    double doubtJoules() {
+        try {
+            return inverter.doubtJoules();
+        } catch (RuntimeException e) {
+            warnings.failed("read the energy in doubt", e);
+            return Double.NaN;
+        }
+    }
+
     OptionalInt meterWatts() {
         try {
             return inverter.meterWatts();

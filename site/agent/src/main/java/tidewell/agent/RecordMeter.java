@@ -17,6 +17,9 @@ final class RecordMeter {
     /** Otherwise a setpoint is in force until the agent ends it, however late, and its record must show that. */
     private final boolean inverterEndsHolds;
 
+    /** A record that states no doubt is then all in doubt. */
+    private final boolean sumsReadings;
+
     private long stamp = Stamp.NONE;
     private long startMillis;
     private int setpointWatts;
@@ -38,7 +41,15 @@ final class RecordMeter {
 
     private boolean bridged;
 
-    RecordMeter(boolean inverterEndsHolds) {
+    /** The inverter's running total as it was last known, and what the last count moved, without a sign. */
+    private double totalDoubtJoules;
+
+    private double lastMovedJoules;
+    /** Of the open record, and the fall before it. */
+    private double doubtJoules;
+
+    RecordMeter(boolean inverterEndsHolds, boolean sumsReadings) {
+        this.sumsReadings = sumsReadings;
         this.inverterEndsHolds = inverterEndsHolds;
     }
 
@@ -51,6 +62,7 @@ final class RecordMeter {
     void count(double joules, boolean byReadings, long nowMillis) {
         double movedJoules = joules - totalJoules;
         totalJoules = joules;
+        lastMovedJoules = Math.abs(movedJoules);
         bridged |= byReadings && isCounting(nowMillis);
         if (stamp != Stamp.NONE) {
             if (inverterEndsHolds && !overdue && nowMillis > endMillis && nowMillis - countedMillis > HELD_UP_MILLIS) {
@@ -65,6 +77,15 @@ final class RecordMeter {
             fallDownJoules -= Math.min(movedJoules, 0);
         }
         countedMillis = nowMillis;
+    }
+
+    /** After each count. */
+    void doubt(double inverterJoules, long nowMillis) {
+        boolean known = Double.isFinite(inverterJoules);
+        if (isCounting(nowMillis)) {
+            doubtJoules = Math.max(0, doubtJoules + (known ? inverterJoules - totalDoubtJoules : lastMovedJoules));
+        }
+        totalDoubtJoules = known ? inverterJoules : totalDoubtJoules;
     }
 
     /** The record gets its part by time, or more if the setpoint explains that. The fall gets the part of its own time. */
@@ -84,6 +105,7 @@ final class RecordMeter {
         fallUpJoules = Integer.toUnsignedLong(noted.getFallUpJ());
         fallDownJoules = Integer.toUnsignedLong(noted.getFallDownJ());
         bridged = noted.getBridged();
+        doubtJoules = Integer.toUnsignedLong(noted.getDoubtJ());
     }
 
     void open(long commandStamp, int watts, long nowMillis, long untilMillis) {
@@ -101,19 +123,23 @@ final class RecordMeter {
     DeliveryRecord soFar(long nowMillis) {
         long inForceMillis = stamp == Stamp.NONE ? 0 : (overdue ? endMillis : nowMillis) - startMillis;
         long meanWatts = inForceMillis == 0 ? 0 : Math.round((upJoules - downJoules) * 1000 / inForceMillis);
+        Counters.Builder counters = Counters.newBuilder()
+                .setStartClockMs(startMillis)
+                .setUpJ(inForceMillis == 0 ? 0 : unsigned(upJoules))
+                .setDownJ(inForceMillis == 0 ? 0 : unsigned(downJoules))
+                .setFallUpJ(unsigned(fallUpJoules))
+                .setFallDownJ(unsigned(fallDownJoules))
+                .setBridged(bridged);
+        if (!bridged && (sumsReadings || doubtJoules > 0)) {
+            counters.setDoubtJ(unsigned(Math.ceil(doubtJoules)));
+        }
         return DeliveryRecord.newBuilder()
                 .setEpoch(Stamp.epoch(stamp))
                 .setRevision(Stamp.revision(stamp))
                 .setDeliveredW(Math.clamp(meanWatts, Integer.MIN_VALUE, Integer.MAX_VALUE))
                 .setInForceMs((int) inForceMillis)
                 .setFirstSinceBoot(!recordedSinceBoot)
-                .setCounters(Counters.newBuilder()
-                        .setStartClockMs(startMillis)
-                        .setUpJ(inForceMillis == 0 ? 0 : unsigned(upJoules))
-                        .setDownJ(inForceMillis == 0 ? 0 : unsigned(downJoules))
-                        .setFallUpJ(unsigned(fallUpJoules))
-                        .setFallDownJ(unsigned(fallDownJoules))
-                        .setBridged(bridged))
+                .setCounters(counters)
                 .build();
     }
 
@@ -124,7 +150,7 @@ final class RecordMeter {
         recordedSinceBoot = true;
         fallUpJoules = Math.max(laterJoules, 0);
         fallDownJoules = Math.max(-laterJoules, 0);
-        upJoules = downJoules = laterJoules = 0;
+        upJoules = downJoules = laterJoules = doubtJoules = 0;
         bridged = overdue = false;
         return record;
     }

@@ -17,6 +17,7 @@ import tidewell.testkit.ExpectedToFail;
 class AgentCountersTest implements Inverter {
     private final MemoryJournal journal = new MemoryJournal(10);
     private double joules = 1e9;
+    private double doubtJoules = 5e6;
     private long nowMillis = 7_000;
     private Agent agent = new Agent(1, this, journal);
 
@@ -164,6 +165,29 @@ class AgentCountersTest implements Inverter {
     }
 
     @Test
+    void aRecordHasWhatTheInverterDoubtedOfItAndOfTheFallBefore() {
+        command(1, 1_000);
+        doubtJoules += 700;
+        give(2_000, 500);
+        doubtJoules -= 400;
+        give(2_000, 500);
+        doubtJoules -= 300;
+        give(1_000, 500);
+        doubtJoules += 50;
+        give(0, 500);
+        agent = new Agent(1, this, journal);
+        command(2, 1_000);
+        give(2_000, 1_000);
+        command(3, 1_000);
+        doubtJoules = Double.NaN;
+        give(2_000, 1_000);
+
+        assertThat(journal.records())
+                .extracting(record -> record.getCounters().getDoubtJ())
+                .containsExactly(300, 50, 2_000);
+    }
+
+    @Test
     @ExpectedToFail("M7")
     void aFallIsReportedEvenIfNoCommandFollows() {
         command(1, 3_000);
@@ -185,6 +209,11 @@ class AgentCountersTest implements Inverter {
     @Override
     public double deliveredJoules() {
         return joules;
+    }
+
+    @Override
+    public double doubtJoules() {
+        return doubtJoules;
     }
 
     @Override

@@ -98,7 +98,7 @@ class FaultyCounterTest implements Inverter {
 
     private static void expectBothDirectionsIfRefreshedEvery(int millis) {
         var tally = new EnergyTally();
-        var records = new RecordMeter(false);
+        var records = new RecordMeter(false, false);
         tally.steered(2_000, 0);
         records.open(Stamp.of(1, 0), 2_000, 0, 60_000);
         double trueJoules = 0;

@@ -123,6 +123,24 @@ class FileJournalTest {
     }
 
     @Test
+    void theFirstRecordWithADoubtConvertsTheFile() throws IOException {
+        var counters = Counters.newBuilder().setUpJ(9);
+        DeliveryRecord counted = record(1).toBuilder().setCounters(counters).build();
+        DeliveryRecord certain =
+                record(2).toBuilder().setCounters(counters.setDoubtJ(0)).build();
+        DeliveryRecord noted =
+                record(3).toBuilder().setCounters(counters.setDoubtJ(-1)).build();
+        open().append(counted);
+        FileJournal journal = open();
+        journal.append(certain);
+        journal.note(noted);
+        journal.saveToken(1);
+
+        assertThat(open().records()).containsExactly(counted, certain);
+        assertThat(open().noted()).contains(noted);
+    }
+
+    @Test
     void theLastNoteIsKeptThroughRewritesUntilARecordFollows() throws IOException {
         FileJournal journal = open();
         journal.append(record(1));
