@@ -17,8 +17,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.input.Folders;
 import tidewell.node.peer.Calls;
-import tidewell.node.peer.Peers;
+import tidewell.node.peer.SocketPeers;
 import tidewell.node.runtime.ProcessClock;
+import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.SerialLoop;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
@@ -88,7 +89,9 @@ class SharedRevocationTest {
         var loop = new SerialLoop("test");
         try (var sockets = new Sockets("peer", 1, null);
                 var watch = new CredentialsWatch(viewer, new RevokedSerials(data), List.of())) {
-            var calls = new Calls(new Peers("test", 0, sockets, new ProcessClock(), new Tally()));
+            var calls = new Calls(
+                    new SocketPeers("test", 0, sockets, new ProcessClock(), new Tally()),
+                    new RealMachine(new ProcessClock()));
             long startNanos = System.nanoTime();
             new RevocationPoll(watch, calls, () -> List.of(0)).catchUp(loop);
             assertThat(System.nanoTime() - startNanos).isGreaterThan(1_900_000_000L);

@@ -7,9 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
@@ -22,9 +19,8 @@ import tidewell.settlement.segment.Compression;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** A node's folder of sealed segments, with a ledger for each pool that it replicates and one thread for them all. */
-public final class Archive implements AutoCloseable {
-    private static final long DISK_CHECK_SECONDS = 60;
-    private static final long CLOSE_SECONDS = 10;
+public final class Archive {
+    private static final long DISK_CHECK_MILLIS = 60_000;
     /** Unsealed entries may take one such part. Queries and snapshots need as much again. */
     private static final int HEAP_PARTS = 4;
 
@@ -33,20 +29,22 @@ public final class Archive implements AutoCloseable {
     private final Duration retention;
     private final DiskWatch disk = new DiskWatch();
     private final Map<String, PoolLedger> ledgers = new ConcurrentHashMap<>();
-    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("archive").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final Loop thread;
 
-    /** A {@code retention} of zero keeps everything. */
-    public Archive(Path folder, int node, Duration retention) {
+    /** A {@code retention} of zero keeps everything. {@code thread} may be kept busy for long. */
+    public Archive(Path folder, int node, Duration retention, Clock clock, Loop thread) {
+        this.thread = thread;
         this.folder = folder;
         this.node = node;
         this.retention = retention;
         Compression.load(folder);
-        var _ = thread.scheduleWithFixedDelay(
-                Background.task("watching the archive's disk", () -> disk.look(folder)),
-                0,
-                DISK_CHECK_SECONDS,
-                TimeUnit.SECONDS);
+        thread.execute(() -> keepWatch(clock));
+    }
+
+    private void keepWatch(Clock clock) {
+        thread.schedule(() -> keepWatch(clock), DISK_CHECK_MILLIS);
+        Background.task("watching the archive's disk", () -> disk.look(folder, clock.nowMillis()))
+                .run();
     }
 
     /** Messages on the wire are at most 300 KB. */
@@ -82,15 +80,5 @@ public final class Archive implements AutoCloseable {
 
     private Stream<Map.Entry<String, PoolLedger>> running() {
         return ledgers.entrySet().stream().filter(ledger -> !ledger.getValue().stopped());
-    }
-
-    @Override
-    public void close() {
-        thread.shutdown();
-        try {
-            thread.awaitTermination(CLOSE_SECONDS, TimeUnit.SECONDS);
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-        }
     }
 }

@@ -30,12 +30,12 @@ final class DiskWatch {
         return Optional.ofNullable(warning);
     }
 
-    void look(Path folder) {
+    void look(Path folder, long nowMillis) {
         File existing = folder.toAbsolutePath().toFile();
         while (!existing.exists()) {
             existing = existing.getParentFile();
         }
-        note(Duration.ofNanos(System.nanoTime()), existing.getUsableSpace(), existing.getTotalSpace());
+        note(Duration.ofMillis(nowMillis), existing.getUsableSpace(), existing.getTotalSpace());
     }
 
     void note(Duration now, long freeBytes, long totalBytes) {

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import tidewell.dispatch.PeerClock;
 import tidewell.node.peer.Calls;
 import tidewell.protocol.Clock;
@@ -34,11 +33,12 @@ final class ReplicaClocks {
 
     private final Calls calls;
     private final Clock clock;
-    private final long processId = ThreadLocalRandom.current().nextLong();
+    private final long processId;
     private final Map<Integer, Known> knownByNode = new HashMap<>();
     private final Map<Integer, Long> askedMillisByNode = new HashMap<>();
 
-    ReplicaClocks(Calls calls, Clock clock) {
+    ReplicaClocks(Calls calls, Clock clock, long processId) {
+        this.processId = processId;
         this.calls = calls;
         this.clock = clock;
         calls.answer(CLOCK, _ -> CompletableFuture.completedFuture(new Reading(processId, clock.nowMillis())));

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
@@ -16,6 +15,7 @@ import tidewell.dispatch.StallWatch;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
+import tidewell.node.runtime.Machine;
 import tidewell.protocol.Clock;
 import tidewell.web.RateLimit;
 
@@ -64,19 +64,27 @@ public final class Targets {
 
     private final HostedPools pools;
     private final Calls calls;
+    private final Machine machine;
     private final Clock clock;
     private final ReplicaClocks clocks;
     private final StallWatch stalls;
     private final Consumer<Answered> observer;
     private final Map<String, RateLimit> rates = new ConcurrentHashMap<>();
 
-    public Targets(HostedPools pools, Calls calls, Clock clock, StallWatch stalls, Consumer<Answered> observer) {
+    public Targets(
+            HostedPools pools,
+            Calls calls,
+            Machine machine,
+            Clock clock,
+            StallWatch stalls,
+            Consumer<Answered> observer) {
         this.pools = pools;
         this.calls = calls;
+        this.machine = machine;
         this.clock = clock;
         this.stalls = stalls;
         this.observer = observer;
-        clocks = new ReplicaClocks(calls, clock);
+        clocks = new ReplicaClocks(calls, clock, machine.random().nextLong());
         calls.answer(DATED, dated -> offerHere(dated).thenApply(Reply::of));
         calls.answer(
                 FORWARD,
@@ -161,14 +169,14 @@ public final class Targets {
         if (stalls.justWoke()) {
             return CompletableFuture.completedFuture(AGE_UNKNOWN);
         }
-        return pools.find(pool)
+        CompletableFuture<Answer> answer = pools.find(pool)
                 .map(hosted -> hosted.offer(offer.olderBy(waitedMillis)))
                 .orElseGet(() -> CompletableFuture.completedFuture(
-                        unavailable("node " + calls.self() + " does not host the pool")))
-                .completeOnTimeout(
-                        new Answer.Unknown("the pool's replica did not answer in time"),
-                        left(REPLICA_PATIENCE, waitedMillis).toMillis(),
-                        TimeUnit.MILLISECONDS);
+                        unavailable("node " + calls.self() + " does not host the pool")));
+        return machine.within(
+                left(REPLICA_PATIENCE, waitedMillis),
+                answer,
+                new Answer.Unknown("the pool's replica did not answer in time"));
     }
 
     private static Duration left(Duration patience, long waitedMillis) {

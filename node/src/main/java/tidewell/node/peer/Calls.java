@@ -8,13 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidewell.node.runtime.Machine;
 import tidewell.web.Json;
 import tools.jackson.databind.DeserializationFeature;
 
@@ -24,13 +23,16 @@ public final class Calls {
     public record Kind<Q, A>(String name, Class<Q> question, Class<A> answer) {}
 
     private final Peers peers;
+    private final Machine machine;
     // A random start keeps a reply to an earlier process from being taken for one to this.
-    private final AtomicLong ids = new AtomicLong(ThreadLocalRandom.current().nextLong());
+    private final AtomicLong ids;
     private final Map<Long, CompletableFuture<ByteString>> open = new ConcurrentHashMap<>();
     private final Map<String, BiFunction<Integer, ByteString, CompletableFuture<?>>> handlers =
             new ConcurrentHashMap<>();
 
-    public Calls(Peers peers) {
+    public Calls(Peers peers, Machine machine) {
+        this.machine = machine;
+        ids = new AtomicLong(machine.random().nextLong());
         this.peers = peers;
         peers.on(Part.CALL, this::called);
         peers.on(Part.REPLY, (_, reply) -> {
@@ -88,7 +90,7 @@ public final class Calls {
         var reply = new CompletableFuture<ByteString>();
         open.put(id, reply);
         peers.send(node, new Message(Part.CALL, kind.name(), pack(id, question)));
-        return reply.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+        return machine.within(patience, reply)
                 .whenComplete((_, _) -> open.keySet().remove(id))
                 .thenApply(payload -> unpack(payload, kind.answer()));
     }

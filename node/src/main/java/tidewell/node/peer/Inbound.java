@@ -8,7 +8,6 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.ReadTimeoutException;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Origin;
 import tidewell.node.runtime.Sockets;
@@ -17,12 +16,12 @@ import tidewell.node.runtime.Sockets;
 final class Inbound extends ByteToMessageDecoder {
     private static final long SIGN_OF_LIFE_GAP_MILLIS = 200;
 
-    private final Peers peers;
+    private final SocketPeers peers;
     private @Nullable Greeting greeting;
     private @Nullable Origin origin;
     private long nextSignMillis = Long.MIN_VALUE;
 
-    Inbound(Peers peers) {
+    Inbound(SocketPeers peers) {
         this.peers = peers;
     }
 
@@ -64,11 +63,8 @@ final class Inbound extends ByteToMessageDecoder {
     }
 
     private void receive(int from, Message message) {
-        Optional<Origin> introduced = Strangers.introduced(message);
-        origin = introduced.orElse(origin);
-        if (peers.strangers.admits(from, origin) && introduced.isEmpty()) {
-            peers.deliver(from, message);
-        }
+        origin = Strangers.introduced(message).orElse(origin);
+        peers.arrived(from, origin, message);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package tidewell.node.peer;
 
 /** Each lane to a node has its own connection and its own bound, so that no message waits behind a slower kind. */
-enum Lane {
+public enum Lane {
     /** Raft's votes and entries, and every small message, which takes in forwarded targets and their answers. */
     URGENT(32 << 20, 0),
     /** Relayed reports. They go stale quickly, so few are kept. */

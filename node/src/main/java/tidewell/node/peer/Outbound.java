@@ -54,7 +54,7 @@ final class Outbound {
     private static final Executor RESOLVERS = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("resolver").factory());
 
-    private final Peers peers;
+    private final SocketPeers peers;
     private final int node;
     private final Lane lane;
     private final EventLoop thread;
@@ -66,7 +66,7 @@ final class Outbound {
     private long refusals;
     private volatile @Nullable Connection live;
 
-    Outbound(Peers peers, int node, Lane lane) {
+    Outbound(SocketPeers peers, int node, Lane lane) {
         this.peers = peers;
         this.node = node;
         this.lane = lane;
@@ -212,7 +212,7 @@ final class Outbound {
         }
 
         private void introduce() {
-            Origin origin = peers.strangers.own();
+            Origin origin = peers.origin();
             if (!origin.equals(introduced)) {
                 introduced = origin;
                 ByteBuf frame = channel.alloc().ioBuffer();

@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import tidewell.node.pool.NoticeBoard.Posted;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice;
@@ -13,6 +15,7 @@ public final class Bulletin {
     private final Clock clock;
     private final Deque<Posted> kept = new ArrayDeque<>();
     private long last;
+    private CountDownLatch next = new CountDownLatch(1);
 
     Bulletin(Clock clock) {
         this.clock = clock;
@@ -23,7 +26,8 @@ public final class Bulletin {
         if (kept.size() > NoticeBoard.KEPT) {
             kept.removeFirst();
         }
-        notifyAll();
+        next.countDown();
+        next = new CountDownLatch(1);
     }
 
     /** How many have been posted. */
@@ -49,11 +53,16 @@ public final class Bulletin {
     }
 
     /** Those after this number that are still kept, oldest first. With none, it waits a while for one. */
-    public synchronized List<Posted> after(long number, Duration patience) throws InterruptedException {
-        long giveUpMillis = clock.nowMillis() + patience.toMillis();
-        for (long left = patience.toMillis(); last <= number && left > 0; left = giveUpMillis - clock.nowMillis()) {
-            wait(left);
-        }
+    public List<Posted> after(long number, Duration patience) throws InterruptedException {
+        newsAfter(number).await(patience.toMillis(), TimeUnit.MILLISECONDS);
+        return after(number);
+    }
+
+    private synchronized CountDownLatch newsAfter(long number) {
+        return last > number ? new CountDownLatch(0) : next;
+    }
+
+    private synchronized List<Posted> after(long number) {
         return kept.reversed().stream()
                 .takeWhile(posted -> posted.number() > number)
                 .toList()

@@ -1,6 +1,7 @@
 package tidewell.node.pool;
 
 import java.nio.file.Files;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -11,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import tidewell.catalog.NodeAddress;
@@ -31,7 +31,7 @@ import tidewell.replication.ReplicaStatus;
 
 /** The pools and shards that this node replicates. The catalog starts, changes and drops them. */
 public final class HostedPools implements PoolHost, AutoCloseable {
-    private static final long REFRESH_PATIENCE_MILLIS = 300;
+    private static final Duration REFRESH_PATIENCE = Duration.ofMillis(300);
 
     private final Premises premises;
     private final Consumer<NodeAddress> locate;
@@ -80,11 +80,15 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 .toList();
     }
 
-    /** Completes when every pool's sighting is fresh, or after a short wait for one that is busy. */
-    public CompletableFuture<Void> refresh() {
+    /** True when every pool's sighting is fresh, or false after a short wait for one that is busy. */
+    public CompletableFuture<Boolean> refresh() {
         var each = pools.values().stream().flatMap(pool -> pool.life().stream()).map(Life::refresh);
-        return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
-                .completeOnTimeout(null, REFRESH_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+        return premises.machine()
+                .within(
+                        REFRESH_PATIENCE,
+                        CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+                                .thenApply(_ -> true),
+                        false);
     }
 
     private void receive(int from, Message message) {

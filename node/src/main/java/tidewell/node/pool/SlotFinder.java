@@ -12,13 +12,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import tidewell.catalog.Placement;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.UnitIndex.Listing;
+import tidewell.node.runtime.Machine;
 import tidewell.protocol.Background;
 import tidewell.protocol.Shards;
 
@@ -28,7 +28,7 @@ import tidewell.protocol.Shards;
  */
 final class SlotFinder {
     private static final int MAX_NAMES_A_ROUND = 2_048;
-    private static final long GATHERING_MILLIS = 100;
+    private static final Duration GATHERING = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     /**
@@ -56,13 +56,15 @@ final class SlotFinder {
     private static final Calls.Kind<Question, Reply> FIND = new Calls.Kind<>("slots", Question.class, Reply.class);
 
     private final Calls calls;
+    private final Machine machine;
     private final Function<String, List<Placement>> shardsOf;
     private final Map<String, Round> gathering = new HashMap<>();
     /** By pool: how many rounds were not complete. A replica can be in reach and yet be cut off from its leader. */
     private final Map<String, Integer> turns = new ConcurrentHashMap<>();
 
-    SlotFinder(HostedPools pools, Calls calls, Function<String, List<Placement>> shardsOf) {
+    SlotFinder(HostedPools pools, Calls calls, Machine machine, Function<String, List<Placement>> shardsOf) {
         this.calls = calls;
+        this.machine = machine;
         this.shardsOf = shardsOf;
         calls.answer(FIND, question -> {
             // Readiness is read first, so that it vouches for no more than the listings hold.
@@ -80,8 +82,7 @@ final class SlotFinder {
             return;
         }
         Round round = gathering.computeIfAbsent(pool, _ -> {
-            CompletableFuture.delayedExecutor(GATHERING_MILLIS, TimeUnit.MILLISECONDS)
-                    .execute(Background.task("finding slots", () -> ask(pool)));
+            machine.after(GATHERING, Background.task("finding slots", () -> ask(pool)));
             return new Round(new ArrayList<>(), new ArrayList<>());
         });
         if (round.names().size() + names.size() <= MAX_NAMES_A_ROUND) {

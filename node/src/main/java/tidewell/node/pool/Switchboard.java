@@ -14,7 +14,8 @@ import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.Uplink;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.UnitIndex.Listing;
-import tidewell.node.runtime.SerialLoop;
+import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.OwnedLoop;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Background;
 import tidewell.protocol.Shards;
@@ -29,18 +30,19 @@ public final class Switchboard implements Uplink {
     /** A larger one is not read on the socket's thread, where commands would wait for it. */
     private static final int SMALL_HELLO_BYTES = 256;
 
-    private final SerialLoop largeHellos = new SerialLoop("hellos");
+    private final OwnedLoop largeHellos;
     private final HostedPools pools;
     private final Supplier<Directory> directory;
     private final SlotFinder finder;
     private final Tally tally;
     private final Map<String, Routes> routesByPool = new ConcurrentHashMap<>();
 
-    public Switchboard(HostedPools pools, Supplier<Directory> directory, Calls calls, Tally tally) {
+    public Switchboard(HostedPools pools, Supplier<Directory> directory, Calls calls, Machine machine, Tally tally) {
+        largeHellos = machine.loop("hellos");
         this.pools = pools;
         this.directory = directory;
         this.tally = tally;
-        finder = new SlotFinder(pools, calls, pool -> directory.get().shardsOf(pool));
+        finder = new SlotFinder(pools, calls, machine, pool -> directory.get().shardsOf(pool));
     }
 
     @Override

@@ -10,13 +10,12 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.protocol.Background;
-import tidewell.protocol.Loop;
 
 /**
- * A {@link Loop} whose tasks run one at a time and in order, on threads that all the process's loops share. A task that
+ * A loop whose tasks run one at a time and in order, on threads that all the process's loops share. A task that
  * throws may have left its state half changed, so it is the last: the loop drops all other work and tells its owner.
  */
-public final class SerialLoop implements Loop {
+public final class SerialLoop implements OwnedLoop {
     /** Of other nodes' messages that wait for the loop. */
     public static final long MAX_WAITING_BYTES = 64 << 20;
 
@@ -69,7 +68,7 @@ public final class SerialLoop implements Loop {
                 delayMillis);
     }
 
-    /** Hands over a message that may be lost, unless too many wait already. */
+    @Override
     public boolean offer(int bytes, Runnable task) {
         if (waitingBytes.get() > MAX_WAITING_BYTES) {
             return false;
@@ -127,7 +126,7 @@ public final class SerialLoop implements Loop {
         }
     }
 
-    /** Runs a last task after those that are due, and waits for it. Not for the loop's own tasks. */
+    @Override
     public void stop(Runnable last) {
         execute(() -> {
             last.run();

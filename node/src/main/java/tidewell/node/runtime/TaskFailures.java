@@ -20,7 +20,8 @@ public final class TaskFailures implements Thread.UncaughtExceptionHandler, Auto
     private final QuietLog repeats = new QuietLog(TaskFailures.class, new ProcessClock());
     private final Map<String, String> causes = new TreeMap<>();
 
-    private TaskFailures() {}
+    /** It is told only what is handed to it. */
+    public TaskFailures() {}
 
     /** Until it is closed. */
     public static TaskFailures watchProcess() {

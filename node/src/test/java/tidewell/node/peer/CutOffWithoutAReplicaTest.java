@@ -25,6 +25,8 @@ import tidewell.node.api.Targets;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.NoticeBoard;
 import tidewell.node.pool.Premises;
+import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Layout;
@@ -43,34 +45,35 @@ class CutOffWithoutAReplicaTest {
     private static final Message LAST = new Message(Part.CALL, "last", ByteString.EMPTY);
 
     private final VirtualTime time = new VirtualTime(0);
+    private final Machine machine = new RealMachine(time);
+    private final Machine.Worker worker = machine.worker("archive");
     private final Tally tally = new Tally();
     private final Sockets sockets = new Sockets("test", 1, null);
-    private final Peers peers = new Peers("c", 1, sockets, time, tally);
+    private final SocketPeers peers = new SocketPeers("c", 1, sockets, time, tally);
 
     /** The kinds of call that have reached node 3, which answers none. */
     private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
 
-    private final Peers replica = new Peers("c", 3, sockets, time, tally);
+    private final SocketPeers replica = new SocketPeers("c", 3, sockets, time, tally);
 
     @TempDir
     Path folder;
 
-    private Archive archive;
     private HostedPools pools;
 
     @BeforeEach
     void start() {
-        archive = new Archive(folder.resolve("archive"), 1, Duration.ZERO);
+        var archive = new Archive(folder.resolve("archive"), 1, Duration.ZERO, time, worker);
         var notices = new NoticeBoard(time, (_, _) -> {});
         pools = new HostedPools(
-                new Premises(1, folder.resolve("pools"), time, peers, archive, notices, tally), _ -> {});
+                new Premises(1, folder.resolve("pools"), machine, time, peers, archive, notices, tally), _ -> {});
         replica.on(Part.CALL, (_, call) -> received.add(call.group()));
     }
 
     @AfterEach
     void stop() {
         pools.close();
-        archive.close();
+        worker.close();
         sockets.close();
     }
 
@@ -117,7 +120,7 @@ class CutOffWithoutAReplicaTest {
         startTheReplicasProcess();
         StallWatch stalls = new StallWatch(time);
         stalls.keepWatch(time);
-        var targets = new Targets(pools, new Calls(peers), time, stalls, _ -> {});
+        var targets = new Targets(pools, new Calls(peers, machine), machine, time, stalls, _ -> {});
         Eventually.holds("it answers", () -> offer(targets).toString().contains(TAKEN));
         time.pass(40_000);
 
@@ -134,14 +137,14 @@ class CutOffWithoutAReplicaTest {
     }
 
     private void startTheReplicasProcess() {
-        var _ = new Targets(pools, new Calls(replica), time, new StallWatch(time), _ -> {});
+        var _ = new Targets(pools, new Calls(replica, machine), machine, time, new StallWatch(time), _ -> {});
     }
 
     private void locateTheReplica() throws IOException {
         peers.locate(3, bound(replica));
     }
 
-    private static InetSocketAddress bound(Peers node) throws IOException {
+    private static InetSocketAddress bound(SocketPeers node) throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         return new InetSocketAddress(loopback, node.bind(new InetSocketAddress(loopback, 0)));
     }
@@ -154,7 +157,7 @@ class CutOffWithoutAReplicaTest {
     }
 
     private Answer offer() throws InterruptedException {
-        return offer(new Targets(pools, new Calls(peers), time, new StallWatch(time), _ -> {}));
+        return offer(new Targets(pools, new Calls(peers, machine), machine, time, new StallWatch(time), _ -> {}));
     }
 
     private static Answer offer(Targets targets) throws InterruptedException {

@@ -29,7 +29,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.node.Eventually;
+import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.ProcessClock;
+import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Wire;
@@ -40,6 +42,7 @@ import tidewell.web.identity.Role;
 
 @Timeout(90)
 class PeersTest {
+    private static final Machine MACHINE = new RealMachine(new ProcessClock());
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final Message VOTE = new Message(Part.RAFT, "p1", ByteString.copyFromUtf8("vote"));
 
@@ -48,12 +51,12 @@ class PeersTest {
     private final class End {
         final Tally tally = new Tally();
         final BlockingQueue<Message> received = new LinkedBlockingQueue<>();
-        final Peers peers;
+        final SocketPeers peers;
         final int port;
 
         End(String cluster, int id, @Nullable Credentials credentials) throws IOException {
             opened.add(new Sockets("test", 2, credentials));
-            peers = new Peers(cluster, id, opened.getLast(), new ProcessClock(), tally);
+            peers = new SocketPeers(cluster, id, opened.getLast(), new ProcessClock(), tally);
             port = peers.bind(new InetSocketAddress(LOOPBACK, 0));
             List.of(Part.RAFT, Part.LEDGER).forEach(part -> peers.on(part, (_, message) -> received.add(message)));
             peers.serve();
@@ -209,8 +212,8 @@ class PeersTest {
         a.locate(1, b.port);
         b.locate(0, a.port);
         var length = new Calls.Kind<>("length", String.class, Integer.class);
-        new Calls(b.peers).answer(length, text -> CompletableFuture.completedFuture(text.length()));
-        var calls = new Calls(a.peers);
+        new Calls(b.peers, MACHINE).answer(length, text -> CompletableFuture.completedFuture(text.length()));
+        var calls = new Calls(a.peers, MACHINE);
         assertThat(calls.ask(1, length, "four", Duration.ofSeconds(40)).get()).isEqualTo(4);
         assertThatThrownBy(() -> calls.ask(2, length, "", Duration.ofMillis(10)).get())
                 .hasCauseInstanceOf(TimeoutException.class);
@@ -220,7 +223,7 @@ class PeersTest {
     void mangledBytesCostOnlyTheirOwnConnection() throws Exception {
         var a = new End(0);
         var b = new End(1);
-        new Calls(b.peers)
+        new Calls(b.peers, MACHINE)
                 .answer(new Calls.Kind<>("echo", String.class, String.class), CompletableFuture::completedFuture);
         var call = new Message(Part.CALL, "echo", ByteString.copyFromUtf8("12345678\"text\""));
         var frame = Unpooled.buffer();

@@ -21,8 +21,10 @@ import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.dispatch.PoolStatus;
 import tidewell.node.Eventually;
-import tidewell.node.peer.Peers;
+import tidewell.node.peer.SocketPeers;
+import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.ProcessClock;
+import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Layout;
@@ -35,22 +37,24 @@ class HostedPoolsTest {
     private final Tally tally = new Tally();
     private final Sockets sockets = new Sockets("test", 1, null);
     private final Path logs;
-    private final Archive archive;
+    private final Machine.Worker worker;
     private final Premises premises;
     private final HostedPools pools;
 
     HostedPoolsTest(@TempDir Path folder) {
         logs = folder.resolve("pools");
-        archive = new Archive(folder.resolve("archive"), 0, Duration.ZERO);
-        var peers = new Peers("c", 0, sockets, clock, tally);
-        premises = new Premises(0, logs, clock, peers, archive, new NoticeBoard(clock, (_, _) -> {}), tally);
+        var machine = new RealMachine(clock);
+        worker = machine.worker("archive");
+        var archive = new Archive(folder.resolve("archive"), 0, Duration.ZERO, clock, worker);
+        var peers = new SocketPeers("c", 0, sockets, clock, tally);
+        premises = new Premises(0, logs, machine, clock, peers, archive, new NoticeBoard(clock, (_, _) -> {}), tally);
         pools = new HostedPools(premises, _ -> {});
     }
 
     @AfterEach
     void stop() {
         pools.close();
-        archive.close();
+        worker.close();
         sockets.close();
     }
 

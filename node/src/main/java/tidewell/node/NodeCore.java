@@ -1,0 +1,177 @@
+package tidewell.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntSupplier;
+import tidewell.catalog.Catalog;
+import tidewell.catalog.NodeAddress;
+import tidewell.catalog.desk.CatalogApi;
+import tidewell.dispatch.StallWatch;
+import tidewell.node.api.ConditionRoute;
+import tidewell.node.api.Description;
+import tidewell.node.api.EventStreams;
+import tidewell.node.api.Lookout;
+import tidewell.node.api.NoticeRoute;
+import tidewell.node.api.TargetRoute;
+import tidewell.node.api.Targets;
+import tidewell.node.api.Whereabouts;
+import tidewell.node.clock.AgreedClock;
+import tidewell.node.clock.ClockPoll;
+import tidewell.node.mqtt.Uplink;
+import tidewell.node.oncall.Metrics;
+import tidewell.node.oncall.OnCallRoutes;
+import tidewell.node.oncall.SelfCheck;
+import tidewell.node.oncall.TroubleRoute;
+import tidewell.node.peer.Calls;
+import tidewell.node.peer.Peers;
+import tidewell.node.pool.HostedPools;
+import tidewell.node.pool.NoticeBoard;
+import tidewell.node.pool.Premises;
+import tidewell.node.pool.Switchboard;
+import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.OwnedLoop;
+import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.TaskFailures;
+import tidewell.protocol.Loop;
+import tidewell.settlement.Archive;
+import tidewell.settlement.http.SettlementRoutes;
+import tidewell.web.Router;
+import tidewell.web.identity.Credentials;
+
+/**
+ * All of a node but its sockets: catalog, pools, ledgers, routing and routes. It has no clock, thread or chance but its
+ * {@link Machine}'s, so a {@link Node} runs it in real time and the seeded world in virtual time.
+ */
+public final class NodeCore implements AutoCloseable {
+    /** What runs the core gives it. {@code clock} is over the machine's, and {@code links} counts the units' connections. */
+    public record Shell(
+            Machine machine,
+            AgreedClock clock,
+            Peers peers,
+            Tally tally,
+            TaskFailures failures,
+            Optional<Credentials> credentials,
+            IntSupplier links) {}
+
+    private final NodeConfig config;
+    private final Shell shell;
+    private final Parts parts = new Parts();
+    private final Metrics metrics;
+    private final Premises premises;
+    private final HostedPools pools;
+    private final CatalogRunner runner;
+    private final Calls calls;
+
+    /** Starts the catalog and the replicas, on a data folder that the caller holds. Other nodes may be heard from then on. */
+    public NodeCore(NodeConfig config, Shell shell) {
+        this.config = config;
+        this.shell = shell;
+        Machine machine = shell.machine();
+        Peers peers = shell.peers();
+        int self = config.self().id();
+        try {
+            metrics = new Metrics(shell.tally());
+            var archive = new Archive(
+                    config.data().resolve("archive"),
+                    self,
+                    Duration.ofDays(config.retentionDays()),
+                    shell.clock(),
+                    parts.own(machine.worker("archive")));
+            var notices = new NoticeBoard(shell.clock(), metrics::noticed);
+            premises = new Premises(
+                    self,
+                    config.data().resolve("pools"),
+                    machine,
+                    shell.clock(),
+                    peers,
+                    archive,
+                    notices,
+                    shell.tally());
+            pools = parts.own(new HostedPools(premises, node -> peers.locate(node.id(), config.peerAddress(node))));
+            runner = parts.own(new CatalogRunner(config, premises, pools));
+        } catch (RuntimeException refused) {
+            parts.close();
+            throw refused;
+        }
+        peers.onDisconnect(catalog()::disconnected);
+        peers.onDisconnect(node -> pools.all().forEach(pool -> pool.disconnected(node)));
+        calls = new Calls(peers, machine);
+    }
+
+    /** Call it once, when units may be served. It takes what they send. */
+    public Uplink serveUnits() {
+        return new Switchboard(pools, catalog()::directory, calls, shell.machine(), shell.tally());
+    }
+
+    /** Call it once, when operators may be served. The result takes targets that come by another way than these routes. */
+    public Targets serveOperators(Router router) {
+        Catalog catalog = catalog();
+        AgreedClock clock = shell.clock();
+        new ClockPoll(clock, calls, this::nodes).keepAsking(loop("asking for the time"));
+        var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
+        var selfCheck = new SelfCheck(new SelfCheck.Subject(
+                premises,
+                config.data(),
+                pools,
+                catalog,
+                runner::failure,
+                shell.failures(),
+                clock,
+                shell.credentials(),
+                shell.links()));
+        var targets = new Targets(pools, calls, shell.machine(), clock, watchForStalls(), metrics::answered);
+        new TargetRoute(whereabouts, targets).mount(router);
+        var streams = new EventStreams();
+        new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool), streams).mount(router);
+        Lookout.of(premises, catalog, pools, calls).keepLooking(loop("looking for unwatched pools"));
+        new ConditionRoute(pools, streams).mount(router);
+        new OnCallRoutes(selfCheck, pools, catalog, calls, clock).mount(router);
+        new TroubleRoute(catalog, whereabouts, pools, calls).mount(router);
+        metrics.mount(router, selfCheck);
+        Description.mount(router);
+        CatalogApi.mount(router, catalog, clock);
+        SettlementRoutes.mount(
+                router, parts.own(new ClusterLogs(config, premises.archive(), catalog, calls, shell.credentials())));
+        return targets;
+    }
+
+    public Catalog catalog() {
+        return runner.catalog();
+    }
+
+    public HostedPools pools() {
+        return pools;
+    }
+
+    NoticeBoard notices() {
+        return premises.notices();
+    }
+
+    Calls calls() {
+        return calls;
+    }
+
+    /** By rising number. */
+    List<Integer> nodes() {
+        return catalog().directory().nodes().stream().map(NodeAddress::id).toList();
+    }
+
+    /** It stops with the core. */
+    Loop loop(String task) {
+        OwnedLoop loop = shell.machine().loop(task);
+        parts.own(() -> loop.stop(() -> {}));
+        return loop;
+    }
+
+    private StallWatch watchForStalls() {
+        var stalls = new StallWatch(shell.clock());
+        stalls.keepWatch(loop("watching for stalls"));
+        return stalls;
+    }
+
+    @Override
+    public void close() {
+        parts.close();
+    }
+}

@@ -1,0 +1,98 @@
+package tidewell.node.peer;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import tidewell.node.runtime.AcceptLimiter;
+import tidewell.node.runtime.Door;
+import tidewell.node.runtime.Sockets;
+import tidewell.node.runtime.Tally;
+import tidewell.protocol.Clock;
+import tidewell.web.identity.Identity;
+import tidewell.web.identity.Role;
+
+/** {@link Peers} over TCP. */
+public final class SocketPeers extends Peers {
+    public static final int MAX_CONNECTIONS = 8_192;
+
+    private static final int ADMITTED_PER_SECOND = 1_000;
+    private static final int SILENT_INBOUND_SECONDS = 10;
+
+    private record Route(int node, Lane lane) {}
+
+    final Sockets sockets;
+    final Tally tally;
+    private final int cluster;
+    private final Map<Route, Outbound> lanes = new ConcurrentHashMap<>();
+    private @Nullable Channel listener;
+
+    public SocketPeers(String cluster, int self, Sockets sockets, Clock clock, Tally tally) {
+        super(self, clock);
+        this.cluster = cluster.hashCode();
+        this.sockets = sockets;
+        this.tally = tally;
+    }
+
+    /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
+    public int bind(InetSocketAddress address) throws IOException {
+        var nodes = new Door.Quota("nodes", MAX_CONNECTIONS, MAX_CONNECTIONS);
+        var door = new Door(
+                sockets, MAX_CONNECTIONS / 4, role -> Optional.of(nodes).filter(_ -> role == Role.NODE), clock);
+        listener = sockets.bind(
+                address, new AcceptLimiter(sockets, MAX_CONNECTIONS, ADMITTED_PER_SECOND, clock), channel -> {
+                    door.receive(channel);
+                    channel.pipeline().addLast(new ReadTimeoutHandler(SILENT_INBOUND_SECONDS), new Inbound(this));
+                });
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    public void serve() {
+        Objects.requireNonNull(listener).config().setAutoRead(true);
+    }
+
+    @Override
+    protected void carry(int node, Lane lane, Message message) {
+        lanes.computeIfAbsent(new Route(node, lane), _ -> new Outbound(this, node, lane))
+                .send(message);
+    }
+
+    @Override
+    protected boolean isLive(int node, Lane lane) {
+        Outbound outbound = lanes.get(new Route(node, lane));
+        return outbound != null && outbound.isLive();
+    }
+
+    InetSocketAddress resolve(int node) {
+        InetSocketAddress named = addressOf(node);
+        return new InetSocketAddress(named.getHostString(), named.getPort());
+    }
+
+    Greeting greeting(int to) {
+        return new Greeting(cluster, self, to);
+    }
+
+    Greeting admit(Greeting greeting, Channel channel) {
+        if (greeting.cluster() != cluster) {
+            throw new DecoderException("it belongs to a cluster of another name");
+        }
+        if (greeting.to() != self || greeting.from() == self) {
+            throw new DecoderException("node " + greeting.from() + " dialled node " + greeting.to()
+                    + ", and this is node " + self + ": check the addresses in its config");
+        }
+        checkIdentity(channel, greeting.from());
+        return greeting;
+    }
+
+    void checkIdentity(Channel channel, int node) {
+        if (sockets.secure() && !sockets.identify(channel).equals(Optional.of(Identity.node(node)))) {
+            throw new DecoderException("its certificate is not a valid one of node " + node);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package tidewell.node.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import tidewell.protocol.Clock;
+import tidewell.replication.Disk;
+import tidewell.replication.FileDisk;
+
+/** The threads, files and chance of this process. */
+public record RealMachine(Clock clock) implements Machine {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    @Override
+    public RandomGenerator random() {
+        return RANDOM;
+    }
+
+    @Override
+    public OwnedLoop loop(String name, Consumer<Throwable> onFailure) {
+        return new SerialLoop(name, onFailure);
+    }
+
+    @Override
+    public Worker worker(String name) {
+        return new WorkerThread(name);
+    }
+
+    @Override
+    public Disk disk(Path folder) {
+        return new FileDisk(folder);
+    }
+
+    @Override
+    public void after(Duration delay, Runnable task) {
+        CompletableFuture.delayedExecutor(delay.toMillis(), MILLISECONDS).execute(task);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> within(Duration patience, CompletableFuture<T> answer) {
+        return answer.orTimeout(patience.toMillis(), MILLISECONDS);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> within(Duration patience, CompletableFuture<T> answer, T otherwise) {
+        return answer.completeOnTimeout(otherwise, patience.toMillis(), MILLISECONDS);
+    }
+}
