@@ -86,6 +86,13 @@ final class Chart {
         box(style, during, values, hint);
     }
 
+    /** A word that reads upward from the bottom edge, so that neighbours do not run into each other. */
+    void label(double seconds, String text) {
+        svg.format(
+                "<text transform='translate(%.1f %d) rotate(-90)'>%s</text>",
+                x(seconds) + 11, height - BOTTOM - 3, escape(text));
+    }
+
     /** A mark along the top edge. */
     void flag(String style, double seconds, String hint) {
         svg.format(

@@ -16,7 +16,7 @@ final class Html {
                 ? "<p>None.</p>"
                 : rows.stream()
                         .map(cells -> row("td", cells))
-                        .collect(joining("\n", "<table>" + row("th", headings), "</table>"));
+                        .collect(joining("\n", "<div class='wide'><table>" + row("th", headings), "</table></div>"));
     }
 
     private static String row(String tag, Stream<String> cells) {

@@ -38,7 +38,11 @@ record Journals(
         }
     }
 
-    record Notice(String pool, long epoch, String kind, double receivedMicros, boolean awaitingMeters) {}
+    record Notice(String pool, long epoch, String kind, double receivedMicros, boolean awaitingMeters) {
+        boolean isAlarm() {
+            return kind.equals("short") || (kind.equals("unconfirmed") && !awaitingMeters);
+        }
+    }
 
     record Fault(String action, long node, double startMicros, double endMicros) {}
 
@@ -54,7 +58,18 @@ record Journals(
             double heldKw,
             double shortKw,
             long node,
-            double proposedMicros) {
+            double proposedMicros,
+            boolean carriedOn) {
+        /** Whether it begins a further epoch of a target that already had one. */
+        boolean beginsCarry() {
+            return carriedOn && revision.number() == 0 && revision.epoch() != Cell.NONE;
+        }
+
+        /** By the operator's clock. */
+        double proposedMicros(Clocks clocks) {
+            return clocks.nodes().operatorMicros(node, proposedMicros);
+        }
+
         String name() {
             return revision.of(LogSummary.name(pool, shard));
         }
@@ -111,7 +126,8 @@ record Journals(
                             real(row, "held_kw"),
                             real(row, "short_kw"),
                             wholeOrNone(row, "node"),
-                            real(row, "proposed_us"));
+                            real(row, "proposed_us"),
+                            row.text("carried_on", "").equals("true"));
                 });
     }
 

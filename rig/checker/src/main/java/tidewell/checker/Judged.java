@@ -1,10 +1,11 @@
 package tidewell.checker;
 
 import java.util.List;
+import java.util.Locale;
 import tidewell.scenario.Event;
 
 /** One pool's power and targets, with all that is known about them. */
-record Judged(String pool, PowerTrace power, PoolScore score, List<Outcome> targets) {
+record Judged(String pool, PowerTrace power, PoolScore score, AlarmScore alarms, List<Outcome> targets) {
     /**
      * @param noticeOwed revision 0 did not allocate it
      * @param inFault it was due between a fault's start and 10 s after its end
@@ -30,9 +31,13 @@ record Judged(String pool, PowerTrace power, PoolScore score, List<Outcome> targ
                 return "not accepted";
             }
             if (verdict.reached()) {
-                return "reached, but power left the corridor";
+                return String.format(
+                        Locale.ROOT, "reached, but power left the corridor at %.1f s", verdict.leftSeconds());
             }
-            return (verdict.impossible() ? "beyond what the fleet could do" : "not reached in time")
+            double deadlineSeconds = verdict.target().atSeconds() + offered.allowedMicros() / 1e6;
+            return (verdict.impossible()
+                            ? "beyond what the fleet could do"
+                            : String.format(Locale.ROOT, "not reached by %.1f s", deadlineSeconds))
                     + (silentMiss() ? ", with no notice in time" : "");
         }
     }

@@ -112,7 +112,7 @@ final class MajorityCheck {
     }
 
     private void checkProposer(String log, Exported row, double sentMicros) {
-        if (cutOff(log, proposedMicros(row), sentMicros).contains(row.node())) {
+        if (cutOff(log, row.proposedMicros(drill.clocks), sentMicros).contains(row.node())) {
             breach(row.name() + " was proposed and sent while node " + row.node() + " was cut off");
         }
     }
@@ -128,16 +128,12 @@ final class MajorityCheck {
         if (!exported.containsKey(new Revision(revision.epoch(), 0).of(pool))) {
             breach(name + " was sent, but its pool has no such epoch");
         } else if (row != null
-                && cutOff(pool, proposedMicros(row) - GRANT_SECONDS * SECOND_MICROS, sentMicros)
+                && cutOff(pool, row.proposedMicros(drill.clocks) - GRANT_SECONDS * SECOND_MICROS, sentMicros)
                         .contains(row.node())) {
             breach(name + " was proposed by a node that had been cut off from its pool for " + GRANT_SECONDS + " s");
         } else if (withoutEither.size() >= drill.scenario.nodes() && withoutShard.size() < drill.scenario.nodes()) {
             breach(name + " began over " + (GRANT_SECONDS + 1) + " s after the shard's majority had lost its pool's");
         }
-    }
-
-    private double proposedMicros(Exported row) {
-        return drill.clocks.nodes().operatorMicros(row.node(), row.proposedMicros());
     }
 
     private Set<Long> cutOff(String log, double sinceMicros, double untilMicros) {

@@ -2,21 +2,28 @@ package tidewell.checker;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import tidewell.input.Numbers;
 import tidewell.scenario.Target;
 
 /**
  * A scenario's target, with what the operator heard about it. Its epoch is {@link Cell#NONE} unless it was accepted.
+ * Its notices include those of the further epochs under which it was {@code carried} on.
  */
 record Offered(
         Target target,
         double dueMicros,
         double allowedMicros,
         long epoch,
+        List<Long> carried,
         double answeredMicros,
         List<Journals.Notice> notices) {
     boolean accepted() {
         return epoch != Cell.NONE;
+    }
+
+    List<Long> epochs() {
+        return accepted() ? Stream.concat(Stream.of(epoch), carried.stream()).toList() : List.of();
     }
 
     boolean warned() {

@@ -104,6 +104,7 @@ final class Plots {
                         event.forSeconds() == 0 ? "instant" : "fault",
                         new Axis(event.atSeconds(), drill.endSeconds(event)),
                         event.action());
+                chart.label(event.atSeconds(), event.action());
             }
         }
         return chart;

@@ -20,6 +20,7 @@ final class PoolCheck {
     private final Map<Target, Offered> offered;
     private final Suspects suspects;
     private final Map<InPool, List<Exported>> firstRevisions;
+    private final Map<String, List<Journals.Notice>> alarmsByPool;
 
     PoolCheck(Drill drill, Journals journals, Summary summary, Map<Target, Offered> offered, Suspects suspects) {
         this.suspects = suspects;
@@ -30,6 +31,8 @@ final class PoolCheck {
         firstRevisions = journals.revisions().stream()
                 .filter(row -> row.revision().number() == 0)
                 .collect(groupingBy(row -> new InPool(row.pool(), row.revision().epoch())));
+        alarmsByPool =
+                journals.notices().stream().filter(Journals.Notice::isAlarm).collect(groupingBy(Journals.Notice::pool));
     }
 
     List<Judged> run() {
@@ -56,7 +59,14 @@ final class PoolCheck {
                 score.verdicts().stream().map(this::outcome).toList();
         List<Offered> offers = outcomes.stream().map(Judged.Outcome::offered).toList();
         score.lapses().forEach(lapse -> checkTold(pool, lapse, offers));
-        return new Judged(pool, power, score, outcomes);
+        AlarmScore alarms = AlarmScore.judge(
+                score,
+                drill.scenario.deadlineMillis(pool),
+                target -> offers.get(target).accepted(),
+                alarmsByPool.getOrDefault(pool, List.of()).stream()
+                        .map(notice -> Math.round(notice.receivedMicros()) - drill.zeroMicros)
+                        .toList());
+        return new Judged(pool, power, score, alarms, outcomes);
     }
 
     /**
@@ -125,11 +135,16 @@ final class PoolCheck {
     private double latencyMillis(Offered offer, PoolScore.Verdict verdict) {
         PoolSummary pool = summary.pool(offer.target().pool());
         NavigableMap<Long, Double> lastArrivalMicros = new TreeMap<>();
-        for (LogSummary log : pool.logs.values()) {
-            log.arrivals
-                    .subMap(new Revision(offer.epoch(), Long.MIN_VALUE), new Revision(offer.epoch(), Long.MAX_VALUE))
-                    .forEach((revision, span) ->
-                            lastArrivalMicros.merge(revision.number(), span.lastMicros(), Math::max));
+        for (long epoch : offer.epochs()) {
+            for (LogSummary log : pool.logs.values()) {
+                log.arrivals
+                        .subMap(new Revision(epoch, Long.MIN_VALUE), new Revision(epoch, Long.MAX_VALUE))
+                        .forEach((revision, span) ->
+                                lastArrivalMicros.merge(revision.number(), span.lastMicros(), Math::max));
+            }
+            if (!lastArrivalMicros.isEmpty()) {
+                break;
+            }
         }
         var lowest = lastArrivalMicros.firstEntry();
         boolean neededNoMove = verdict.metWhenDue() && !pool.epochsWithFirstCommands.contains(offer.epoch());

@@ -36,18 +36,27 @@ public record PoolScore(
      *
      * @param offKw power less the target when they were closest, if it was not reached. Otherwise the furthest that
      *     power was above the corridor, or below it if negative.
+     * @param leftSeconds when power was first outside the corridor while this target was in force, or NaN
      */
     public record Verdict(
             Target target,
             double bandKw,
             boolean scored,
             boolean reached,
-            boolean inCorridor,
+            double leftSeconds,
             boolean impossible,
             boolean metWhenDue,
             double offKw) {
+        public boolean inCorridor() {
+            return Double.isNaN(leftSeconds);
+        }
+
         public boolean delivered(boolean accepted) {
-            return accepted && reached && inCorridor;
+            return accepted && reached && inCorridor();
+        }
+
+        public boolean plainlyMissed() {
+            return !reached && !(Math.abs(offKw) <= Rules.PLAIN_MISS_BANDS * bandKw);
         }
 
         /** {@code warned} means that a notice for its epoch arrived within the deadline. */

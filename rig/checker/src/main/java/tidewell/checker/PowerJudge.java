@@ -32,7 +32,7 @@ final class PowerJudge {
 
     private record Corridor(double lowKw, double highKw) {}
 
-    private record Excursion(boolean happened, double furthestKw) {}
+    private record Excursion(double leftSeconds, double furthestKw) {}
 
     PowerJudge(double soldKw, long deadlineMillis, List<Target> targets, double[] scheduledKw, PowerTrace power) {
         this.scheduledKw = scheduledKw;
@@ -62,7 +62,7 @@ final class PowerJudge {
                     bandKw,
                     scored,
                     reached,
-                    !excursion.happened,
+                    excursion.leftSeconds,
                     !reached && beyondFleet(i, bandKw),
                     Math.abs(closestKw(i, 0)) <= bandKw,
                     reached ? excursion.furthestKw : closestKw(i, deadlineMillis)));
@@ -143,7 +143,7 @@ final class PowerJudge {
         }
         Corridor corridor = corridor(oldest, target);
         PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
-        boolean always = true;
+        double leftSeconds = Double.NaN;
         double furthestKw = 0;
         for (long ms = dueMillis[target]; ms < dueMillis[target + 1]; ms++) {
             while (dueMillis[oldest + 1] + deadlineMillis <= ms) {
@@ -152,7 +152,7 @@ final class PowerJudge {
             }
             double kw = delivered.read(micros(ms));
             boolean inside = corridor.lowKw <= kw && kw <= corridor.highKw;
-            always &= inside;
+            leftSeconds = inside || !Double.isNaN(leftSeconds) ? leftSeconds : micros(ms) / 1e6;
             noteLapse(ms, inside);
             double offKw = inside ? 0 : kw - Math.clamp(kw, corridor.lowKw, corridor.highKw);
             furthestKw = Math.abs(offKw) > Math.abs(furthestKw) ? offKw : furthestKw;
@@ -160,7 +160,7 @@ final class PowerJudge {
                 measure(Double.isNaN(kw) ? 0 : kw, target, corridor, inside);
             }
         }
-        return new Excursion(!always, furthestKw);
+        return new Excursion(leftSeconds, furthestKw);
     }
 
     private void noteLapse(long millis, boolean inside) {

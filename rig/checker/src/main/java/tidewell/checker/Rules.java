@@ -14,6 +14,9 @@ public final class Rules {
     /** How long the last target is judged for. */
     public static final int LAST_HOLD_SECONDS = 2;
 
+    /** Power that stays this many bands from a target calls for an alarm. */
+    public static final double PLAIN_MISS_BANDS = 1.5;
+
     private Rules() {}
 
     /** 3% of the target, or of a tenth of the sold power if that is more. The edge itself is inside. */

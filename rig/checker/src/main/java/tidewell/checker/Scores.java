@@ -27,6 +27,7 @@ final class Scores {
 
     Result result(Drill drill, Journals journals, Summary summary) {
         Map<String, Double> byPool = byPool(this::deliveryRate);
+        AlarmScore alarms = pools.stream().map(Judged::alarms).reduce(AlarmScore.NONE, AlarmScore::plus);
         return new Result(
                 Result.VERSION,
                 drill.scenario.name(),
@@ -59,6 +60,9 @@ final class Scores {
                         .anyMatch(notice -> notice.kind().equals("short"))),
                 share(Outcome::delivered, target -> target.offered().alarmed() && !target.noticeOwed()),
                 share(Outcome::delivered, target -> !target.offered().notices().isEmpty()),
+                ratio(alarms.falseAlarms(), alarms.soundTargets()),
+                alarms.plainMisses(),
+                alarms.unalarmedMisses(),
                 ratio(
                         drill.units.size() * drill.targetsSeconds(),
                         journals.nodes().stream()

@@ -2,8 +2,10 @@ package tidewell.checker;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +23,7 @@ import tidewell.scenario.Target;
 record TargetCheck(Drill drill, Journals journals, Findings findings) {
     private static final int DUE_SLACK_MILLIS = 2;
     private static final double MAX_EARLY_MICROS = 5_000;
+    private static final double CLOCK_DOUBT_MICROS = 50_000;
     private static final double SAME_KW = 1e-3;
 
     /** One for each of the scenario's targets. */
@@ -30,6 +33,9 @@ record TargetCheck(Drill drill, Journals journals, Findings findings) {
                 .collect(groupingBy(attempt -> new InPool(attempt.pool(), millis(drill.seconds(attempt.dueMicros())))));
         Map<InPool, List<Notice>> notices =
                 journals.notices().stream().collect(groupingBy(notice -> new InPool(notice.pool(), notice.epoch())));
+        Map<InPool, List<Exported>> carries = journals.revisions().stream()
+                .filter(Exported::beginsCarry)
+                .collect(groupingBy(row -> new InPool(row.pool(), row.seq())));
         Map<String, Long> lastSeq = new HashMap<>();
         Map<Target, Offered> offered = new LinkedHashMap<>();
         for (Target target : drill.scenario.targets()) {
@@ -38,6 +44,13 @@ record TargetCheck(Drill drill, Journals journals, Findings findings) {
                     ? attempts.stream().filter(Attempt::accepted).toList()
                     : List.of();
             long epoch = accepted.isEmpty() ? Cell.NONE : accepted.getFirst().epoch();
+            List<Long> carried = accepted.stream()
+                    .limit(1)
+                    .flatMap(attempt ->
+                            carries.getOrDefault(new InPool(attempt.pool(), attempt.seq()), List.of()).stream())
+                    .map(row -> row.revision().epoch())
+                    .sorted()
+                    .toList();
             offered.put(
                     target,
                     new Offered(
@@ -45,13 +58,19 @@ record TargetCheck(Drill drill, Journals journals, Findings findings) {
                             drill.clock(target.atSeconds()),
                             drill.scenario.deadlineMillis(target.pool()) * 1000.0,
                             epoch,
+                            carried,
                             accepted.stream()
                                     .mapToDouble(Attempt::answeredMicros)
                                     .min()
                                     .orElse(Double.POSITIVE_INFINITY),
                             accepted.isEmpty()
                                     ? List.of()
-                                    : notices.getOrDefault(new InPool(target.pool(), epoch), List.of())));
+                                    : Stream.concat(Stream.of(epoch), carried.stream())
+                                            .flatMap(each ->
+                                                    notices
+                                                            .getOrDefault(new InPool(target.pool(), each), List.of())
+                                                            .stream())
+                                            .toList()));
         }
         if (!byMillis.isEmpty()) {
             findings.doubt("targets", "operator.csv has " + byMillis.size() + " targets that the scenario does not");
@@ -103,18 +122,43 @@ record TargetCheck(Drill drill, Journals journals, Findings findings) {
         for (InPool seq : seqs) {
             List<Exported> rows = exported.getOrDefault(seq, List.of());
             problem(attempts.getOrDefault(seq, List.of()), rows)
-                    .or(() -> rows.isEmpty() ? Optional.empty() : outOfOrder(rows.getFirst(), newestEpoch))
+                    .or(() -> rows.isEmpty() ? Optional.empty() : outOfOrder(rows, newestEpoch))
                     .ifPresent(problem ->
                             findings.breach(Promise.DURABLE, seq.pool() + " seq " + seq.number() + " " + problem));
+        }
+        checkCarriesInTurn();
+    }
+
+    /** A target is carried on only until the next one is proposed. */
+    private void checkCarriesInTurn() {
+        List<Exported> firsts = journals.revisions().stream()
+                .filter(row -> row.revision().number() == 0 && row.revision().epoch() != Cell.NONE)
+                .sorted(Comparator.comparing(Exported::pool)
+                        .thenComparingLong(row -> row.revision().epoch()))
+                .toList();
+        for (int i = 1; i < firsts.size(); i++) {
+            Exported one = firsts.get(i - 1);
+            Exported next = firsts.get(i);
+            if (one.pool().equals(next.pool())
+                    && (one.beginsCarry() || next.beginsCarry())
+                    && one.proposedMicros(drill.clocks) > next.proposedMicros(drill.clocks) + CLOCK_DOUBT_MICROS) {
+                findings.breach(
+                        Promise.DURABLE,
+                        one.name() + " was proposed after epoch "
+                                + next.revision().epoch());
+            }
         }
     }
 
     private static Optional<String> problem(List<Attempt> attempts, List<Exported> rows) {
         Set<Long> promised =
                 attempts.stream().filter(Attempt::accepted).map(Attempt::epoch).collect(toCollection(TreeSet::new));
-        Set<Long> epochs = rows.stream().map(row -> row.revision().epoch()).collect(toCollection(TreeSet::new));
-        List<Long> revisions =
-                rows.stream().map(row -> row.revision().number()).sorted().toList();
+        TreeSet<Long> carried = epochs(rows.stream().filter(Exported::beginsCarry));
+        TreeSet<Long> epochs = epochs(rows.stream());
+        epochs.removeAll(carried);
+        if (!carried.isEmpty() && (epochs.isEmpty() || carried.first() < epochs.last())) {
+            return Optional.of("is carried on without an earlier epoch");
+        }
         if (rows.isEmpty()) {
             return promised.isEmpty() ? Optional.empty() : Optional.of("was accepted, but is not in epochs.csv");
         }
@@ -128,16 +172,23 @@ record TargetCheck(Drill drill, Journals journals, Findings findings) {
                 .allMatch(row -> same(row.targetKw(), attempts.getFirst().targetKw()))) {
             return Optional.of("has another value in epochs.csv");
         }
-        if (revisions.getFirst() != 0 || Set.copyOf(revisions).size() < revisions.size()) {
+        Set<Revision> revisions = rows.stream().map(Exported::revision).collect(toSet());
+        if (revisions.size() < rows.size()
+                || !revisions.stream().allMatch(revision -> revisions.contains(new Revision(revision.epoch(), 0)))) {
             return Optional.of("lacks revision 0 or repeats a revision");
         }
         return Optional.empty();
     }
 
-    private static Optional<String> outOfOrder(Exported row, Map<String, Long> newestEpoch) {
-        long epoch = row.revision().epoch();
-        long before = newestEpoch.getOrDefault(row.pool(), -1L);
-        newestEpoch.put(row.pool(), epoch);
+    private static TreeSet<Long> epochs(Stream<Exported> rows) {
+        return rows.map(row -> row.revision().epoch()).collect(toCollection(TreeSet::new));
+    }
+
+    private static Optional<String> outOfOrder(List<Exported> rows, Map<String, Long> newestEpoch) {
+        TreeSet<Long> epochs = epochs(rows.stream());
+        long epoch = epochs.first();
+        long before = newestEpoch.getOrDefault(rows.getFirst().pool(), -1L);
+        newestEpoch.put(rows.getFirst().pool(), epochs.last());
         return epoch > before ? Optional.empty() : Optional.of("has epoch " + epoch + ", after epoch " + before);
     }
 

@@ -18,6 +18,8 @@ record Wording(Result result) {
         figures.put("Delivery rate, worst pool", percent(result.deliveryRateWorstPool()));
         figures.put("Delivery rate, possible targets", percent(result.deliveryRatePossible()));
         figures.put("Silent misses", Long.toString(result.silentMisses()));
+        figures.put("False alarms", percent(result.falseAlarmShare()));
+        figures.put("Unalarmed misses", result.unalarmedMisses() + " of " + result.plainMisses());
         figures.put("Targets with a short notice", Long.toString(result.shortNotices()));
         figures.put("Impossible targets", Long.toString(result.impossibleTargets()));
         figures.put("Impossible, no short notice", Long.toString(result.impossibleWithoutShortNotice()));

@@ -50,6 +50,23 @@ class CheckerTest {
                     h.row("operator", 3).set("epoch", 33);
                     h.row("epochs", 3).set("epoch", 33);
                 }),
+                damage(DURABLE, "exported as", h -> h.copy("epochs", 15).set("epoch", 16)),
+                damage(
+                        DURABLE,
+                        "carried on without an earlier epoch",
+                        h -> h.row("epochs", 3).set("carried_on", true)),
+                damage(DURABLE, "another value", h -> carryOnTheLast(h).set("target_kw", 751)),
+                damage(
+                        DURABLE,
+                        "after epoch 16",
+                        h -> carryOnTheLast(h)
+                                .set("seq", 14)
+                                .set("target_kw", 740)
+                                .set("allocated_kw", 740)),
+                damage(
+                        DURABLE,
+                        "was proposed after epoch 16",
+                        h -> carryOnTheLast(h).set("proposed_us", at(27))),
                 damage(FENCED, "applied twice", h -> h.copy("commands", 3)),
                 damage(
                         FENCED,
@@ -283,6 +300,12 @@ class CheckerTest {
                     h.row("commands", 15).set("shard", 2);
                     h.copy("epochs", 15).set("shard", 2);
                 }),
+                damage("a target", "carried on under a further epoch", CheckerTest::carryOnTheLast),
+                damage("a target", "warned of under that epoch", h -> {
+                    h.row("epochs", 15).set("allocated_kw", 650).set("short_kw", 100);
+                    carryOnTheLast(h);
+                    h.add("notices", "p1", 16, "short", 100, at(30));
+                }),
                 damage("lag", "beside a quick majority", h -> addLag(h, 2)),
                 damage("gap", "kept", h -> h.hardware.put("command_gap_ms", 2_000)),
                 damage("gain", "in every record", h -> {
@@ -297,6 +320,37 @@ class CheckerTest {
     void allowed(String subject, String how, Consumer<ModelHistory> change) throws IOException {
         assertThat(wholeAndInParts(change))
                 .allSatisfy(result -> assertThat(result.ok()).as(result.text()).isTrue());
+    }
+
+    private static ModelHistory.Row carryOnTheLast(ModelHistory history) {
+        return history.copy("epochs", 15)
+                .set("epoch", 16)
+                .set("carried_on", true)
+                .set("proposed_us", at(29));
+    }
+
+    @Test
+    void anAlarmAmongDeliveredTargetsIsFalseWhateverEpochItNames() throws IOException {
+        ModelHistory history = new ModelHistory(folder);
+        history.add("notices", "p1", 1, "unconfirmed", 100, at(12.5));
+        history.add("notices", "p1", 1, "short", 100, at(13));
+        history.add("notices", "p1", 9, "restored", 0, at(17));
+        history.add("notices", "p1", 10, "unconfirmed", 100, at(21), 1);
+
+        assertThat(history.check().falseAlarmShare()).isEqualTo(0.1);
+    }
+
+    @Test
+    void aMissIsUnalarmedIfItsOnlyNoticeAwaitsMeters() throws IOException {
+        ModelHistory history = new ModelHistory(folder);
+        loseHeldTarget(history);
+        history.add("notices", "p1", 5, "unconfirmed", 100, at(15), 1);
+        Result marked = history.check();
+        history.add("notices", "p1", 5, "unconfirmed", 100, at(16));
+        Result alarmed = history.check();
+
+        assertThat(marked.unalarmedMisses()).isPositive().isEqualTo(marked.plainMisses());
+        assertThat(alarmed.unalarmedMisses()).isZero();
     }
 
     @Test
@@ -351,9 +405,10 @@ class CheckerTest {
         assertThat(Files.readString(folder.resolve(Checker.REPORT)))
                 .containsSubsequence(
                         "4 of 10 targets were missed",
-                        "<td>-30.0 kW (4.5%)</td><td>not reached in time, with no notice in time</td><td>no fault</td>",
-                        "<td>-79.0 kW (11.0%)</td><td>reached, but power left the corridor</td><td>partition at 21.0 s (node 2)",
-                        "Delivery rate");
+                        "<td>-30.0 kW (4.5%)</td><td>not reached by 16.0 s, with no notice in time</td><td>no fault</td>",
+                        "<td>-79.0 kW (11.0%)</td><td>reached, but power left the corridor at 22.4 s</td><td>partition at 21.0 s (node 2)",
+                        "Delivery rate",
+                        ">partition</text>");
     }
 
     @Test

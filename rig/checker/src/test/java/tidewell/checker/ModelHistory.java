@@ -27,11 +27,12 @@ final class ModelHistory {
     private static final Map<String, String> COLUMNS = Map.ofEntries(
             Map.entry("operator", "pool,seq,target_kw,due_us,sent_us,answered_us,node,answer,epoch"),
             Map.entry("clocks", "node,simulator,at_us,ahead_us,error_us"),
-            Map.entry("notices", "pool,epoch,kind,kw,received_us"),
+            Map.entry("notices", "pool,epoch,kind,kw,received_us,awaiting_meters"),
             Map.entry("events", "do,node,pool,start_us,end_us,detail"),
             Map.entry("nodes", "node,pools,cpu_s"),
             Map.entry(
-                    "epochs", "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,shard"),
+                    "epochs",
+                    "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,shard,carried_on"),
             Map.entry("power", "t_us,pool,delivered_kw,up_kw,down_kw,simulator"),
             Map.entry(
                     "commands",
