@@ -12,6 +12,12 @@ public record Hardware(
         double minWatts,
         double stepWatts,
         double reverseMillis,
-        double wakeMillis) {
-    public static final Hardware IDEAL = new Hardware(500, 0, 0, 1, 1, 0, 0, 0, 1, 0, 0);
+        double wakeMillis,
+        Counter counter) {
+    public static final Hardware IDEAL = new Hardware(500, 0, 0, 1, 1, 0, 0, 0, 1, 0, 0, Counter.PROMPT);
+
+    /** The energy counter. A step of 0 is none. */
+    public record Counter(double refreshMillis, double lagMillis, double stepWattHours) {
+        public static final Counter PROMPT = new Counter(0, 0, 0);
+    }
 }

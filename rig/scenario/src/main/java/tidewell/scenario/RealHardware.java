@@ -82,7 +82,7 @@ final class RealHardware {
 
     private SimUnit commercial(SimUnit unit) {
         var motion = new Motion(random.nextInt(100, 501), random.nextInt(100, 401), random.nextInt(80, 201), 0);
-        var hardware = new Hardware(500, 0, 0, 1, meterGain(1, 0.002), 100, 0, 0, 1, 0, 0);
+        var hardware = new Hardware(500, 0, 0, 1, meterGain(1, 0.002), 100, 0, 0, 1, 0, 0, Hardware.Counter.PROMPT);
         return fitted(unit, unit.nameplate(), motion, unit.houseKw(), hardware);
     }
 
@@ -105,7 +105,8 @@ final class RealHardware {
                 limits.minWatts,
                 limits.stepWatts,
                 limits.reverseMillis,
-                limits.wakeMillis);
+                limits.wakeMillis,
+                Hardware.Counter.PROMPT);
         FleetRow row = unit.nameplate();
         var told = new FleetRow(
                 row.unit(),

@@ -28,7 +28,10 @@ public enum SimColumn {
     MIN_W(0, 1e8, 0),
     STEP_W(0, 1e8, 1),
     REVERSE_MS(0, 3_600_000, 0),
-    WAKE_MS(0, 3_600_000, 0);
+    WAKE_MS(0, 3_600_000, 0),
+    COUNTER_MS(0, 3_600_000, 0),
+    COUNTER_LAG_MS(0, 600_000, 0),
+    COUNTER_STEP_WH(0, 1e6, 0);
 
     static final List<String> HEADERS =
             Arrays.stream(values()).map(SimColumn::header).toList();
@@ -79,6 +82,9 @@ public enum SimColumn {
             case STEP_W -> unit.hardware().stepWatts();
             case REVERSE_MS -> unit.hardware().reverseMillis();
             case WAKE_MS -> unit.hardware().wakeMillis();
+            case COUNTER_MS -> unit.hardware().counter().refreshMillis();
+            case COUNTER_LAG_MS -> unit.hardware().counter().lagMillis();
+            case COUNTER_STEP_WH -> unit.hardware().counter().stepWattHours();
         };
     }
 

@@ -65,7 +65,11 @@ public record SimUnit(
                 values.applyAsDouble(SimColumn.MIN_W),
                 values.applyAsDouble(SimColumn.STEP_W),
                 values.applyAsDouble(SimColumn.REVERSE_MS),
-                values.applyAsDouble(SimColumn.WAKE_MS));
+                values.applyAsDouble(SimColumn.WAKE_MS),
+                new Hardware.Counter(
+                        values.applyAsDouble(SimColumn.COUNTER_MS),
+                        values.applyAsDouble(SimColumn.COUNTER_LAG_MS),
+                        values.applyAsDouble(SimColumn.COUNTER_STEP_WH)));
         return new SimUnit(
                 nameplate,
                 values.applyAsDouble(SimColumn.SOC_PCT),

@@ -11,9 +11,11 @@ import static tidewell.scenario.SimColumn.RAMP_PCT_S;
 import static tidewell.scenario.SimColumn.REPORT_MS;
 import static tidewell.scenario.SimColumn.TAU_MS;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +30,39 @@ class SlowSiteTest {
     private static Rig rig(Map<SimColumn, Double> columns) {
         SimUnit unit = Rig.unit("u", FleetRow.Link.DIRECT).with(Map.of(SimColumn.LATENCY_MS, 0.0));
         return new Rig(List.of(unit.with(columns)));
+    }
+
+    /** 3,600 W make a Wh each second. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0, 0.0, 0.1", "0, 2000, 0, 2.0, 2.1", "1000, 1000, 0, 1.0, 2.0", "0, 0, 5, -2.5, 2.5"})
+    void anEnergyCounterIsAsLateAndCoarseAsItsColumnsSay(
+            double periodMillis, double lagMillis, double stepWh, double leastBehindWh, double mostBehindWh) {
+        var columns = Map.of(
+                SimColumn.COUNTER_MS,
+                periodMillis,
+                SimColumn.COUNTER_LAG_MS,
+                lagMillis,
+                SimColumn.COUNTER_STEP_WH,
+                stepWh);
+        var random = new SplittableRandom(1);
+        SimUnit unit = Rig.unit("u", FleetRow.Link.DIRECT).with(columns);
+        var battery = new Battery(unit, 0, random);
+        var instruments = new Instruments(battery, unit.hardware(), 500, random);
+        battery.steer(3_600);
+        var behindWh = new DoubleSummaryStatistics();
+        for (long micros = 0; micros < 30 * Timeline.SECOND; micros += Timeline.MILLISECOND) {
+            battery.advanceTo(micros);
+            LateValues counter = instruments.counter;
+            if (counter != null && counter.nextRefreshMicros() <= micros) {
+                counter.refresh(instruments.peekJoules());
+            }
+            if (micros > 10 * Timeline.SECOND) {
+                behindWh.accept((instruments.peekJoules() - instruments.deliveredJoules()) / 3_600);
+            }
+        }
+
+        assertThat(behindWh.getMin()).isCloseTo(leastBehindWh, within(0.11));
+        assertThat(behindWh.getMax()).isCloseTo(mostBehindWh, within(0.11));
     }
 
     @Test

@@ -20,6 +20,7 @@ import tidewell.input.InputException;
 import tidewell.input.Subcommand;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.Share;
+import tidewell.simulator.AgentLog;
 
 @Command(
         name = "simulate",
@@ -89,6 +90,7 @@ public final class SimulateCommand implements Subcommand, Runnable {
 
     @Override
     public void run() {
+        AgentLog.dropWarnings();
         List<Address> addresses = nodes.stream().map(Address::parse).toList();
         Share part = Share.parse(share);
         checkStart();
