@@ -31,8 +31,14 @@ record Families(int units, int pools, @Nullable Path signal) {
         return List.copyOf(BUILT_IN.keySet());
     }
 
-    /** The families that a name such as {@code real-*} stands for. Any other name stands for itself. */
-    static List<String> matching(String name) {
+    /** No name stands for every family, one such as {@code real-*} for those that it fits, and any other for itself. */
+    static List<String> chosen(List<String> names) {
+        return names.isEmpty()
+                ? names()
+                : names.stream().flatMap(name -> matching(name).stream()).toList();
+    }
+
+    private static List<String> matching(String name) {
         List<String> found = names().stream()
                 .filter(family -> name.endsWith("*") && family.startsWith(name.substring(0, name.length() - 1)))
                 .toList();

@@ -24,11 +24,14 @@ import tidewell.input.Subcommand;
 import tidewell.input.Words;
 import tidewell.planner.Proposal;
 import tidewell.protocol.Shards;
+import tidewell.scenario.Hardware;
+import tidewell.simulator.AgentLog;
 
 @Command(name = "lab", description = "Try planners against simulated fleets in virtual time, and print their scores.")
 public final class LabCommand implements Subcommand, Runnable {
     private static final int MAX_SEEDS = 1_000;
-    private static final int MAX_THREADS = 256;
+    static final int MAX_THREADS = 256;
+    private static final Hardware.Counter LATE_COUNTER = new Hardware.Counter(2_000, 2_000, 1);
 
     @Spec
     CommandSpec spec;
@@ -86,8 +89,15 @@ public final class LabCommand implements Subcommand, Runnable {
     @Nullable
     Integer tradeNoticeMinutes;
 
+    // Shows what alarms lose without prompt energy counters. Off by default, since the families say which counters
+    // they have. Turn it on after a change to the estimate. See journal/decisions/lab-gate.md.
+    @Option(
+            names = "--late-counters",
+            description = "Give every unit an energy counter of whole Wh, refreshed every 2 s and shown 2 s late.")
+    boolean lateCounters;
+
     @Option(names = "--threads", paramLabel = "N", description = "Pools tried at once. Default: one for each core.")
-    int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+    int threads = defaultThreads();
 
     @Option(names = "--trace", paramLabel = "DIR", description = "Write each trial's power and verdicts here.")
     @Nullable
@@ -95,6 +105,7 @@ public final class LabCommand implements Subcommand, Runnable {
 
     @Override
     public void run() {
+        AgentLog.dropWarnings();
         requireWithin("--seeds", seeds, MAX_SEEDS);
         requireWithin("--threads", threads, MAX_THREADS);
         if (tradeNoticeMinutes != null) {
@@ -107,11 +118,7 @@ public final class LabCommand implements Subcommand, Runnable {
         }
         List<Contender> contenders =
                 plannerNames.stream().map(LabCommand::contender).toList();
-        List<String> chosen = names.isEmpty()
-                ? Families.names()
-                : names.stream()
-                        .flatMap(name -> Families.matching(name).stream())
-                        .toList();
+        List<String> chosen = Families.chosen(names);
         var families = new Families(units, pools, signal);
         chosen.forEach(name -> families.cases(name, firstSeed));
         PrintWriter out = spec.commandLine().getOut();
@@ -141,6 +148,7 @@ public final class LabCommand implements Subcommand, Runnable {
                 .parallel()
                 .forEach(seed -> families.cases(name, seed).parallelStream()
                         .map(this::sharded)
+                        .map(pool -> lateCounters ? pool.with(LATE_COUNTER) : pool)
                         .forEach(pool -> {
                             Recording recording = Trial.run(
                                     pool,
@@ -178,7 +186,11 @@ public final class LabCommand implements Subcommand, Runnable {
                         + " is not a planner. Use first, proportional, at_once, no_reserve or tidewell."));
     }
 
-    private static void requireWithin(String option, int value, int most) {
+    static int defaultThreads() {
+        return Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+    }
+
+    static void requireWithin(String option, int value, int most) {
         if (value < 1 || value > most) {
             throw new InputException(option + ": " + value + " is out of range. Use 1 to " + most + ".");
         }

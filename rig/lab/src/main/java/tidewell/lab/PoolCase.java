@@ -1,6 +1,7 @@
 package tidewell.lab;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import tidewell.checker.PoolScore;
@@ -9,8 +10,10 @@ import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.scenario.Event;
+import tidewell.scenario.Hardware;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.Seeds;
+import tidewell.scenario.SimColumn;
 import tidewell.scenario.SimUnit;
 import tidewell.scenario.Target;
 import tidewell.simulator.Fleet;
@@ -56,6 +59,15 @@ record PoolCase(
 
     PoolCase with(Sharding other) {
         return new PoolCase(seed, pool, deadlineMillis, units, targets, events, shiftSeconds, other);
+    }
+
+    PoolCase with(Hardware.Counter counter) {
+        Map<SimColumn, Double> columns = Map.of(
+                SimColumn.COUNTER_MS, counter.refreshMillis(),
+                SimColumn.COUNTER_LAG_MS, counter.lagMillis(),
+                SimColumn.COUNTER_STEP_WH, counter.stepWattHours());
+        List<SimUnit> fitted = units.stream().map(unit -> unit.with(columns)).toList();
+        return new PoolCase(seed, pool, deadlineMillis, fitted, targets, events, shiftSeconds, sharding);
     }
 
     <E extends Event> List<E> events(Class<E> kind) {

@@ -176,6 +176,8 @@ each-meter-2s: {columns: {sim_meter_ms: 2000}}
 each-meter-3s-late: {columns: {sim_meter_ms: 3000, meter_lag_ms: 1500}}
 each-meter-step: {columns: {sim_meter_step_w: 200}}
 each-meter-gain: {columns: {sim_meter_gain: 1.01}}
+each-counter-late: {columns: {sim_counter_ms: 2000, sim_counter_lag_ms: 2000}}
+each-counter-coarse: {columns: {sim_counter_step_wh: 10}}
 each-report-2s: {columns: {sim_report_ms: 2000}}
 each-report-5s: {columns: {sim_report_ms: 5000}}
 each-cycle: {columns: {sim_cycle_ms: 1000}}
@@ -250,6 +252,25 @@ real-failovers:
     - {at_s: 152.01, do: kill, node: 0, for_s: 6}
     - {at_s: 173.6, do: pause, node: 0, for_s: 6}
     - {at_s: 195.8, do: partition, node: 0, for_s: 6}
+real-late-counters:
+  hardware: real
+  columns: {sim_counter_ms: 2000, sim_counter_lag_ms: 2000, sim_counter_step_wh: 1}
+  activations: [{from_s: 35, to_s: 100, level: 0.85}]
+  events:
+    - {at_s: 45, do: trip, units: {share: 0.1}, for_s: 10}
+    - {at_s: 75, do: ignore, units: {share: 0.1, draw: 2}, for_s: 20}
+real-shards:
+  hardware: real
+  shards: 3
+  activations: [{from_s: 35, to_s: 85, level: 0.9}]
+  events:
+    - {at_s: 41, do: silence, units: {maker: m1}, for_s: 20}
+    - {at_s: 70, do: kill, node: 1, for_s: 10}
+real-tiny-pools: {hardware: real, units: 480, pools: 8}
+real-fall-to-zero:
+  hardware: real
+  duration_s: 180
+  activations: [{from_s: 0, to_s: 90, level: 0.9}, {from_s: 90, to_s: 180, level: 0}]
 real-slow-commits:
   hardware: real
   events: [{at_s: 5, do: lag, node: [0, 1, 2], delay_ms: 100, for_s: 115}]

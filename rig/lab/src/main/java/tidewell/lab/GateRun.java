@@ -1,0 +1,71 @@
+package tidewell.lab;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import tidewell.input.Table;
+import tidewell.input.TableWriter;
+import tidewell.input.Words;
+
+/**
+ * One family on one seed. A baseline is a table of these.
+ *
+ * @param values one for each {@link Measure}, in its order
+ * @param breaches silent misses and false verdicts of met
+ */
+record GateRun(String family, long seed, List<Double> values, int breaches) {
+    /** Large enough for units' errors to average out as in a real pool, and small enough to run every family. */
+    private static final Families FLEETS = new Families(800, 1, null);
+
+    private static final List<String> COLUMNS = Stream.concat(
+                    Stream.of("family", "seed", "breaches"),
+                    Arrays.stream(Measure.values()).map(Words::of))
+            .toList();
+
+    static GateRun of(String family, long seed) {
+        var tally = new Tally();
+        for (PoolCase pool : FLEETS.cases(family, seed)) {
+            Recording recording = Trial.run(pool, Contender.TIDEWELL);
+            tally.add(pool, recording, pool.judge(recording));
+        }
+        return new GateRun(
+                family,
+                seed,
+                Arrays.stream(Measure.values())
+                        .map(measure -> measure.of(tally))
+                        .toList(),
+                tally.silentMisses() + tally.falseMet());
+    }
+
+    @SuppressWarnings("EnumOrdinal") // A baseline's columns go by name.
+    double value(Measure measure) {
+        return values.get(measure.ordinal());
+    }
+
+    static List<GateRun> read(Path file) {
+        List<GateRun> runs = new ArrayList<>();
+        Table.read(
+                file,
+                COLUMNS,
+                row -> runs.add(new GateRun(
+                        row.text("family"),
+                        row.whole("seed", 0, Integer.MAX_VALUE),
+                        Arrays.stream(Measure.values())
+                                .map(measure -> row.number(Words.of(measure)))
+                                .toList(),
+                        (int) row.whole("breaches", 0, Integer.MAX_VALUE))));
+        return runs;
+    }
+
+    static void write(Path file, List<GateRun> runs) {
+        try (TableWriter out = TableWriter.create(file, COLUMNS)) {
+            for (GateRun run : runs) {
+                out.text(run.family).whole(run.seed).whole(run.breaches);
+                run.values.forEach(out::number);
+                out.endRow();
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tidewell.input.InputException;
+
+class GateTest {
+    private static GateRun run(String family, int seed, Measure measure, double value) {
+        return new GateRun(
+                family,
+                seed,
+                Arrays.stream(Measure.values())
+                        .map(each -> each == measure ? value : 1.0)
+                        .toList(),
+                0);
+    }
+
+    private static List<Gate.Pair> pairs(String family, Measure measure, double before, IntToDoubleFunction now) {
+        return IntStream.rangeClosed(1, 10)
+                .mapToObj(seed -> new Gate.Pair(
+                        run(family, seed, measure, before), run(family, seed, measure, now.applyAsDouble(seed))))
+                .toList();
+    }
+
+    @Test
+    void luckThatIsDrawnAnewPasses() {
+        assertThat(new Gate(pairs("calm", Measure.DELIVERED_PCT, 95, seed -> seed % 2 == 0 ? 92 : 96.5)).failures())
+                .isEmpty();
+    }
+
+    @Test
+    void aSteadyLossFailsAndTheSameGainPasses() {
+        assertThat(new Gate(pairs("calm", Measure.DELIVERED_PCT, 95, seed -> 93 + seed % 2)).failures())
+                .containsExactly("calm: delivered_pct was 95.000, and is 93.500");
+        assertThat(new Gate(pairs("calm", Measure.DELIVERED_PCT, 95, seed -> 96 + seed % 2)).failures())
+                .isEmpty();
+    }
+
+    @Test
+    void aLossTooSmallForAnyFamilyFailsOverAll() {
+        var gate = new Gate(Stream.of("calm", "sharp", "weak")
+                .flatMap(family -> pairs(family, Measure.DELIVERED_PCT, 95, _ -> 94.7).stream())
+                .toList());
+
+        assertThat(gate.failures()).containsExactly("all: delivered_pct was 95.000, and is 94.700");
+    }
+
+    @Test
+    void oneWildOvershootFails() {
+        assertThat(new Gate(pairs("sharp", Measure.OVERSHOOT_PCT, 2, seed -> seed == 7 ? 44 : 2)).failures())
+                .containsExactly("sharp: the worst overshoot_pct was 2.000, and is 44.000");
+    }
+
+    @Test
+    void oneBreachFailsEvenIfTheBaselineHadIt() {
+        var breached = new GateRun("calm", 3, run("calm", 3, Measure.TRAVEL, 1).values(), 1);
+
+        assertThat(new Gate(List.of(new Gate.Pair(breached, breached))).failures())
+                .containsExactly("calm, seed 3: 1 silent misses or false met");
+    }
+
+    @Test
+    void aBaselineIsReadAsItWasWrittenAndMustHaveEveryRun(@TempDir Path folder) {
+        Path file = folder.resolve("baseline.csv");
+        List<GateRun> runs = List.of(run("calm", 1, Measure.TRAVEL, 1.234));
+        GateRun.write(file, runs);
+        var command = new GateCommand();
+        new CommandLine(command).parseArgs("calm", "--baseline=" + file);
+
+        assertThat(GateRun.read(file)).isEqualTo(runs);
+        assertThatThrownBy(command::call)
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("no run of calm on seed 2");
+    }
+}
