@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidewell.catalog.wire.NodeReport;
@@ -58,19 +57,9 @@ record Census(
                 .collect(Collectors.toSet());
     }
 
-    /** A dead node is taken to be what it last was. */
-    boolean allKnowShards(Directory directory) {
-        return notKnownTo(Poll::getKnowsShards, directory).stream()
-                .allMatch(node ->
-                        dead(node) && directory.nodeRow(node).orElseThrow().getKnowsShards());
-    }
-
-    /** The nodes that lack an ability, or that have not been heard to have it. */
-    List<Integer> notKnownTo(Predicate<Poll> able, Directory directory) {
-        return directory.nodeRows().stream()
-                .map(NodeRow::getId)
-                .filter(node -> !able.test(polls.getOrDefault(node, Poll.getDefaultInstance())))
-                .toList();
+    /** No node is away that may soon be back, and should then have its part of what is placed now. */
+    boolean allRunOrAreDead(Directory directory) {
+        return directory.nodeRows().stream().map(NodeRow::getId).allMatch(node -> heard(node) || dead(node));
     }
 
     /** Empty unless the node has seen the pool's row as it is now, so that nothing rests on an outdated report. */

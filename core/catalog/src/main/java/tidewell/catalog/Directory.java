@@ -22,7 +22,6 @@ import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
-import tidewell.replication.Lineup;
 
 /** The nodes and pools at one version of the catalog: all of it but the units. Immutable. */
 public final class Directory {
@@ -104,7 +103,7 @@ public final class Directory {
     }
 
     boolean contradicts(Poll poll) {
-        return poll.hasAuthor() && contradicts(poll.getVersion(), poll.getAuthor());
+        return contradicts(poll.getVersion(), poll.getAuthor());
     }
 
     /** Whether it is the one that the pool's row names, and not that version's in another history. */
@@ -218,22 +217,12 @@ public final class Directory {
     }
 
     Placement placement(PoolRow pool) {
-        Lineup lineup = Lineups.of(pool);
         return new Placement(
                 pool.getSettings(),
                 layout(pool),
                 pool.getFoundersList(),
-                lineup,
-                pool.getFounding() == Founding.HALTED ? pool.getFoundersList() : pool.getDepartedFoundersList(),
-                lineup.members().stream()
-                        .filter(id ->
-                                nodeRow(id).filter(row -> !isUpgraded(row)).isPresent())
-                        .toList());
-    }
-
-    /** A node that has never been heard may run 0.4.0, if the cluster ever did. */
-    boolean isUpgraded(NodeRow node) {
-        return node.getStagesMoves() || (!origin().admitsEarlierReleases() && !node.getKnowsShards());
+                Lineups.of(pool),
+                pool.getFounding() == Founding.HALTED ? pool.getFoundersList() : pool.getDepartedFoundersList());
     }
 
     private Layout layout(PoolRow group) {

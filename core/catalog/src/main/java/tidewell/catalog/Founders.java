@@ -69,7 +69,7 @@ final class Founders {
                 .flatMap(node -> census.report(group, node).stream())
                 .toList();
         List<Integer> missing = founders.stream().filter(census::absent).toList();
-        if (reports.stream().anyMatch(report -> report.hasBlank() ? !report.getBlank() : report.getReady())) {
+        if (reports.stream().anyMatch(report -> !report.getBlank())) {
             draft.pool(name).setFounding(Founding.FOUNDED);
         } else if (missing.isEmpty()) {
             if (group.getFounding() == Founding.HALTED && reports.size() == founders.size()) {

@@ -18,10 +18,9 @@ final class Leftovers {
         this.sender = sender;
     }
 
-    /** News may come from a deposed leader, so it only prompts the question. A leader of 0.4.0 names no author, and never doubts. */
+    /** News may come from a deposed leader, so it only prompts the question. */
     void heardFromLeader(News news) {
-        boolean certain = news.hasAuthor() && !news.getUncertain();
-        if (asking || !certain || hosting.leftovers().isEmpty()) {
+        if (asking || news.getUncertain() || hosting.leftovers().isEmpty()) {
             return;
         }
         asking = true;

@@ -127,7 +127,7 @@ final class MovePlanner {
 
     /** Always true, for a chain of attempts. */
     private boolean copy(PoolRow pool, Optional<Integer> replaced, int home) {
-        var move = Mover.copyTo(home, draft.directory());
+        var move = Mover.copyTo(home);
         replaced.ifPresent(move::setReplaces);
         Mover.row(draft, pool).setMove(move);
         return true;

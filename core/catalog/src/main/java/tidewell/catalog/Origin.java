@@ -18,9 +18,4 @@ public record Origin(long id, long version) {
         }
         return other.id == 0 ? other.version < version : id == other.id;
     }
-
-    /** A node that cannot name its origin runs 0.4.0 or earlier, and has no place in a cluster that was founded since. */
-    public boolean admitsEarlierReleases() {
-        return id == 0 || version > 1;
-    }
 }

@@ -13,15 +13,9 @@ import tidewell.replication.Lineup;
  * @param founders the members that its Raft group was created with; the first is favoured as coordinator
  * @param lineup the members that its Raft group should have now
  * @param departedFounders founders that have since been let go, whether or not they came back
- * @param notUpgraded those of the lineup that may run 0.4.0. One that is down leaves the log, and is still among these
  */
 public record Placement(
-        PoolSettings settings,
-        Layout layout,
-        List<Integer> founders,
-        Lineup lineup,
-        List<Integer> departedFounders,
-        List<Integer> notUpgraded) {
+        PoolSettings settings, Layout layout, List<Integer> founders, Lineup lineup, List<Integer> departedFounders) {
     /** With no replica on the move. */
     public Placement(
             PoolSettings settings,
@@ -29,7 +23,7 @@ public record Placement(
             List<Integer> founders,
             List<Integer> voters,
             List<Integer> departedFounders) {
-        this(settings, layout, founders, Lineup.of(voters), departedFounders, List.of());
+        this(settings, layout, founders, Lineup.of(voters), departedFounders);
     }
 
     public List<Integer> members() {

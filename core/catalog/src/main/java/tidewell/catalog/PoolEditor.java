@@ -139,8 +139,8 @@ final class PoolEditor {
         for (var edit : edits) {
             PoolRow pool = edited.poolRow(edit.getSettings().getName()).orElseThrow();
             int children = Splits.childrenDue(new ShardTree(pool));
-            if (children > 1 && !census.allKnowShards(directory)) {
-                tally.warn("pool %s gets its shards once every node runs, on this release"
+            if (children > 1 && !census.allRunOrAreDead(directory)) {
+                tally.warn("pool %s gets its shards once every node runs"
                         .formatted(pool.getSettings().getName()));
             } else if (children > 1 && pool.getSlots() == 0) {
                 groups.addAll(Splits.split(draft, pool.getSettings().getName(), children));

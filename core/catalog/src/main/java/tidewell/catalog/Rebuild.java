@@ -18,7 +18,6 @@ import tidewell.catalog.wire.Page;
 import tidewell.catalog.wire.PageQuery;
 import tidewell.catalog.wire.PageRows;
 import tidewell.catalog.wire.Pages;
-import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.Shards;
@@ -84,7 +83,6 @@ final class Rebuild {
         Directory reached = base.directory().with(goal.since(base.directory().version()));
         if (goal.contradicts(base.directory())
                 || !rows(reached).equals(rows(goal))
-                || census.polls().values().stream().anyMatch(this::mayPartFromBase)
                 || census.polls().values().stream()
                         .flatMap(poll -> poll.getReplicasList().stream())
                         .anyMatch(report -> report.getEnrolmentVersion() > goal.version())) {
@@ -122,13 +120,6 @@ final class Rebuild {
                                     .toByteString())));
         }
         return delta.build();
-    }
-
-    /** An earlier release adds later rows to its copy, whatever they follow on. */
-    private boolean mayPartFromBase(Poll poll) {
-        return !poll.hasAuthor()
-                && poll.getVersion() > base.directory().version()
-                && base.directory().author() != 0;
     }
 
     private IntStream outdated(PoolRow pool) {

@@ -15,10 +15,7 @@ final class Requests {
         switch (request.getKindCase()) {
             case POOLS -> new PoolEditor(draft, tally, defaultReplicas, census).apply(request.getPools());
             case SCHEDULE -> new ScheduleEditor(draft, tally, request.getSchedule()).apply();
-            case ENERGY_SCHEDULE -> {
-                ScheduleEditor.requireAllCanFollow(contents.directory(), census);
-                new ScheduleEditor(draft, tally, request.getEnergySchedule()).apply();
-            }
+            case ENERGY_SCHEDULE -> new ScheduleEditor(draft, tally, request.getEnergySchedule()).apply();
             case UNITS -> new UnitEditor(draft, tally, request.getUnits()).apply();
             case NODES -> new NodeEditor(draft, tally).apply(request.getNodes());
             case FIND_UNIT ->
@@ -36,9 +33,6 @@ final class Requests {
             case SURVEY -> outcome.addAllNodes(census.survey(contents.directory()));
             case KIND_NOT_SET ->
                 throw new InputException("the catalog's leader does not know this request. Upgrade it.");
-        }
-        if (request.hasNodes() || request.hasPools()) {
-            MixedMoves.refuse(draft, census);
         }
         if (request.getDryRun()) {
             draft.discard();

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
-import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.catalog.wire.ScheduleEdits;
@@ -47,20 +46,6 @@ final class ScheduleEditor {
         this.draft = draft;
         this.tally = tally;
         this.request = request;
-    }
-
-    /** Once a cluster has had an energy schedule, a node that is down no longer holds up the next. */
-    static void requireAllCanFollow(Directory directory, Census census) {
-        boolean first = directory.poolRows().stream().noneMatch(pool -> EnergySchedule.exists(pool.getSettings()));
-        List<Integer> unable = census.notKnownTo(Poll::getKnowsEnergySchedules, directory).stream()
-                .filter(node -> first || census.heard(node))
-                .toList();
-        if (!unable.isEmpty()) {
-            throw Tally.refusal(
-                    0,
-                    "scheduled_kw needs every node to run a release that follows it, and nodes %s are older or down. Upgrade, start or remove them first."
-                            .formatted(unable));
-        }
     }
 
     void apply() {

@@ -38,7 +38,7 @@ final class Splits {
 
     private static void splitIfDue(Draft draft, Census census, ShardTree tree) {
         int children = childrenDue(tree);
-        if (children == 1 || !census.allKnowShards(draft.base().directory())) {
+        if (children == 1 || !census.allRunOrAreDead(draft.base().directory())) {
             return;
         }
         var directory = draft.directory();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.Move.Stage;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
-import tidewell.testkit.ExpectedToFail;
 
 /** Nodes die for good at chosen moments. Every pool is a real log. */
 class DeathDuringAJobTest {
@@ -140,62 +138,6 @@ class DeathDuringAJobTest {
                         && row(cluster).getMove().getStage() == (relinking ? Stage.RELINKING : Stage.COPYING),
                 20_000);
         cluster.run(3_000);
-
-        cluster.kill(2);
-        cluster.kill(3);
-
-        assertThat(cluster.commits("p0", 10_000)).isTrue();
-    }
-
-    @Test
-    void aPoolOutlivesThatSiteWhileTheReleaseBeforeRunsAMemberOfTheCatalog() {
-        var cluster = empty(3, "a", "b", "c", "c");
-        cluster.node(1).earlierRelease = true;
-        withPools(cluster, 1);
-        cluster.start(3);
-        cluster.node(3).whole = false;
-        cluster.insist(0, Edits.replace(2, 3));
-        cluster.run(10_000);
-
-        cluster.kill(2);
-        cluster.kill(3);
-
-        assertThat(cluster.commits("p0", 10_000)).isTrue();
-    }
-
-    @Test
-    void jobsThatCopyAreRefusedUntilTheUpgradeIsOverOrANodeIsDown() {
-        var cluster = withPools(empty(5, "a", "b", "c", "a", "b"), 1);
-        int host = row(cluster).getReplicas(0);
-        var jobs = List.of(Edits.add(5), Edits.state(host, State.DRAINING), Edits.replicas("p0", 5));
-        jobs.forEach(job -> job.setDryRun(true));
-        cluster.node(4).earlierRelease = true;
-        cluster.run(1_000);
-
-        assertThat(jobs).allMatch(job -> cluster.ask(0, job).getProblem().contains("nodes [4] run an earlier"));
-        assertThat(cluster.ask(0, Edits.state(4, State.RESTING)).getProblem()).isEmpty();
-
-        cluster.cutOff = Set.of(3);
-        cluster.run(2 * Census.ABSENT_MILLIS);
-        assertThat(jobs).allMatch(job -> cluster.ask(0, job).getProblem().isEmpty());
-
-        cluster.cutOff = Set.of();
-        cluster.node(4).earlierRelease = false;
-        cluster.run(5_000);
-        assertThat(jobs).allMatch(job -> cluster.ask(0, job).getProblem().isEmpty());
-    }
-
-    /** As when that release led the catalog, and took the job. */
-    @Test
-    @ExpectedToFail("L7")
-    void aPoolOutlivesThatSiteInAJobThatWasTakenBeforeTheReleaseBeforeWasHeard() {
-        var cluster = withPools(empty(3, "a", "b", "c", "c"), 1);
-        cluster.insist(0, Edits.replace(2, 3));
-        cluster.node(1).earlierRelease = true;
-        cluster.run(1_000);
-        cluster.start(3);
-        cluster.node(3).whole = false;
-        cluster.run(10_000);
 
         cluster.kill(2);
         cluster.kill(3);

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -46,23 +45,6 @@ class EveryJobEndsTest {
 
     static Stream<Arguments> cases() {
         return Stream.of(Job.values()).flatMap(job -> seeds().mapToObj(seed -> Arguments.of(job, seed)));
-    }
-
-    @Test
-    void aMoveToANodeOfTheReleaseBeforeEnds() {
-        var cluster = new Cluster(root, 4, 1);
-        cluster.realLogs = true;
-        cluster.insist(0, Edits.pools(4000));
-        cluster.await(() -> settled(cluster), 60_000);
-        List<Integer> replicas = cluster.directory().poolRow("p0").orElseThrow().getReplicasList();
-        cluster.nodes().forEach(node -> node.earlierRelease = !replicas.contains(node.id));
-
-        cluster.insist(0, Edits.state(replicas.getLast(), State.DRAINING));
-        cluster.run(120_000);
-
-        assertThat(cluster.directory().poolRow("p0").orElseThrow().hasMove()).isFalse();
-        assertThat(cluster.directory().poolRow("p0").orElseThrow().getReplicasList())
-                .doesNotContain(replicas.getLast());
     }
 
     @ParameterizedTest(name = "{0} {1}")

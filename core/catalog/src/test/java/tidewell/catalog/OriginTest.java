@@ -3,7 +3,6 @@ package tidewell.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,12 +23,5 @@ class OriginTest {
         var other = new Origin(otherId, otherVersion);
 
         assertThat(List.of(one.agreesWith(other), other.agreesWith(one))).containsOnly(agree);
-    }
-
-    @Test
-    void onlyAClusterThatWasUpgradedAdmitsEarlierReleases() {
-        assertThat(new Origin(0, 39).admitsEarlierReleases()).isTrue();
-        assertThat(new Origin(7, 40).admitsEarlierReleases()).isTrue();
-        assertThat(new Origin(7, 1).admitsEarlierReleases()).isFalse();
     }
 }

@@ -160,7 +160,7 @@ class ShardingTest {
     }
 
     @Test
-    void noPoolIsSplitWhileANodeMayBeOfAnOlderRelease() {
+    void noPoolIsSplitWhileANodeIsBrieflyAway() {
         var cluster = cluster(3, 1, 100);
         cluster.kill(2);
         cluster.run(5_000);

@@ -53,7 +53,7 @@ final class Strangers {
 
     /** @param theirs null if the sender has named none */
     boolean admits(int node, @Nullable Origin theirs) {
-        if (theirs == null ? own().admitsEarlierReleases() : own().agreesWith(theirs)) {
+        if (theirs != null && own().agreesWith(theirs)) {
             heardMillis.remove(node);
             return true;
         }
