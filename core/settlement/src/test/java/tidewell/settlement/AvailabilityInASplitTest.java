@@ -3,9 +3,7 @@ package tidewell.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,9 +14,6 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
-import tidewell.settlement.query.Availability;
-import tidewell.settlement.query.Selection;
-import tidewell.testkit.ExpectedToFail;
 
 /** A pool's own log hands its one unit to a shard. The unit reports 6 kW each way, which is 0.1 kW h a minute. */
 class AvailabilityInASplitTest {
@@ -75,20 +70,6 @@ class AvailabilityInASplitTest {
 
         assertThat(parent.replicas.ledger(0).awaitsRevision()).isFalse();
         assertThat(rows("state")).containsExactly("available");
-    }
-
-    /** That release reads only a roll call's {@code states}. */
-    @Test
-    @ExpectedToFail("M11e")
-    void whatTheReleaseBeforeCanReadHasTheSameRowsForIt() throws IOException {
-        parent.replicas.notUpgraded.add(2);
-        run(122, 124, NEVER);
-        var rows = new ArrayList<Availability.Row>();
-        parent.replicas
-                .scan(0, Selection.period(Books.micros(0), Books.micros(Books.QUARTER_MILLIS)))
-                .availability(rows::add);
-
-        assertThat(rows).hasSize(2).allMatch(row -> row.call().getStates(row.slot()) == row.state());
     }
 
     private List<String> rows(String column) {

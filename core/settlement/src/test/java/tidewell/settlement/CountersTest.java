@@ -160,9 +160,9 @@ class CountersTest {
     }
 
     @Test
-    void theyAreLeftOutWhileOneReplicaCannotSealThem() throws IOException {
+    void theyAreLeftOutOfACutThatTheReleaseBeforeLogged() throws IOException {
         Books books = books();
-        books.replicas.notUpgraded.add(2);
+        books.replicas.cutsWithoutTerms = true;
         SegmentFile file = sealed(twoRecords(books, 5_000, false));
 
         assertThat(file.contents().getFormat()).isEqualTo(Segment.FORMAT);

@@ -44,7 +44,7 @@ class FateAcrossARestoreTest {
         before.replicas.sealAll();
         var books = new Books(root.resolve("new"), Books.POOL, "Ash", "Birch");
         if (byTheReleaseBefore) {
-            books.replicas.notUpgraded.add(1);
+            books.replicas.cutsWithoutTerms = true;
         }
         for (int node = 0; node < 3; node++) {
             books.replicas

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Contents;
 
-/** A replica of 0.4.0 can neither build nor read it. */
 class NewestFormatTest {
     @TempDir
     Path root;
@@ -33,9 +31,9 @@ class NewestFormatTest {
     }
 
     @Test
-    void itIsNotBuiltWhileOneReplicaCannot() throws IOException {
+    void itIsNotBuiltFromACutThatAnEarlierReleaseLogged() throws IOException {
         var books = new Books(root, Books.POOL, "Ash");
-        books.replicas.notUpgraded.add(2);
+        books.replicas.cutsWithoutTerms = true;
         Contents contents = sealed(changeSettingsBetweenTwoTargets(books));
 
         assertThat(contents.getFormat()).isEqualTo(Segment.FORMAT);
@@ -43,17 +41,7 @@ class NewestFormatTest {
     }
 
     @Test
-    void norWhileThatReplicaIsDownAndHasLeftTheLog() throws IOException {
-        var books = new Books(root, Books.POOL, "Ash");
-        books.replicas.cutOff.add(2);
-        books.replicas.members.removeLast();
-        books.replicas.ledger(0).notUpgraded(List.of(2));
-
-        assertThat(sealed(changeSettingsBetweenTwoTargets(books)).getFormat()).isEqualTo(Segment.FORMAT);
-    }
-
-    @Test
-    void anUpgradedReplicaThatHasLeftTheLogIsNotWaitedFor() throws IOException {
+    void aReplicaThatHasLeftTheLogIsNotWaitedFor() throws IOException {
         var books = new Books(root, Books.POOL, "Ash");
         books.replicas.cutOff.add(2);
         books.replicas.members.removeLast();

@@ -55,8 +55,8 @@ final class Replicas {
     int piecesSent;
     /** As a coordinator of 0.3.0 did. */
     boolean cutsFormatOne;
-    /** The nodes that say, as those of 0.4.0 do, that they can build nothing newer than format 2. */
-    final Set<Integer> notUpgraded = new HashSet<>();
+    /** As a coordinator of 0.4.0 did. */
+    boolean cutsWithoutTerms;
 
     boolean memoryIsShort;
     Clock.Trust wallTrust = time.wallTrust();
@@ -166,16 +166,18 @@ final class Replicas {
     private void propose() {
         ledger(0)
                 .proposal()
-                .ifPresent(step -> commit(Entry.newBuilder()
-                        .setLedger(cutsFormatOne ? inFormatOne(step) : step)
-                        .build()));
+                .ifPresent(step ->
+                        commit(Entry.newBuilder().setLedger(asCutThen(step)).build()));
         time.schedule(this::propose, 1_000);
     }
 
-    private static ByteString inFormatOne(ByteString encoded) {
+    private ByteString asCutThen(ByteString encoded) {
         try {
             var step = Bookkeeping.newBuilder().mergeFrom(encoded);
-            if (step.hasCut()) {
+            if (step.hasCut() && cutsWithoutTerms) {
+                step.getCutBuilder().clearTerms();
+            }
+            if (step.hasCut() && cutsFormatOne) {
                 step.getCutBuilder()
                         .clearFormat()
                         .clearSecret()
@@ -207,12 +209,9 @@ final class Replicas {
     }
 
     private void send(int from, int to, ByteString message) {
-        ByteString said = notUpgraded.contains(from) && message.byteAt(0) == LedgerMessage.FORMAT_FIELD_NUMBER << 3
-                ? LedgerMessage.newBuilder().setFormat(2).build().toByteString()
-                : message;
         piecesSent += message.byteAt(0) >> 3 == LedgerMessage.PIECE_FIELD_NUMBER ? 1 : 0;
         if (!cutOff.contains(from) && !cutOff.contains(to) && random.nextDouble() >= lossShare) {
-            time.schedule(() -> ledger(to).receive(from, said), delayMillis + 1 + random.nextInt(20));
+            time.schedule(() -> ledger(to).receive(from, message), delayMillis + 1 + random.nextInt(20));
         }
     }
 }

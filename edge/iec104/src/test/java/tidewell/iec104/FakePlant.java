@@ -46,9 +46,6 @@ final class FakePlant implements Plant {
     /** Offers are judged, and their answers are lost. */
     volatile boolean losesAnswers;
 
-    /** A coordinator of the release before logs none. */
-    volatile boolean logsIds = true;
-
     /** Reads wait for this. */
     volatile CompletableFuture<Boolean> reply = CompletableFuture.completedFuture(true);
 
@@ -90,7 +87,7 @@ final class FakePlant implements Plant {
                         accepted.getLast().targetWatts(),
                         nowMillis - acceptedMillis,
                         follows(),
-                        logsIds ? accepted.getLast().setpointId() : 0,
+                        accepted.getLast().setpointId(),
                         nowMillis - loggedMillis);
         return CompletableFuture.completedFuture(Optional.of(last).filter(_ -> reachable));
     }

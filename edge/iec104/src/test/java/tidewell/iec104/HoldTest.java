@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.Offer;
-import tidewell.testkit.ExpectedToFail;
 
 /** A master that sends only on a change. */
 class HoldTest {
@@ -32,10 +31,8 @@ class HoldTest {
         return plant.accepted.stream().map(Offer::targetWatts).toList();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aHeldSetpointIsRepeatedEachPeriodUntilDataTransferStops(boolean logsIds) {
-        plant.logsIds = logsIds;
+    @Test
+    void aHeldSetpointIsRepeatedEachPeriodUntilDataTransferStops() {
         bench.run(5_000);
         bench.send(Bench.setpoint(1, 5));
         bench.run(60_000);
@@ -93,26 +90,6 @@ class HoldTest {
         assertThat(acceptedWatts()).containsExactly(40_000L);
     }
 
-    /** The master's earlier connection went with the node that was upgraded. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aSetpointThatTheReleaseBeforeLoggedIsHeldOn(boolean logsIds) {
-        plant.logsIds = logsIds;
-        plant.judge(new Offer(1, 7_000, 0, Offer.UNKNOWN_ORIGIN));
-        bench.run(60_000);
-        assertThat(acceptedWatts()).containsOnly(7_000L).hasSizeBetween(27, 31);
-    }
-
-    @Test
-    void aNewValueMayFollowTheRepeatOfSuchASetpointAtOnce() {
-        plant.judge(new Offer(1, 7_000, 0, Offer.UNKNOWN_ORIGIN));
-        for (int step = 0; step < 1_000 && plant.accepted.size() < 4; step++) {
-            bench.run(10);
-        }
-        bench.send(Bench.setpoint(1, 9));
-        assertThat(acceptedWatts()).containsExactly(7_000L, 7_000L, 7_000L, 7_000L, 9_000L);
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {1_500, 3_000, 6_000})
     void aMasterThatIsAlwaysSlowHoldsUntilItFallsSilent(int lagMillis) {
@@ -132,18 +109,7 @@ class HoldTest {
     }
 
     @Test
-    @ExpectedToFail("I6")
-    void aTargetThatCameOverHttpIsNotHeldUnderTheReleaseBefore() {
-        plant.logsIds = false;
-        assertThatAnHttpTargetIsNotHeld();
-    }
-
-    @Test
     void aTargetThatCameOverHttpIsNotHeld() {
-        assertThatAnHttpTargetIsNotHeld();
-    }
-
-    private void assertThatAnHttpTargetIsNotHeld() {
         bench.send(Bench.setpoint(1, 40));
         plant.judge(new Offer(2, 7_000, 0, Offer.OWN_SEQ));
         bench.run(30_000);

@@ -165,8 +165,7 @@ class SetpointTest {
     }
 
     @Test
-    void underACoordinatorThatLogsNoIdsAConnectionStillFollowsItself() {
-        plant.logsIds = false;
+    void aConnectionFollowsItselfWithNoAcknowledgement() {
         var bench = Bench.started(plant);
         bench.acknowledges = false;
         bench.send(Bench.setpoint(1, 1));

@@ -108,17 +108,14 @@ public final class NodeClient implements AutoCloseable {
 
     private HttpResponse<InputStream> sendWithTicket(HttpRequest.Builder change) throws IOException {
         HttpResponse<InputStream> offer = send(request(TICKET_ROUTE).build());
-        // A node of 0.4.0 has no tickets.
-        if (offer.statusCode() != 200 && offer.statusCode() != 404) {
+        if (offer.statusCode() != 200) {
             return offer;
         }
         try (InputStream body = silence.watched(offer.body(), offer.uri())) {
             byte[] bytes = body.readNBytes(MAX_ERROR_BYTES);
-            if (offer.statusCode() == 200) {
-                change.header(
-                        TICKET_HEADER,
-                        Json.MAPPER.readTree(bytes).required("ticket").asString());
-            }
+            change.header(
+                    TICKET_HEADER,
+                    Json.MAPPER.readTree(bytes).required("ticket").asString());
         } catch (JacksonException unreadable) {
             throw new IOException("its answer is no ticket", unreadable);
         }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.input.InputException;
 import tidewell.web.identity.Authority;
@@ -61,24 +60,21 @@ class NodeClientTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, t1 t2", "false, none none"})
-    void eachAttemptAtAChangeBearsANewTicketIfTheNodeHasAny(boolean hasTickets, String expected) throws IOException {
+    @Test
+    void eachAttemptAtAChangeBearsANewTicket() throws IOException {
         var issued = new AtomicInteger();
         var borne = new CopyOnWriteArrayList<String>();
         var router = new Router().post("/change", Access.ADMINISTER, request -> {
             borne.add(request.header(NodeClient.TICKET_HEADER).orElse("none"));
             return borne.size() == 1 ? Response.error(503, "overtaken") : Response.json(borne);
         });
-        if (hasTickets) {
-            router.get(
-                    NodeClient.TICKET_ROUTE,
-                    Access.ADMINISTER,
-                    _ -> Response.json(Map.of("ticket", "t" + issued.incrementAndGet())));
-        }
+        router.get(
+                NodeClient.TICKET_ROUTE,
+                Access.ADMINISTER,
+                _ -> Response.json(Map.of("ticket", "t" + issued.incrementAndGet())));
         try (var node = WebServer.bind(ANY_PORT, null).serve(router);
                 var client = new NodeClient(URI.create("http://127.0.0.1:" + node.port()), null)) {
-            assertThat(client.change("/change", Map.of(), String[].class)).containsExactly(expected.split(" ", -1));
+            assertThat(client.change("/change", Map.of(), String[].class)).containsExactly("t1", "t2");
         }
     }
 

@@ -52,7 +52,6 @@ public final class ClusterPlant implements Plant {
     private final Targets targets;
     private final Calls calls;
     private final Clock clock;
-    private final FirstSeen firstSeen = new FirstSeen();
     private volatile Consumer<String> warned = _ -> {};
 
     public ClusterPlant(Catalog catalog, HostedPools pools, Targets targets, Calls calls, Clock clock) {
@@ -94,8 +93,7 @@ public final class ClusterPlant implements Plant {
 
     @Override
     public CompletableFuture<Optional<LastTarget>> lastTarget(String pool) {
-        return ask(pool, TARGET, this::targetHere, reply -> Optional.ofNullable(reply.target()), _ -> true)
-                .thenApply(found -> found.map(last -> firstSeen.date(pool, last, clock.nowMillis())));
+        return ask(pool, TARGET, this::targetHere, reply -> Optional.ofNullable(reply.target()), _ -> true);
     }
 
     @Override

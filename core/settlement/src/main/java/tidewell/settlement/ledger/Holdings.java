@@ -16,7 +16,6 @@ final class Holdings {
     private record Word(ByteString hash, long atMillis) {}
 
     private final Map<Integer, Word> words = new HashMap<>();
-    private final Map<Integer, Integer> formats = new HashMap<>();
     private final Clock clock;
 
     Holdings(Clock clock) {
@@ -25,20 +24,6 @@ final class Holdings {
 
     void note(int node, ByteString hash) {
         words.put(node, new Word(hash, clock.nowMillis()));
-    }
-
-    /** Says whether this is the first word of it. */
-    boolean noteFormat(int node, int format) {
-        return formats.put(node, format) == null;
-    }
-
-    boolean allBuild(int format, List<Integer> members) {
-        return members.stream().allMatch(node -> formats.getOrDefault(node, 0) >= format);
-    }
-
-    /** One that has said nothing may only be down, or not have heard of this replica's restart. */
-    boolean anyCannotBuild(int format, List<Integer> members) {
-        return members.stream().anyMatch(node -> formats.getOrDefault(node, format) < format);
     }
 
     /** The node has not said this lately, so it should. */

@@ -60,7 +60,7 @@ final class LedgerBook {
                 }
                 long base = tokenBase();
                 roster = roster.with(entry.getEnrolment());
-                // A replica of an earlier release would build other segments.
+                // What was logged under an older format is replayed as that format had it.
                 if (tokenBase() != base && commonFormat >= Segment.NEWEST_FORMAT) {
                     entries.replaceAll(unsealed -> unsealed.keepingTokenBase(base));
                 }
@@ -168,7 +168,7 @@ final class LedgerBook {
         return margins;
     }
 
-    /** The newest that every replica has been known to build. */
+    /** The newest format of segments that the log has taken up. */
     int commonFormat() {
         return commonFormat;
     }

@@ -14,7 +14,7 @@ public interface Segment {
     /** The same for a pool with an energy schedule, which an earlier release would state as delivery. */
     int SCHEDULED_FORMAT = 3;
 
-    /** For a segment that needs a field which 0.4.0 lacks, and only once no replica of that release is left. */
+    /** For a segment that needs a field which 0.4.0 lacks. */
     int NEWEST_FORMAT = 4;
 
     Contents contents() throws IOException;
