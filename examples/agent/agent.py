@@ -618,7 +618,7 @@ class Unit:
         client.on_message = heard
         client.reconnect_delay_set(1, 2 + secrets.randbelow(3))
         host, port = address.rsplit(":", 1)
-        client.connect_async(host, int(port), keepalive=15)
+        client.connect_async(host.strip("[]"), int(port), keepalive=15)
         client.loop_start()
         return client
 

@@ -67,6 +67,13 @@ class AgentTest(unittest.TestCase):
     def path(self) -> Path:
         return Path(self.enterContext(tempfile.TemporaryDirectory()), "journal")
 
+    def test_an_ipv6_address_is_dialled_without_its_brackets(self) -> None:
+        _, device = Bench().play(self.path(), 0)
+        unit = agent.Unit(device, argparse.Namespace(unit="c", pool="north", broker="[::1]:7300", tls=None))
+        with mock.patch("paho.mqtt.client.Client") as client:
+            unit.link("[::1]:7300")
+        client().connect_async.assert_called_once_with("::1", 7300, keepalive=15)
+
     def test_behind_a_broker_it_takes_no_receipt_for_a_slot_that_may_be_another_unit_s(self) -> None:
         _, device = Bench().play(self.path(), 6)
         unit = agent.Unit(device, argparse.Namespace(unit="c", pool="north", broker="127.0.0.1:1"))
