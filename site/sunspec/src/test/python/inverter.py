@@ -18,8 +18,8 @@ MODELS: dict[int, tuple[int, dict[int, int]]] = {
     701: (153, {5: 1, 10: BASELINE_W // 10, 116: 1}),
     702: (50, {2: RATED_W, 10: 4_000, 11: RATED_W, 45: 0}),
     703: (17, {}),
-    704: (65, {22: 0, 23: 0, 24: 0, 25: 0, 28: 0, 30: 1, 31: 0, 32: 0,
-               55: SIGNED_ABSENT if IN_PERCENT else -1, 56: -2}),
+    704: (65, {22: 0, 23: 0, 24: SIGNED_ABSENT if IN_PERCENT else 0, 25: 0, 28: 0, 30: 1, 31: 0, 32: 0,
+               55: -1, 56: -2}),
     713: (7, {4: 615, 8: -1}),
 }
 image, starts = [0x5375, 0x6E53], {}

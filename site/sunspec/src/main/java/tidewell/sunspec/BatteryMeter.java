@@ -4,83 +4,86 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.DoublePredicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Where a device shows its battery's power. On a hybrid inverter, that of model 701 includes the sun. */
-enum BatteryMeter {
-    AC_TERMINALS,
-    STORAGE_PORTS,
-    BATTERY_BANK;
+/**
+ * Reads a battery's power. That of model 701 includes the sun and all else on the DC side, so the battery's own reading
+ * is used whenever there is one. Ports come and go, so each look finds them anew.
+ */
+final class BatteryMeter {
+    /**
+     * @param dcWatts the battery's own, or the AC power if it shows none
+     * @param otherWatts of the other DC ports, or NaN if they do not show it
+     */
+    record Reading(double acWatts, double dcWatts, double otherWatts) {}
 
-    /** The power at the AC terminals and the battery's own, and whether a PV port shows any. */
-    record Reading(double acWatts, double dcWatts, boolean sunShown) {}
-
-    private static final int PV_PORT = 0;
     private static final int STORAGE_PORT = 1;
+    /** From this type on, a device's only port may be its battery's. */
+    private static final int TWO_WAY_PORT = 5;
     /** A value whose scale factor has moved before it is tenfold. */
     private static final double BEYOND_RATING = 1.25;
 
-    static BatteryMeter of(Device device) throws IOException {
-        device.refresh(Point.PRT_TYP.model);
-        device.refresh(Point.BANK_W.model);
-        List<OptionalDouble> types = device.ofEachPort(Point.PRT_TYP);
-        boolean hybrid = types.contains(OptionalDouble.of(PV_PORT));
-        if (!hybrid && types.contains(OptionalDouble.of(STORAGE_PORT))) {
-            return AC_TERMINALS;
-        } else if (portWatts(device, STORAGE_PORT).isPresent()) {
-            return STORAGE_PORTS;
-        } else if (device.get(Point.BANK_W).isPresent()) {
-            return BATTERY_BANK;
-        } else if (hybrid) {
-            throw new IOException("it has a PV port, and shows its battery's own power in neither model 714 nor 802,"
-                    + " so the sun would count as delivery");
-        }
-        return AC_TERMINALS;
+    private final Losses losses;
+    /** After a reboot a hybrid may not show its battery yet, and is still a hybrid. */
+    private boolean showedItsBattery;
+
+    BatteryMeter(Losses losses) {
+        this.losses = losses;
     }
 
     /** Empty if the device does not show the battery's power, or shows what it cannot do. */
-    Optional<Reading> read(Device device, Losses losses) throws IOException {
+    Optional<Reading> read(Device device) throws IOException {
         device.refresh(Point.W.model);
+        device.refresh(Point.PRT_DCW.model);
         OptionalDouble acWatts = device.get(Point.W);
-        OptionalDouble ownWatts = switch (this) {
-            case AC_TERMINALS -> acWatts;
-            case STORAGE_PORTS -> {
-                device.refresh(Point.PRT_DCW.model);
-                yield portWatts(device, STORAGE_PORT);
-            }
-            case BATTERY_BANK -> {
-                device.refresh(Point.BANK_W.model);
-                yield device.get(Point.BANK_W);
-            }
-        };
+        OptionalDouble ownWatts = sum(portWatts(device, type -> type == STORAGE_PORT));
+        double otherWatts = ownWatts.isPresent()
+                ? portWatts(device, type -> type != STORAGE_PORT).sum()
+                : Double.NaN;
+        if (ownWatts.isEmpty()) {
+            device.refresh(Point.BANK_W.model);
+            ownWatts = sum(device.all(Point.BANK_W).stream().mapToDouble(watts -> watts.orElse(Double.NaN)));
+        }
+        showedItsBattery |= ownWatts.isPresent();
+        if (!showedItsBattery) {
+            checkAloneOnItsInverter(device);
+            ownWatts = acWatts;
+            otherWatts = 0;
+        }
         if (acWatts.isEmpty() || ownWatts.isEmpty()) {
             return Optional.empty();
         }
-        double ratedWatts = Stream.of(Point.W_MAX_RTG, Point.W_CHA_RTE_MAX_RTG, Point.W_DIS_CHA_RTE_MAX_RTG)
-                .flatMapToDouble(point -> device.get(point).stream())
-                .max()
-                .orElse(Double.POSITIVE_INFINITY);
-        var reading = new Reading(
-                acWatts.getAsDouble(),
-                ownWatts.getAsDouble(),
-                this == STORAGE_PORTS && portWatts(device, PV_PORT).orElse(0) > 0);
-        if (this != AC_TERMINALS) {
+        double ratedWatts = new Limits(device).ratedWatts().orElse(Double.POSITIVE_INFINITY);
+        var reading = new Reading(acWatts.getAsDouble(), ownWatts.getAsDouble(), otherWatts);
+        if (showedItsBattery) {
             losses.see(reading, ratedWatts);
         }
         return Optional.of(reading)
                 .filter(_ -> Math.abs(losses.batteryWatts(reading, reading)) <= BEYOND_RATING * ratedWatts);
     }
 
-    private static OptionalDouble portWatts(Device device, int type) {
-        List<OptionalDouble> types = device.ofEachPort(Point.PRT_TYP);
-        List<OptionalDouble> watts = device.ofEachPort(Point.PRT_DCW);
+    private static void checkAloneOnItsInverter(Device device) throws IOException {
+        List<OptionalDouble> types = device.all(Point.PRT_TYP);
+        if (types.stream()
+                .flatMapToDouble(OptionalDouble::stream)
+                .anyMatch(type -> type != STORAGE_PORT && (type < TWO_WAY_PORT || types.size() > 1))) {
+            throw new IOException("it has a PV port or another that is not the battery's, and shows the battery's own"
+                    + " power in neither model 714 nor 802, so that port's power would count as delivery");
+        }
+    }
+
+    private static DoubleStream portWatts(Device device, DoublePredicate ofType) {
+        List<OptionalDouble> types = device.all(Point.PRT_TYP);
+        List<OptionalDouble> watts = device.all(Point.PRT_DCW);
         return IntStream.range(0, types.size())
-                .filter(port -> types.get(port).equals(OptionalDouble.of(type)))
-                .mapToDouble(port -> watts.get(port).orElse(Double.NaN))
-                .reduce(Double::sum)
-                .stream()
-                .filter(Double::isFinite)
-                .findAny();
+                .filter(port -> ofType.test(types.get(port).orElse(Double.NaN)))
+                .mapToDouble(port -> watts.get(port).orElse(Double.NaN));
+    }
+
+    /** Empty if there is none, or one is unknown. */
+    private static OptionalDouble sum(DoubleStream watts) {
+        return watts.reduce(Double::sum).stream().filter(Double::isFinite).findAny();
     }
 }

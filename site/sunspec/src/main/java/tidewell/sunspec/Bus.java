@@ -8,8 +8,19 @@ interface Bus {
     final class Refusal extends IOException {
         private static final long serialVersionUID = 1;
 
-        Refusal(String message) {
+        private static final int ILLEGAL_ADDRESS = 2;
+        private static final int ILLEGAL_VALUE = 3;
+
+        private final int code;
+
+        Refusal(String message, int code) {
             super(message);
+            this.code = code;
+        }
+
+        /** Any other exception, such as "busy", says nothing of what registers it has. */
+        boolean isNoSuchRegister() {
+            return code == ILLEGAL_ADDRESS || code == ILLEGAL_VALUE;
         }
     }
 

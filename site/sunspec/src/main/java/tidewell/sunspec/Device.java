@@ -1,86 +1,66 @@
 package tidewell.sunspec;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
+import tidewell.sunspec.Scanner.Place;
 
 /** The SunSpec models of one device, with each one's registers as they were last read. */
 final class Device {
-    private static final List<Integer> BASE_ADDRESSES = List.of(40_000, 50_000, 0);
-    private static final int[] MARKER = {'S' << 8 | 'u', 'n' << 8 | 'S'};
-    private static final int END = 0xFFFF;
-    private static final int HEADER_REGISTERS = 2;
-    private static final int MAX_MODELS = 200;
     private static final int MAX_SCALE_FACTOR = 10;
     private static final int MAX_REGISTERS_A_REQUEST = 125;
-
-    private record Place(int address, int registers) {}
+    private static final String MOVED = "its register map has changed, and is scanned again";
 
     private final Bus bus;
-    private final Map<Integer, Place> places;
-    private final Map<Integer, int[]> blocks = new HashMap<>();
+    private final List<Place> places;
+    private final int endAddress;
+    private final Map<Integer, List<int[]>> blocks = new HashMap<>();
 
-    private Device(Bus bus, Map<Integer, Place> places) {
+    Device(Bus bus, List<Place> places, int endAddress) {
         this.bus = bus;
         this.places = places;
+        this.endAddress = endAddress;
     }
 
-    static Device discover(Bus bus) throws IOException {
-        for (int base : BASE_ADDRESSES) {
-            if (Arrays.equals(pairOrEnd(bus, base), MARKER)) {
-                return new Device(bus, walk(bus, base + MARKER.length));
-            }
-        }
-        throw new IOException(
-                "it has no SunSpec marker at register 40000, 50000 or 0. Switch SunSpec on, and check --modbus-id");
+    /** In the map's order, with any repeats. */
+    List<Integer> models() {
+        return places.stream().map(Place::model).toList();
     }
 
-    private static Map<Integer, Place> walk(Bus bus, int first) throws IOException {
-        var places = new HashMap<Integer, Place>();
-        for (int address = first, seen = 0; seen < MAX_MODELS && address < END; seen++) {
-            int[] header = pairOrEnd(bus, address);
-            if (header[0] == END || header[0] == 0) {
-                break;
-            }
-            places.putIfAbsent(header[0], new Place(address, HEADER_REGISTERS + header[1]));
-            address += HEADER_REGISTERS + header[1];
-        }
-        return places;
-    }
-
-    /** Some devices have no end marker, and refuse to be read there. */
-    private static int[] pairOrEnd(Bus bus, int address) throws IOException {
-        try {
-            return bus.read(address, HEADER_REGISTERS);
-        } catch (Bus.Refusal _) {
-            return new int[] {END, 0};
-        }
-    }
-
-    Set<Integer> models() {
-        return new TreeSet<>(places.keySet());
+    private List<Place> placesOf(int model) {
+        return places.stream().filter(place -> place.model() == model).toList();
     }
 
     /**
-     * One request unless it has over four DC ports, so that values and their scale factors are of the same moment. A
-     * failure leaves them unknown.
+     * One request for each time that it has the model, unless that has over four DC ports, so that values and their
+     * scale factors are of the same moment. A failure leaves them unknown.
      */
     void refresh(int model) throws IOException {
         blocks.remove(model);
-        Place place = places.get(model);
-        if (place != null) {
+        var read = new ArrayList<int[]>();
+        for (Place place : placesOf(model)) {
             int[] block = new int[Math.min(registersNeeded(model), place.registers())];
             for (int at = 0; at < block.length; at += MAX_REGISTERS_A_REQUEST) {
                 int count = Math.min(MAX_REGISTERS_A_REQUEST, block.length - at);
                 System.arraycopy(bus.read(place.address() + at, count), 0, block, at, count);
             }
-            blocks.put(model, block);
+            if (!place.isHeaderOf(block)) {
+                throw new IOException(MOVED);
+            }
+            read.add(block);
+        }
+        blocks.put(model, read);
+    }
+
+    /** Fails if a model has been added. */
+    void checkEnd() throws IOException {
+        if (!Scanner.endsAt(bus, endAddress)) {
+            throw new IOException(MOVED);
         }
     }
 
@@ -96,20 +76,26 @@ final class Device {
 
     /** Scaled, and empty if the device does not have it. */
     OptionalDouble get(Point point) {
-        return get(point, point.offset);
+        return all(point).stream().findFirst().orElse(OptionalDouble.empty());
     }
 
-    List<OptionalDouble> ofEachPort(Point point) {
-        int registers = blocks.getOrDefault(point.model, new int[0]).length;
-        return IntStream.range(0, (registers - Point.PRT_TYP.offset) / Point.PORT_REGISTERS)
-                .mapToObj(port -> get(point, point.offset + port * Point.PORT_REGISTERS))
-                .toList();
+    /** The same for each time that it has the model, and for each DC port. */
+    List<OptionalDouble> all(Point point) {
+        var values = new ArrayList<OptionalDouble>();
+        for (int[] block : blocks.getOrDefault(point.model, List.of())) {
+            int count = point.model == Point.PRT_TYP.model
+                    ? (block.length - Point.PRT_TYP.offset) / Point.PORT_REGISTERS
+                    : 1;
+            for (int port = 0; port < count; port++) {
+                values.add(get(point, block, point.offset + port * Point.PORT_REGISTERS));
+            }
+        }
+        return values;
     }
 
-    private OptionalDouble get(Point point, int offset) {
-        int[] block = blocks.get(point.model);
-        OptionalDouble step = step(point);
-        if (block == null || step.isEmpty() || point.type.decode(block, offset) == point.type.absent) {
+    private static OptionalDouble get(Point point, int[] block, int offset) {
+        OptionalDouble step = step(point, block);
+        if (step.isEmpty() || point.type.decode(block, offset) == point.type.absent) {
             return OptionalDouble.empty();
         }
         return OptionalDouble.of(point.type.decode(block, offset) * step.getAsDouble());
@@ -119,17 +105,14 @@ final class Device {
         return get(point).equals(OptionalDouble.of(value));
     }
 
-    /** The first that the device has. */
-    OptionalDouble first(Point... points) {
-        return Arrays.stream(points)
-                .flatMapToDouble(point -> get(point).stream())
-                .findFirst();
-    }
-
     /** What one count of the point stands for. */
     OptionalDouble step(Point point) {
-        int[] block = blocks.get(point.model);
-        if (block == null || block.length < point.end()) {
+        List<int[]> read = blocks.getOrDefault(point.model, List.of());
+        return read.isEmpty() ? OptionalDouble.empty() : step(point, read.getFirst());
+    }
+
+    private static OptionalDouble step(Point point, int[] block) {
+        if (block.length < point.end()) {
             return OptionalDouble.empty();
         }
         int exponent = point.scaleOffset == Point.UNSCALED ? 0 : (short) block[point.scaleOffset];
@@ -148,10 +131,9 @@ final class Device {
                     : step(point).orElseThrow(() -> new IOException(point + " has no scale factor"));
             Arrays.stream(point.type.encode(Math.round(values[i] / step))).forEach(registers);
         }
-        Place place = places.get(points.getFirst().model);
-        if (place == null) {
-            throw new IOException("it has no model " + points.getFirst().model);
-        }
+        int model = points.getFirst().model;
+        Place place =
+                placesOf(model).stream().findFirst().orElseThrow(() -> new IOException("it has no model " + model));
         bus.write(place.address() + points.getFirst().offset, registers.build().toArray());
     }
 }

@@ -44,7 +44,11 @@ final class Losses {
         }
         double mostSunWatts = SUN_MARGIN * Math.max(latelySunWatts, leastSunWatts(atRest));
         double byShareWatts = lessLosses(reading, share);
-        double watts = reading.sunShown() ? byShareWatts : Math.max(byShareWatts, reading.acWatts() - mostSunWatts);
+        if (reading.otherWatts() < 0) {
+            return byShareWatts;
+        }
+        double watts =
+                reading.otherWatts() > 0 ? byShareWatts : Math.max(byShareWatts, reading.acWatts() - mostSunWatts);
         return Math.clamp(
                 Math.min(watts, reading.acWatts()), lessLosses(reading, MOST_SHARE), lessLosses(reading, LEAST_SHARE));
     }

@@ -76,8 +76,8 @@ final class ModbusTcp implements Bus, AutoCloseable {
 
     private IOException failure(String action, int address, Exception problem) {
         String message = action + " register " + address + " failed: " + problem.getMessage();
-        if (problem instanceof ModbusSlaveException) {
-            return new Refusal(message);
+        if (problem instanceof ModbusSlaveException refusal) {
+            return new Refusal(message, refusal.getType());
         }
         close();
         return new IOException(message, problem);

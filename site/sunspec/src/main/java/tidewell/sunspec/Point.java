@@ -12,6 +12,8 @@ enum Point {
     W_CHA_RTE_MAX(702, 34, Type.UINT16, 45),
     W_DIS_CHA_RTE_MAX(702, 35, Type.UINT16, 45),
 
+    W_MAX_LIM_PCT_ENA(704, 14, Type.UINT16),
+    W_MAX_LIM_PCT(704, 15, Type.UINT16, 54),
     W_SET_ENA(704, 22, Type.UINT16),
     W_SET_MOD(704, 23, Type.UINT16),
     W_SET(704, 24, Type.INT32, 55),

@@ -1,5 +1,7 @@
 package tidewell.sunspec;
 
+import static picocli.CommandLine.Help.Visibility.ALWAYS;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -34,8 +36,7 @@ import tidewell.web.identity.Credentials;
 /** {@code tidewell sunspec}. */
 @Command(
         name = "sunspec",
-        description = "Runs the site agent for a battery inverter that speaks SunSpec over Modbus TCP.",
-        showDefaultValues = true)
+        description = "Runs the site agent for a battery inverter that speaks SunSpec over Modbus TCP.")
 public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     private static final int MODBUS_PORT = 502;
     private static final int REPEAT_COMPLAINT_MILLIS = 60_000;
@@ -49,7 +50,7 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
             description = "Its Modbus TCP server. The usual port is 502.")
     private String server = "";
 
-    @Option(names = "--modbus-id", description = "Its unit identifier there.")
+    @Option(names = "--modbus-id", showDefaultValue = ALWAYS, description = "Its unit identifier there.")
     private int modbusId = 1;
 
     @Option(
@@ -75,16 +76,25 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--tls", paramLabel = "DIR", description = "The unit's folder from `tidewell pki`.")
     private @Nullable Path tls;
 
-    @Option(names = "--timeout-ms", description = "How long the inverter may take to answer.")
+    @Option(
+            names = "--timeout-ms",
+            showDefaultValue = ALWAYS,
+            description = "How long the inverter may take to answer.")
     private int timeoutMillis = 400;
 
-    @Option(names = "--settle-ms", description = "How long a released setpoint still shows on the meter.")
+    @Option(
+            names = "--settle-ms",
+            showDefaultValue = ALWAYS,
+            description = "How long a released setpoint still shows on the meter.")
     private int settleMillis = 5_000;
 
     // Keeps new setpoints as far apart as the maker demands. The gain was not measured. Off (0) by default, since a
     // gap slows the unit's response. Set it, as in the fleet's table, if the maker names one. See
     // journal/decisions/real-hardware.md.
-    @Option(names = "--command-gap-ms", description = "The maker's least time between two new setpoints.")
+    @Option(
+            names = "--command-gap-ms",
+            showDefaultValue = ALWAYS,
+            description = "The maker's least time between two new setpoints.")
     private int commandGapMillis;
 
     // Keeps the sun out of WSet, which would otherwise move such a battery by the sun's power too. The gain was not
@@ -109,7 +119,7 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
                 !wsetWithoutSun,
                 commandGapMillis > 0);
         try {
-            awaitBaseline(inverter);
+            new Startup(inverter, clockMillis, Thread::sleep).awaitBaseline(settleMillis);
         } catch (IOException unfit) {
             throw new InputException("the inverter at " + server + " cannot be used: " + unfit.getMessage(), unfit);
         }
@@ -128,22 +138,6 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
         LoggerFactory.getLogger(Site.class).info("{} is steering the inverter at {} for pool {}", unit, server, pool);
         new CountDownLatch(1).await();
         return 0;
-    }
-
-    /** A setpoint from before a restart must fade first. A unit that joined sooner would have to refuse its commands. */
-    private void awaitBaseline(SunSpecInverter inverter) throws IOException, InterruptedException {
-        inverter.poll();
-        long giveUpMillis = clockMillis.getAsLong()
-                + settleMillis
-                + Reversal.LONGEST_MILLIS
-                + Delivery.BASELINE_READINGS * Delivery.FRESH_MILLIS;
-        while (inverter.meterWatts().isEmpty()) {
-            if (clockMillis.getAsLong() > giveUpMillis) {
-                throw new IOException("it does not show its power (W of model 701), or shows more than its rating");
-            }
-            Thread.sleep(Agent.LOOK_PERIOD_MILLIS);
-            inverter.poll();
-        }
     }
 
     private void checkOptions() {

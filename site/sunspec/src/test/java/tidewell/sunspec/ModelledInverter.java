@@ -2,15 +2,16 @@ package tidewell.sunspec;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /** A 5 kW inverter's registers in virtual time, with no scaling. Only a write of WSet restarts its timer. */
 final class ModelledInverter implements Bus {
     private static final int METER = 40_002;
-    private static final int RATINGS = METER + 155;
-    private static final int CONTROLS = RATINGS + 52;
+    static final int RATINGS = METER + 155;
+    static final int CONTROLS = RATINGS + 52;
     private static final int STORAGE = CONTROLS + 67;
-    private static final int EXTRA = STORAGE + 9;
+    static final int EXTRA = STORAGE + 9;
     private static final int ENABLED = CONTROLS + 22;
     private static final int SETPOINT = CONTROLS + 25;
     private static final int TIMER = CONTROLS + 32;
@@ -19,7 +20,8 @@ final class ModelledInverter implements Bus {
     private long revertsMillis = Long.MAX_VALUE;
     private long changedMillis;
     private int goalWatts = 300;
-    private int batteryAt;
+    private List<Integer> batteriesAt = List.of();
+    private int otherPortAt;
     private int lastSign = 1;
     private long movedMillis;
     private boolean connected = true;
@@ -55,6 +57,11 @@ final class ModelledInverter implements Bus {
     boolean refusesRelease;
     int releases;
 
+    interface Check {
+        void check(int address) throws IOException;
+    }
+
+    Check beforeRead = _ -> {};
     int calls;
     int failingFrom = Integer.MAX_VALUE;
     int failingCalls;
@@ -76,13 +83,33 @@ final class ModelledInverter implements Bus {
         put(EXTRA, 714, 68, 0, 0, 2);
         put(EXTRA + 45, secondType);
         put(EXTRA + 70, 0xFFFF);
-        batteryAt = EXTRA + 57;
+        batteriesAt = List.of(EXTRA + 57);
+        otherPortAt = EXTRA + 32;
+    }
+
+    /** Model 714, with a storage port and then any of these types. The last one has the sun's power. */
+    void addStoragePortAnd(int... types) {
+        put(EXTRA, 714, 43 + 25 * types.length, 0, 0, 1 + types.length);
+        put(EXTRA + 20, 1);
+        for (int port = 0; port < types.length; port++) {
+            put(EXTRA + 45 + 25 * port, types[port]);
+            otherPortAt = EXTRA + 57 + 25 * port;
+        }
+        put(EXTRA + 45 + 25 * types.length, 0xFFFF);
+        batteriesAt = List.of(EXTRA + 32);
+    }
+
+    void addTwoBanks() {
+        put(EXTRA, 802, 62);
+        put(EXTRA + 64, 802, 62);
+        put(EXTRA + 128, 0xFFFF);
+        batteriesAt = List.of(EXTRA + 47, EXTRA + 111);
     }
 
     void addBatteryModel() {
         put(EXTRA, 802, 62);
         put(EXTRA + 64, 0xFFFF);
-        batteryAt = EXTRA + 47;
+        batteriesAt = List.of(EXTRA + 47);
     }
 
     void showCharge(int percent) {
@@ -91,6 +118,10 @@ final class ModelledInverter implements Bus {
 
     void showLimits(int watts) {
         Arrays.fill(words, RATINGS + 27, RATINGS + 45, watts);
+    }
+
+    int word(int address) {
+        return words[address];
     }
 
     boolean steered() {
@@ -131,7 +162,7 @@ final class ModelledInverter implements Bus {
         nowMillis += millis;
     }
 
-    private void put(int address, int... values) {
+    void put(int address, int... values) {
         System.arraycopy(values, 0, words, address, values.length);
     }
 
@@ -158,14 +189,15 @@ final class ModelledInverter implements Bus {
     @Override
     public int[] read(int address, int count) throws IOException {
         mayFail();
+        beforeRead.check(address);
         if (address == METER && count > 2) {
             words[METER + 10] = meter.applyAsInt(batteryWatts + sunWatts) & 0xFFFF;
         }
         if (showsSun) {
-            words[EXTRA + 32] = sunWatts;
+            words[otherPortAt] = sunWatts & 0xFFFF;
         }
-        words[batteryAt] =
-                hidesBattery ? 0x8000 : (int) Math.round(batteryWatts + lossShare * Math.abs(batteryWatts)) & 0xFFFF;
+        int bankWatts = (int) Math.round((batteryWatts + lossShare * Math.abs(batteryWatts)) / batteriesAt.size());
+        batteriesAt.forEach(at -> words[at] = hidesBattery ? 0x8000 : bankWatts & 0xFFFF);
         words[TIMER + 2] = steered() ? Math.clamp((revertsMillis - nowMillis) / 1_000, 0, 0xFFFF) : 0;
         return Arrays.copyOfRange(words, address, address + count);
     }
@@ -178,7 +210,7 @@ final class ModelledInverter implements Bus {
         if (address == ENABLED && values[0] == 0) {
             releases++;
             if (refusesRelease) {
-                throw new Refusal("exception 4");
+                throw new Refusal("exception 4", 4);
             }
         }
         put(address, values);

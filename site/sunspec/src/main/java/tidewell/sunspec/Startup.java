@@ -1,0 +1,48 @@
+package tidewell.sunspec;
+
+import java.io.IOException;
+import java.util.function.LongSupplier;
+import tidewell.agent.Agent;
+
+/** The wait before a unit joins. A setpoint from before must fade first, or it would have to refuse its commands. */
+record Startup(SunSpecInverter inverter, LongSupplier clockMillis, Pause pause) {
+    /** A device that is busy or rebooting gets so long to mend. */
+    private static final long PATIENCE_MILLIS = 5_000;
+
+    interface Pause {
+        void pass(long millis) throws InterruptedException;
+    }
+
+    /** Fails with the reason for which the device cannot be used. */
+    void awaitBaseline(long settleMillis) throws IOException, InterruptedException {
+        long wellMillis = clockMillis.getAsLong();
+        long giveUpMillis = wellMillis
+                + settleMillis
+                + Reversal.LONGEST_MILLIS
+                + Delivery.BASELINE_READINGS * Delivery.FRESH_MILLIS;
+        IOException problem = null;
+        while (inverter.meterWatts().isEmpty()) {
+            long lookMillis = clockMillis.getAsLong();
+            if (problem != null && (lookMillis > giveUpMillis || lookMillis > wellMillis + PATIENCE_MILLIS)) {
+                throw problem;
+            } else if (lookMillis > giveUpMillis) {
+                throw new IOException("it does not show its power (W of model 701), or shows more than its rating");
+            }
+            try {
+                inverter.poll();
+                pause.pass(Agent.LOOK_PERIOD_MILLIS);
+                long tookMillis = clockMillis.getAsLong() - lookMillis;
+                problem = tookMillis > Delivery.FRESH_MILLIS ? tooSlow(tookMillis) : null;
+                wellMillis = clockMillis.getAsLong();
+            } catch (IOException failure) {
+                problem = failure;
+                pause.pass(Site.RECONNECT_MILLIS);
+            }
+        }
+    }
+
+    private static IOException tooSlow(long tookMillis) {
+        return new IOException("it answers too slowly: a look at its registers takes " + tookMillis
+                + " ms, and must take under " + Delivery.FRESH_MILLIS);
+    }
+}
