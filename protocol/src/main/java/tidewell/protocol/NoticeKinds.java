@@ -7,6 +7,11 @@ public final class NoticeKinds {
     private NoticeKinds() {}
 
     public static boolean isGoodNews(Notice.Kind kind) {
-        return kind == Notice.Kind.MET || kind == Notice.Kind.RESTORED;
+        return kind == Notice.Kind.MET || kind == Notice.Kind.RESTORED || kind == Notice.Kind.UNPROVED;
+    }
+
+    public static boolean isAlarm(Notice notice) {
+        return notice.getKind() == Notice.Kind.SHORT
+                || (notice.getKind() == Notice.Kind.UNCONFIRMED && !notice.getAwaitingMeters());
     }
 }

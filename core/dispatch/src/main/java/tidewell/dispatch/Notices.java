@@ -140,7 +140,7 @@ final class Notices {
                     raiseLater(restored(epoch, target.dueMillis(epoch)).setSeq(notice.getSeq()));
                 }
             }
-            case OPERATOR_SILENT, RESTORED, UNRECOGNIZED -> {}
+            case OPERATOR_SILENT, RESTORED, UNPROVED, UNRECOGNIZED -> {}
         }
         return true;
     }
