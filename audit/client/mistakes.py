@@ -35,6 +35,12 @@ def try_http(operator: Web, admin: Web, address: str, pool: str, history: Histor
     ask("an unknown key on a change", 400, "dryrun", admin, "POST", "/v1/pools?dryrun=true",
         f"pool,offtake_positive\n{pool},false\n", CSV)
     ask("an unknown key on a read", 400, "units", admin, "GET", f"/v1/pools/{pool}/settlement.csv?units=u1")
+    ask("a key that this read would not heed", 400, "owner", admin, "GET", f"/v1/pools/{pool}/settlement.csv?owner=a")
+    ask("a key on a route that takes none", 400, "pool", admin, "GET", f"/v1/status?pool={pool}")
+    ask("an option in the body", 400, "no body", admin, "POST", "/v1/nodes/rebalance?dry_run=true",
+        '{"dry_run": true}', JSON)
+    ask("a column that is not read", 400, "until", admin, "POST", "/v1/pools?dry_run=true",
+        f"pool,band_pct,until\n{pool},5,2027-01-01\n", CSV)
     ask("a wrong method", 405, "", admin, "DELETE", "/v1/status")
     for path in ["/v1/nothing", "/v1/pools/nothing/revisions.csv", "/v1/units/nothing",
                  f"/v1/pools/{pool}/epochs/{UNUSED_SEQ}"]:

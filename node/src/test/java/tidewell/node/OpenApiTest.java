@@ -81,12 +81,38 @@ class OpenApiTest {
     }
 
     @Test
+    void everyRouteTakesJustTheKeysAndBodyThatAreDescribed() {
+        assertThat(cluster.node(0).routes())
+                .filteredOn(route -> description.path("paths").has(route.path()))
+                .allSatisfy(route -> {
+                    JsonNode operation = description
+                            .path("paths")
+                            .path(route.path())
+                            .path(route.method().toLowerCase(Locale.ROOT));
+                    assertThat(keysOf(operation)).as(route.path()).containsExactlyInAnyOrderElementsOf(route.keys());
+                    assertThat(operation.has("requestBody")).as(route.path()).isEqualTo(route.takesBody());
+                });
+    }
+
+    private List<String> keysOf(JsonNode operation) {
+        return operation
+                .path("parameters")
+                .valueStream()
+                .map(this::resolve)
+                .filter(parameter -> parameter.path("in").asString().equals("query"))
+                .map(parameter -> parameter.path("name").asString())
+                .toList();
+    }
+
+    @Test
     void everyReadAnswersAsDescribed() throws Exception {
         for (String path : description.path("paths").propertyNames()) {
             if (description.path("paths").path(path).has("get") && !path.matches("/v1/(notices|verdicts|conditions)")) {
+                String query =
+                        keysOf(description.path("paths").path(path).path("get")).contains("seal") ? "seal=true" : "";
                 Eventually.holds(
                         path + " answers",
-                        () -> call("get", path, "seal=true", JSON, "").statusCode() == 200);
+                        () -> call("get", path, query, JSON, "").statusCode() == 200);
             }
         }
     }

@@ -66,7 +66,7 @@ public enum PoolSetting {
         Object value = switch (field().getJavaType()) {
             case BOOLEAN -> row.flag(column());
             case INT -> (int) row.whole(column(), (long) min, (long) max);
-            case LONG -> Math.round(row.number(column(), min, max) * WATTS_PER_KW);
+            case LONG -> Math.round(row.largeNumber(column(), min, max) * WATTS_PER_KW);
             default -> row.number(column(), min, max);
         };
         edit.addGiven(fieldNumber).getSettingsBuilder().setField(field(), value);

@@ -1,12 +1,15 @@
 package tidewell.catalog;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
 import static java.util.stream.Collectors.toList;
 
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -85,16 +88,48 @@ final class ScheduleEditor {
             return;
         }
         draft.pool(pool).setSettings(old.toBuilder().setSchedule(schedule)).setDefinitionVersion(draft.version());
-        long untilSecond =
-                edits.stream().mapToLong(ScheduleEdit::getUntilS).max().orElseThrow();
-        tally.changed(
-                "changed",
-                () -> "schedule %s from %s until %s"
+        boolean begins = !hasAwards(was) && hasAwards(schedule.build());
+        if (begins && edits.stream().allMatch(edit -> edit.getUntilS() <= request.getNowS())) {
+            throw Tally.refusal(
+                    edits.getLast().getLine(),
+                    "all rows of pool %s lie in the past, and as its first awards would leave it with nothing sold. Check the dates, or add a row of 0 kW for the time to come."
+                            .formatted(pool));
+        }
+        tally.changed("changed", () -> described(pool, edits, begins));
+    }
+
+    private static boolean hasAwards(Schedule schedule) {
+        return schedule.getUp().getFromSCount() + schedule.getDown().getFromSCount() > 0;
+    }
+
+    /** With the power and its time, in which a misread cell shows. */
+    private String described(String pool, List<ScheduleEdit> byStart, boolean beginsAwards) {
+        long fromSecond = Math.max(request.getNowS(), byStart.getFirst().getFromS());
+        long untilSecond = byStart.stream().mapToLong(ScheduleEdit::getUntilS).reduce(fromSecond, Math::max);
+        var text = new StringJoiner(
+                "; ",
+                "schedule %s from %s until %s: "
+                        .formatted(pool, Instant.ofEpochSecond(fromSecond), Instant.ofEpochSecond(untilSecond)),
+                "");
+        for (Column column : List.of(UP, DOWN, ENERGY)) {
+            List<ScheduleEdit> toCome = byStart.stream()
+                    .filter(column.given().and(edit -> edit.getUntilS() > fromSecond))
+                    .toList();
+            LongSummaryStatistics watts = toCome.stream().collect(summarizingLong(column.watts()));
+            long seconds = toCome.stream()
+                    .mapToLong(edit -> edit.getUntilS() - Math.max(fromSecond, edit.getFromS()))
+                    .sum();
+            if (!toCome.isEmpty()) {
+                text.add("%s %s%s for %s h"
                         .formatted(
-                                pool,
-                                Instant.ofEpochSecond(Math.max(
-                                        request.getNowS(), edits.getFirst().getFromS())),
-                                Instant.ofEpochSecond(untilSecond)));
+                                column.name(),
+                                Numbers.plain(watts.getMin() / 1e3),
+                                watts.getMax() == watts.getMin() ? "" : " to " + Numbers.plain(watts.getMax() / 1e3),
+                                Numbers.plain(Math.round(seconds / 36.0) / 100.0)));
+            }
+        }
+        return (beginsAwards ? text.add("from its first award on, it sells nothing outside its awards") : text)
+                .toString();
     }
 
     private Steps changed(PoolSettings pool, Steps old, Column column, List<ScheduleEdit> byStart) {

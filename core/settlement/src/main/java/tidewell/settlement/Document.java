@@ -2,6 +2,7 @@ package tidewell.settlement;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.export.Edition;
 import tidewell.settlement.export.EpochJson;
@@ -14,24 +15,31 @@ import tidewell.web.Response;
 
 /** What can be read from a pool's record. A node and a folder of segments give the same bytes. */
 public enum Document {
-    COMMANDS("settlement.csv", Response.CSV),
-    PARQUET("settlement.parquet", "application/vnd.apache.parquet"),
-    UNREPORTED("unreported.csv", Response.CSV),
-    IMPOSSIBLE("impossible.csv", Response.CSV),
-    REVISIONS("revisions.csv", Response.CSV),
-    NOTICES("notices.csv", Response.CSV),
-    UNMATCHED("unmatched.csv", Response.CSV),
-    AVAILABILITY("availability.csv", Response.CSV),
-    STATEMENT("statement.csv", Response.CSV),
-    OWNERS("owners.csv", Response.CSV),
-    EPOCH("epochs/{epoch}", Response.JSON);
+    COMMANDS("settlement.csv", Response.CSV, Question.OF_ROWS),
+    PARQUET("settlement.parquet", "application/vnd.apache.parquet", Question.OF_ROWS),
+    UNREPORTED("unreported.csv", Response.CSV, Question.OF_ROWS),
+    IMPOSSIBLE("impossible.csv", Response.CSV, Question.OF_ROWS),
+    REVISIONS("revisions.csv", Response.CSV, "from to day zone epoch"),
+    NOTICES("notices.csv", Response.CSV, "from to day zone epoch"),
+    UNMATCHED("unmatched.csv", Response.CSV, Question.OF_ROWS),
+    AVAILABILITY("availability.csv", Response.CSV, "from to day zone unit"),
+    STATEMENT("statement.csv", Response.CSV, "day zone"),
+    OWNERS("owners.csv", Response.CSV, "day zone owner"),
+    EPOCH("epochs/{epoch}", Response.JSON, "epoch unit limit");
 
     private final String path;
     private final String contentType;
+    private final String parameters;
 
-    Document(String path, String contentType) {
+    Document(String path, String contentType, String parameters) {
         this.path = path;
         this.contentType = contentType;
+        this.parameters = parameters;
+    }
+
+    /** Those of a question that it heeds. */
+    public List<String> parameters() {
+        return Question.names(parameters + " as_of");
     }
 
     /** Below the pool's URL, and the name of its file. */

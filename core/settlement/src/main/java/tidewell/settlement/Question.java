@@ -3,9 +3,10 @@ package tidewell.settlement;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +20,30 @@ import tidewell.web.NodeClient;
 
 /** The parameters of a query, as they stand in a URL. The command line and an export's manifest use the same. */
 public record Question(Map<String, String> parameters) {
-    public static final Set<String> NAMES =
-            Set.of("from", "to", "day", "zone", "epoch", "unit", "owner", "as_of", "after", "limit", "shard", "links");
+    /** The parameters that select commands. */
+    public static final String OF_ROWS = "from to day zone epoch unit";
 
     public static final Question EVERYTHING = new Question(Map.of());
     private static final int MAX_YEAR = 9_999;
+
+    /** Of parameters, from a list with spaces. */
+    public static List<String> names(String spaced) {
+        return List.of(spaced.split(" ", -1));
+    }
+
+    /** Refuses a parameter that another makes void. Only for a new question: an old export's may have one. */
+    public Question checked() {
+        if (parameters.containsKey("zone") && !parameters.containsKey("day")) {
+            throw new InputException("zone goes only with day: give one, or write from and to with their offsets");
+        }
+        if (parameters.containsKey("after") && !Collections.disjoint(parameters.keySet(), names(OF_ROWS + " links"))) {
+            throw new InputException("after gives all later segments whole, so it goes with no selection and no links");
+        }
+        if (text("links").filter(form -> !form.equals("packed")).isPresent()) {
+            throw new InputException("links can only be packed");
+        }
+        return this;
+    }
 
     /** A null value leaves the parameter out. */
     public Question with(String name, @Nullable Object value) {

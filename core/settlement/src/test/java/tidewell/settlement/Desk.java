@@ -74,7 +74,10 @@ final class Desk implements Logs, AutoCloseable {
         var router = new Router();
         SettlementRoutes.mount(router, this);
         router.get(
-                "/v1/pools", Access.READ, _ -> Response.json(Map.of("pools", List.of(Map.of("pool", Replicas.POOL)))));
+                "/v1/pools",
+                Access.READ,
+                List.of("stale"),
+                _ -> Response.json(Map.of("pools", List.of(Map.of("pool", Replicas.POOL)))));
         router.get("/v1/fleet", Access.READ, _ -> Response.bytes("application/octet-stream", fleet().toByteArray()));
         router.get("/v1/revocations", Access.READ, _ -> Response.json(Map.of("serials", List.of())));
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), node)

@@ -63,7 +63,7 @@ public final class PointTable {
 
     private void add(Table row, Map<Place, Long> lines) {
         if (sections.isEmpty()) {
-            Headings.unread(row, COLUMNS);
+            Headings.refuseUnread(row, COLUMNS, List.of(), _ -> "To keep it, begin its heading with note_.");
         }
         String pool = row.has("pool") ? PoolRow.nameIn(row) : OTHER_POOLS;
         int commonAddress = row.has("common_address")

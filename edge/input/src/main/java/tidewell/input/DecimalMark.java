@@ -13,6 +13,7 @@ final class DecimalMark {
 
     private final char usual;
     private char seen;
+    private boolean settled;
 
     DecimalMark(char separator) {
         usual = switch (separator) {
@@ -25,19 +26,33 @@ final class DecimalMark {
     /** What is wrong with the table's next number, and what to do. */
     Optional<String> problem(String number) {
         char mark = number.indexOf(',') >= 0 ? ',' : '.';
-        if (mark == seen || number.indexOf(mark) < 0) {
+        if (number.indexOf(mark) < 0 || (mark == seen && settled)) {
+            return Optional.empty();
+        }
+        boolean mayBeGrouped = GROUPED_THOUSANDS.matcher(number).matches();
+        if (mark == seen) {
+            settled = !mayBeGrouped;
             return Optional.empty();
         }
         if (seen != 0) {
             return Optional.of(TextFiles.quote(number) + " has a '" + mark + "', but earlier numbers have a '" + seen
                     + "'. Use one decimal mark, and no thousands separator.");
         }
-        if (mark != usual && GROUPED_THOUSANDS.matcher(number).matches()) {
-            return Optional.of("the '" + mark + "' in " + TextFiles.quote(number)
-                    + " may mark decimals or thousands. Write it like 1234 or 1234" + (usual == 0 ? mark : usual)
-                    + "5.");
+        if (mark != usual && mayBeGrouped) {
+            return Optional.of(doubt(number, mark));
         }
         seen = mark;
+        settled = !mayBeGrouped;
         return Optional.empty();
+    }
+
+    /** Whether some number has had a mark that can only be a decimal one. */
+    boolean isSettled() {
+        return settled;
+    }
+
+    String doubt(String number, char mark) {
+        return "the '" + mark + "' in " + TextFiles.quote(number)
+                + " may mark decimals or thousands. Write it like 1234 or 1234" + (usual == 0 ? mark : usual) + "5.";
     }
 }

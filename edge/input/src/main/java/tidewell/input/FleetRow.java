@@ -105,7 +105,7 @@ public record FleetRow(
 
         public FleetRow parse(Table row) {
             if (lines.isEmpty()) {
-                Headings.unread(row, ALL_COLUMNS);
+                Headings.refuseLookalikes(row, ALL_COLUMNS);
             }
             String unit = row.name("unit");
             Long earlier = lines.put(unit, row.line());

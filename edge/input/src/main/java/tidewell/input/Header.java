@@ -2,7 +2,6 @@ package tidewell.input;
 
 import java.io.IOException;
 import java.io.Reader;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +26,9 @@ record Header(long line, char separator, List<String> names) {
                 if (candidate.missing(required).isEmpty()) {
                     return candidate;
                 }
-                if (candidate.missing(required).size()
-                        < nearest.missing(required).size()) {
+                int lacksMore = candidate.missing(required).size()
+                        - nearest.missing(required).size();
+                if (lacksMore < 0 || (lacksMore == 0 && candidate.filled() > nearest.filled())) {
                     nearest = candidate;
                 }
             }
@@ -38,7 +38,8 @@ record Header(long line, char separator, List<String> names) {
                 nearest.line == 0
                         ? source + ": it is empty or has no header. Start it with the line: " + wanted
                         : source + " line " + nearest.line + ": the header lacks the column "
-                                + String.join(", ", nearest.missing(required)) + ". It needs: " + wanted);
+                                + String.join(", ", nearest.missing(required)) + ". It needs: " + wanted
+                                + ", and has: " + TextFiles.quote(String.join(",", nearest.names)));
     }
 
     private List<String> missing(List<String> required) {
@@ -46,14 +47,19 @@ record Header(long line, char separator, List<String> names) {
     }
 
     private static List<String> split(String line, char separator) {
-        List<String> names = new ArrayList<>();
-        for (String cell : Cells.ofLine(line, separator)) {
-            names.add(cell.toLowerCase(Locale.ROOT)
-                    .replaceAll("[\\h_()\\[\\]-]+", " ")
-                    .strip()
-                    .replace(' ', '_'));
-        }
-        return names;
+        return Cells.ofLine(line, separator).stream().map(Header::nameOf).toList();
+    }
+
+    /** A heading as columns are asked for. */
+    static String nameOf(String heading) {
+        return heading.toLowerCase(Locale.ROOT)
+                .replaceAll("[\\h_()\\[\\]-]+", " ")
+                .strip()
+                .replace(' ', '_');
+    }
+
+    private long filled() {
+        return names.stream().filter(name -> !name.isEmpty()).count();
     }
 
     private static @Nullable String readLine(String source, Reader text) throws IOException {

@@ -1,10 +1,8 @@
 package tidewell.input;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.StringReader;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,14 +15,12 @@ class HeadingsTest {
                     Stream.of("owner", "standing", "replicas", "band_pct", "common_address"))
             .toList();
 
-    private static List<String> unread(String headings) {
-        var unread = new ArrayList<String>();
+    private static void check(String headings, String... ignored) {
         Table.read(
                 "t.csv",
                 new StringReader("unit," + headings + "\nu1\n"),
                 List.of("unit"),
-                row -> unread.addAll(Headings.unread(row, KNOWN)));
-        return unread;
+                row -> Headings.refuseUnread(row, KNOWN, List.of(ignored), names -> "Ignore " + names + "."));
     }
 
     @ParameterizedTest
@@ -52,18 +48,27 @@ class HeadingsTest {
             ASDU address,      common_address
             """)
     void aHeadingThatNearlyNamesAMissingColumnIsRefused(String heading, String column) {
-        assertThatThrownBy(() -> unread(heading)).hasMessageContainingAll("t.csv line 1", "meant as " + column + ",");
+        assertThatThrownBy(() -> check(heading)).hasMessageContainingAll("t.csv line 1", "meant as " + column + ",");
     }
 
     @Test
-    void anyOtherIsOnlyNamed() {
-        assertThat(unread("Colour,line,charge_pct,owner,Owner name,sim_meter_lag_ms,Notes"))
-                .containsExactly("colour", "line", "charge_pct", "owner_name");
+    void soIsAnyOtherUnlessItsSenderNamesIt() {
+        String headings = "Colour,line,charge_pct,owner,Owner name,sim_meter_lag_ms,Notes,Note (EAN)";
+
+        assertThatThrownBy(() -> check(headings, "Line"))
+                .hasMessageContainingAll(
+                        "column colour: this column is not read", "Ignore line,colour,charge_pct,owner_name.");
+        check(headings, "colour", "line", "charge_pct", "Owner name", "absent");
+    }
+
+    @Test
+    void aColumnThatIsReadCannotBeIgnored() {
+        assertThatThrownBy(() -> check("owner", "owner")).hasMessageContaining("cannot be ignored");
     }
 
     @Test
     void aRowWithoutEndIsRefused() {
-        assertThatThrownBy(() -> unread("owner\n" + "x,".repeat(Cells.MAX_ROW_CHARS)))
+        assertThatThrownBy(() -> check("owner\n" + "x,".repeat(Cells.MAX_ROW_CHARS)))
                 .hasMessageContainingAll("line 2", "the row than");
     }
 }

@@ -31,7 +31,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     /** What a client sends, in order: each head is followed by pieces, of which the last says so. */
     sealed interface Input {}
 
-    record Head(HttpRequest request, Arrivals.Arrival arrival, boolean first) implements Input {}
+    record Head(HttpRequest request, Arrivals.Arrival arrival) implements Input {}
 
     record Piece(byte[] bytes, boolean last) implements Input {}
 
@@ -61,7 +61,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     private volatile long waitingSinceNanos = System.nanoTime();
     private volatile boolean waiting = true;
     private int headerCount;
-    private boolean unused = true;
 
     Connection(Channel channel) {
         this.channel = channel;
@@ -75,9 +74,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
         } else if (part instanceof HttpRequest request) {
             headerCount = 0;
             long millisSinceData = channel.isOpen() ? Transport.millisSinceData(channel) : 0;
-            unread.add(new Head(
-                    request, arrivals.ofRequest(millisSinceData, asking ? askedNanos : System.nanoTime()), unused));
-            unused = false;
+            unread.add(new Head(request, arrivals.ofRequest(millisSinceData, asking ? askedNanos : System.nanoTime())));
         } else if (part instanceof HttpContent piece) {
             if (piece instanceof LastHttpContent) {
                 arrivals.requestEnded();

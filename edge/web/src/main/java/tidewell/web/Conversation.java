@@ -91,6 +91,7 @@ record Conversation(
                     "this node has no place left for a request of " + request.identity() + ": try again");
         }
         try {
+            request.checkAgainst(route);
             Response response = route.handler().handle(request);
             if (operating) {
                 connection.markOperating();

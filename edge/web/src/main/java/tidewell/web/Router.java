@@ -18,8 +18,14 @@ public final class Router {
         Response handle(Request request) throws IOException, InterruptedException;
     }
 
-    /** One method on one path. */
-    public record Route(String method, String path, Access access, Handler handler) {
+    /**
+     * One method on one path. Whatever else a request gives is refused before the handler runs, since its client
+     * would believe that it had counted.
+     *
+     * @param keys all that its query may have
+     */
+    public record Route(
+            String method, String path, Access access, List<String> keys, boolean takesBody, Handler handler) {
         private Optional<Map<String, String>> match(List<String> segments) {
             String[] pattern = path.split("/", -1);
             if (pattern.length != segments.size()) {
@@ -42,15 +48,32 @@ public final class Router {
     private final List<Route> routes = new CopyOnWriteArrayList<>();
 
     public Router get(String path, Access access, Handler handler) {
-        return add("GET", path, access, handler);
+        return get(path, access, List.of(), handler);
+    }
+
+    public Router get(String path, Access access, List<String> keys, Handler handler) {
+        return add(new Route("GET", path, access, keys, false, handler));
     }
 
     public Router post(String path, Access access, Handler handler) {
-        return add("POST", path, access, handler);
+        return post(path, access, List.of(), handler);
     }
 
-    public Router add(String method, String path, Access access, Handler handler) {
-        routes.add(new Route(method, path, access, handler));
+    public Router post(String path, Access access, List<String> keys, Handler handler) {
+        return add(new Route("POST", path, access, keys, true, handler));
+    }
+
+    /** A POST whose path and query say it all. */
+    public Router action(String path, Access access, List<String> keys, Handler handler) {
+        return add(new Route("POST", path, access, keys, false, handler));
+    }
+
+    public Router put(String path, Access access, Handler handler) {
+        return add(new Route("PUT", path, access, List.of(), true, handler));
+    }
+
+    private Router add(Route route) {
+        routes.add(route);
         return this;
     }
 

@@ -39,6 +39,7 @@ class WebServerTest {
             .get(
                     "/echo/{name}",
                     Access.READ,
+                    List.of("q"),
                     request -> Response.json(
                             List.of(request.path("name"), request.query("q").orElse(""))))
             .post("/pools/{pool}", Access.OPERATE, request -> {
@@ -160,15 +161,30 @@ class WebServerTest {
     }
 
     @Test
-    void onlyTheFirstRequestOfAConnectionIsDatedByThat() throws IOException {
-        router.get(
-                "/dated",
-                Access.READ,
-                request -> Response.json(List.of(request.millisSinceConnect().isPresent())));
-        String first = "GET /dated HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    void aRequestThatIsDatedByItsConnectionIsItsLast() throws IOException {
+        router.get("/dated", Access.READ, request -> Response.json(List.of(request.dateByItsConnection() >= 0)));
+        String dated = "GET /dated HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
-        assertThat(exchange((first + request("GET /dated", "", "")).getBytes(UTF_8)))
-                .containsSubsequence("[true]", "[false]");
+        assertThat(exchange((dated + request("GET /dated", "", "")).getBytes(UTF_8)))
+                .containsOnlyOnce("[true]")
+                .containsIgnoringCase("connection: close");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            POST /stop?dry_run=true  | ''                | 200
+            POST /stop?&dry_run&     | { }               | 200
+            POST /stop?dryrun=true   | ''                | unknown key
+            POST /stop?dry_run&dry_run=false | ''        | dry_run twice
+            POST /stop               | {"dry_run": true} | reads no body
+            GET /echo/a              | q=1               | reads no body
+            POST /pools/p?dry_run    | {"seq": 1}        | takes none
+            """)
+    void nothingThatARequestGivesIsPassedOver(String line, String body, String answer) throws IOException {
+        router.action("/stop", Access.ADMINISTER, List.of("dry_run"), _ -> Response.json(orders.incrementAndGet()));
+
+        assertThat(send(line, JSON, body)).contains(answer);
+        assertThat(orders).hasValue(answer.equals("200") ? 1 : 0);
     }
 
     /** The third has come whole or in part, and the second may just fill a read. */

@@ -1,6 +1,7 @@
 package tidewell.node.oncall;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,7 +53,11 @@ public final class OnCallRoutes {
                 .get("/v1/health", Access.ANYONE, _ -> health())
                 .get("/v1/ready", Access.ANYONE, _ -> ready())
                 .get("/v1/overview", Access.READ, _ -> Response.json(overview()))
-                .get(Proposals.ROUTE, Access.READ_FILTERED, new ProposalRoute(catalog, this::overview, clock)::propose);
+                .get(
+                        Proposals.ROUTE,
+                        Access.READ_FILTERED,
+                        List.of("notice_minutes", "csv"),
+                        new ProposalRoute(catalog, this::overview, clock)::propose);
         vouching.mount(router);
     }
 

@@ -57,11 +57,11 @@ final class VouchRoute {
     }
 
     void mount(Router router) {
-        router.post("/v1/nodes/{node}/vouch", Access.ADMINISTER, this::vouch);
+        router.action("/v1/nodes/{node}/vouch", Access.ADMINISTER, List.of("gone"), this::vouch);
     }
 
     private Response vouch(Request request) {
-        request.allowQueryKeys(List.of("gone"));
+
         int node = known(String.valueOf(request.pathLong("node")));
         List<Integer> gone = request.query("gone").stream()
                 .flatMap(list -> Arrays.stream(list.split(",", -1)))

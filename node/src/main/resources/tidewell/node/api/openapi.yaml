@@ -227,6 +227,9 @@ paths:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ticket"
         - $ref: "#/components/parameters/file"
+        - $ref: "#/components/parameters/ignore"
+        - $ref: "#/components/parameters/move"
+        - $ref: "#/components/parameters/oddRatings"
       requestBody:
         required: true
         content:
@@ -256,10 +259,13 @@ paths:
       summary: Loads what pools have sold, all rows or none
       description: The columns are those of Scheduled. Without until, a row is one quarter-hour. The past is never changed.
       parameters:
-        - {name: zone, in: query, description: "For times without an offset, such as Europe/Berlin.", schema: {type: string}}
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ticket"
         - $ref: "#/components/parameters/file"
+        - $ref: "#/components/parameters/tableZone"
+        - $ref: "#/components/parameters/ignore"
+        - $ref: "#/components/parameters/move"
+        - $ref: "#/components/parameters/oddRatings"
       requestBody:
         required: true
         content:
@@ -333,10 +339,9 @@ paths:
         - $ref: "#/components/parameters/ticket"
         - $ref: "#/components/parameters/move"
         - $ref: "#/components/parameters/file"
-        - name: odd_ratings
-          in: query
-          description: Takes ratings that look as if they were in the wrong unit.
-          schema: {type: boolean}
+        - $ref: "#/components/parameters/oddRatings"
+        - $ref: "#/components/parameters/tableZone"
+        - $ref: "#/components/parameters/ignore"
       requestBody:
         required: true
         content:
@@ -488,6 +493,8 @@ paths:
         - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+        - $ref: "#/components/parameters/epochQuery"
       responses:
         "200":
           description: The epoch.
@@ -620,7 +627,6 @@ paths:
         - $ref: "#/components/parameters/day"
         - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/epochQuery"
-        - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
       responses:
@@ -642,7 +648,6 @@ paths:
         - $ref: "#/components/parameters/day"
         - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/epochQuery"
-        - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
       responses:
@@ -718,6 +723,7 @@ paths:
       summary: The units as the pool's own log has them
       parameters:
         - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/seal"
       responses:
         "200":
           description: By slot.
@@ -1003,6 +1009,21 @@ components:
       in: query
       description: Allows a unit to change its pool.
       schema: {type: boolean}
+    oddRatings:
+      name: odd_ratings
+      in: query
+      description: Allows units' ratings that look as if they were in the wrong unit.
+      schema: {type: boolean}
+    ignore:
+      name: ignore
+      in: query
+      description: Columns that are to have no effect, with commas between them. Any other that is not read is refused.
+      schema: {type: string}
+    tableZone:
+      name: zone
+      in: query
+      description: For times without an offset, such as Europe/Berlin.
+      schema: {type: string}
     file:
       name: file
       in: query

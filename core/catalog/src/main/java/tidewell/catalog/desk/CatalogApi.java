@@ -3,7 +3,6 @@ package tidewell.catalog.desk;
 import static tidewell.input.Address.MAX_PORT;
 
 import java.io.IOException;
-import java.io.Reader;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,7 +61,7 @@ public final class CatalogApi {
     private static final long MAX_LEAP = Stamp.epoch(Long.MAX_VALUE) / 2;
 
     private static final long MAX_WAIT_SECONDS = 110;
-    private static final List<String> CHANGE_KEYS = List.of("dry_run", "move", "odd_ratings", "file", "leap", "zone");
+    private static final List<String> DRY_RUN = List.of("dry_run");
     private static final Pattern HOST =
             Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]{1,40}");
     private static final Map<String, State> ACTIONS =
@@ -81,32 +80,39 @@ public final class CatalogApi {
 
     public static void mount(Router router, Catalog catalog, Clock clock) {
         var api = new CatalogApi(catalog, clock);
-        router.get("/v1/pools", Access.READ_FILTERED, api::listPools)
-                .post("/v1/pools", Access.ADMINISTER, api::editPools)
-                .get("/v1/schedule", Access.READ_FILTERED, api::listSchedule)
-                .post("/v1/schedule", Access.ADMINISTER, api::editSchedule)
-                .get("/v1/pools/{pool}/units", Access.READ, api::listUnits)
-                .post("/v1/units", Access.ADMINISTER, api::editUnits)
+        router.get("/v1/pools", Access.READ_FILTERED, List.of("stale"), api::listPools)
+                .post("/v1/pools", Access.ADMINISTER, tableKeys("leap"), api::editPools)
+                .get("/v1/schedule", Access.READ_FILTERED, List.of("stale"), api::listSchedule)
+                .post("/v1/schedule", Access.ADMINISTER, tableKeys("zone"), api::editSchedule)
+                .get("/v1/pools/{pool}/units", Access.READ, List.of("from_slot"), api::listUnits)
+                .post("/v1/units", Access.ADMINISTER, tableKeys("zone"), api::editUnits)
                 .get("/v1/units/{unit}", Access.READ, api::findUnit)
                 .get("/v1/nodes", Access.READ, _ -> api.listNodes())
-                .post("/v1/nodes", Access.ADMINISTER, api::addNode)
-                .post("/v1/nodes/refound", Access.ADMINISTER, api::refound)
-                .post(
+                .post("/v1/nodes", Access.ADMINISTER, DRY_RUN, api::addNode)
+                .action("/v1/nodes/refound", Access.ADMINISTER, DRY_RUN, api::refound)
+                .action(
                         "/v1/nodes/rebalance",
                         Access.ADMINISTER,
+                        DRY_RUN,
                         request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
         api.tickets.mount(router);
         new FleetRoutes(catalog, clock, api::ask).mount(router);
         new TreeMap<>(ACTIONS)
-                .forEach((action, state) -> router.post(
+                .forEach((action, state) -> router.action(
                         "/v1/nodes/{node}/" + action,
                         Access.ADMINISTER,
+                        DRY_RUN,
                         request -> api.editNodes(
                                 request,
                                 NodeEdits.newBuilder()
                                         .putStates(
                                                 inRange("node", request.pathLong("node"), 0, NodeAddress.MAX_ID),
                                                 state))));
+    }
+
+    /** {@code move} and {@code odd_ratings} only allow something, so a table that does not need them is read rightly. */
+    private static List<String> tableKeys(String own) {
+        return List.of("dry_run", "file", "ignore", "move", "odd_ratings", own);
     }
 
     private Response listPools(Request request) throws InterruptedException {
@@ -140,13 +146,10 @@ public final class CatalogApi {
     }
 
     private Response editPools(Request request) throws IOException, InterruptedException {
-        var sheet = Sheets.pools(source(request), text(request, MAX_POOLS_BYTES));
+        var edits = Sheets.pools(sheet(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
         checkLeap(leap);
-        return change(
-                request,
-                question().setPools(sheet.edits().setLeap(leap).setAskedUs(clock.wallMicros())),
-                sheet.unread());
+        return change(request, question().setPools(edits.setLeap(leap).setAskedUs(clock.wallMicros())));
     }
 
     static void checkLeap(long leap) {
@@ -162,16 +165,12 @@ public final class CatalogApi {
     }
 
     private Response editSchedule(Request request) throws IOException, InterruptedException {
-        var edits = ScheduleSheet.read(
-                source(request),
-                text(request, MAX_POOLS_BYTES),
-                request.query("zone").map(Moments::zone));
+        var edits = ScheduleSheet.read(sheet(request, MAX_POOLS_BYTES));
         edits.setNowS(clock.wallSeconds());
         boolean energy = edits.getEditsList().stream().anyMatch(ScheduleEdit::hasScheduledW);
         return change(
                 request,
-                energy ? question().setEnergySchedule(edits) : question().setSchedule(edits),
-                List.of());
+                energy ? question().setEnergySchedule(edits) : question().setSchedule(edits));
     }
 
     private Response editUnits(Request request) throws IOException, InterruptedException {
@@ -179,15 +178,13 @@ public final class CatalogApi {
             throw HttpException.unavailable("this node is reading " + MAX_UPLOADS + " tables already. Try again.");
         }
         try {
-            var sheet = Sheets.units(
-                    source(request),
-                    text(request, FleetRow.MAX_UPLOAD_BYTES),
-                    bytes -> request.reserve(HEAP_BYTES_PER_ROW + (long) COPIES_OF_ROW * bytes));
-            var edits = sheet.edits()
+            var edits = Sheets.units(
+                            sheet(request, FleetRow.MAX_UPLOAD_BYTES),
+                            bytes -> request.reserve(HEAP_BYTES_PER_ROW + (long) COPIES_OF_ROW * bytes))
                     .setAllowMoves(request.flag("move"))
                     .setAllowOddRatings(request.flag("odd_ratings"))
                     .setAskedUs(clock.wallMicros());
-            return change(request, question().setUnits(edits), sheet.unread());
+            return change(request, question().setUnits(edits));
         } finally {
             uploads.release();
         }
@@ -265,26 +262,25 @@ public final class CatalogApi {
     /** Founders that are only slow to start have as long as any request waits for a leader. */
     private Response refound(Request request) throws IOException, InterruptedException {
         try {
-            return change(request, question().setEnlist(true), List.of());
+            return change(request, question().setEnlist(true));
         } catch (HttpException noLeader) {
             if (catalog.directory().version() > 0 || request.flag("dry_run")) {
                 throw noLeader;
             }
             catalog.refound();
-            return change(request, question().setEnlist(true), List.of());
+            return change(request, question().setEnlist(true));
         }
     }
 
     private Response editNodes(Request request, NodeEdits.Builder edits) throws IOException, InterruptedException {
-        return change(request, question().setNodes(edits), List.of());
+        return change(request, question().setNodes(edits));
     }
 
-    private Response change(Request request, CatalogRequest.Builder change, List<String> unread)
-            throws IOException, InterruptedException {
-        request.allowQueryKeys(CHANGE_KEYS);
+    private Response change(Request request, CatalogRequest.Builder change) throws IOException, InterruptedException {
+
         change.setDryRun(request.flag("dry_run"));
         Outcome outcome = await(catalog.change(change.build(), tickets.ageMillis(request)), source(request));
-        return Response.json(Changes.of(outcome, change.getDryRun(), unread));
+        return Response.json(Changes.of(outcome, change.getDryRun()));
     }
 
     private Outcome ask(CatalogRequest.Builder question) throws InterruptedException {
@@ -315,8 +311,14 @@ public final class CatalogApi {
         return request.query("file").orElse("the table");
     }
 
-    private static Reader text(Request request, int maxBytes) {
-        return TextFiles.utf8(request.stream("text/csv", maxBytes));
+    private static Sheet sheet(Request request, int maxBytes) {
+        return new Sheet(
+                source(request),
+                TextFiles.utf8(request.stream("text/csv", maxBytes)),
+                request.query("ignore")
+                        .map(names -> List.of(names.split(",", -1)))
+                        .orElse(List.of()),
+                request.query("zone").map(Moments::zone));
     }
 
     private static int inRange(String field, @Nullable Number value, int min, int max) {

@@ -1,35 +1,24 @@
 package tidewell.catalog.desk;
 
 import java.io.PrintWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import tidewell.catalog.wire.Outcome;
-import tidewell.input.TextFiles;
 
 /** What a request changed, or in a dry run would change. {@code changes} words the first hundred. */
 record Changes(boolean dryRun, long version, Map<String, Integer> counts, List<String> changes, List<String> warnings) {
     /** A dry run is there to be read through. Once it is done, a screenful is enough. */
     private static final int MAX_SHOWN_DONE = 12;
 
-    /** {@code unread} are the headings of the table's columns that were passed over. */
-    static Changes of(Outcome outcome, boolean dryRun, List<String> unread) {
-        var warnings = new ArrayList<>(outcome.getWarningsList());
-        if (!unread.isEmpty()) {
-            warnings.addFirst("columns that were not read: "
-                    + unread.stream()
-                            .limit(MAX_SHOWN_DONE)
-                            .map(TextFiles::quote)
-                            .collect(Collectors.joining(", ")));
-        }
+    static Changes of(Outcome outcome, boolean dryRun) {
         return new Changes(
                 dryRun,
                 outcome.getVersion(),
                 new TreeMap<>(outcome.getCountsMap()),
                 outcome.getChangesList(),
-                warnings);
+                outcome.getWarningsList());
     }
 
     void print(PrintWriter out) {

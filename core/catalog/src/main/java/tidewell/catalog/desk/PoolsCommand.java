@@ -1,6 +1,5 @@
 package tidewell.catalog.desk;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -88,8 +87,8 @@ public final class PoolsCommand implements Subcommand {
     }
 
     @Command(description = "Creates and changes the pools of a CSV file: all of them, or none.")
-    void apply(@Mixin Upload upload, @Parameters(paramLabel = "FILE") Path file) {
-        upload.file(ROUTE, file, false);
+    void apply(@Mixin Upload upload, @Mixin Upload.TableFile file) {
+        upload.file(ROUTE, file, null, false);
     }
 
     private static Listing listing(NodeOptions node) {

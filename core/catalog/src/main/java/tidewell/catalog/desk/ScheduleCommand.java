@@ -3,17 +3,14 @@ package tidewell.catalog.desk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tidewell.input.Subcommand;
-import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 import tidewell.web.Response;
 
@@ -49,10 +46,10 @@ public final class ScheduleCommand implements Subcommand {
     @Command(description = "Loads a CSV file while dispatch runs: all of its rows, or none.")
     void apply(
             @Mixin Upload upload,
-            @Parameters(paramLabel = "FILE") Path file,
+            @Mixin Upload.TableFile file,
             @Option(names = "--zone", description = "For times without an offset, such as Europe/Berlin.") @Nullable
                     String zone) {
-        upload.file(zone == null ? ROUTE : ROUTE + "?zone=" + NodeClient.encode(zone), file, false);
+        upload.file(ROUTE, file, zone, false);
     }
 
     @Command(

@@ -1,16 +1,19 @@
 package tidewell.catalog.desk;
 
-import java.io.Reader;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.catalog.wire.ScheduleEdits;
+import tidewell.input.InputException;
 import tidewell.input.Moments;
 import tidewell.input.PoolRow;
 import tidewell.input.Table;
@@ -35,8 +38,12 @@ final class ScheduleSheet {
             @Nullable Double downKw,
             @Nullable Double scheduledKw) {
         List<String> cells() {
-            return Stream.<@Nullable Object>of(pool, from, until, upKw, downKw, scheduledKw)
-                    .map(cell -> cell == null ? "" : Columns.text(cell))
+            return Stream.concat(
+                            Stream.of(pool, from, until),
+                            Stream.<@Nullable Double>of(upKw, downKw, scheduledKw)
+                                    .map(Columns::text)
+                                    // After another number, the reader could take one or two digits for its decimals.
+                                    .map(cell -> cell.matches("[1-9][0-9]?") ? cell + ".0" : cell))
                     .toList();
         }
     }
@@ -45,21 +52,58 @@ final class ScheduleSheet {
 
     private ScheduleSheet() {}
 
-    static ScheduleEdits.Builder read(String source, Reader text, Optional<ZoneId> zone) {
+    static ScheduleEdits.Builder read(Sheet sheet) {
         var edits = ScheduleEdits.newBuilder();
-        Table.readStrictly(source, text, List.of("pool", "from"), COLUMNS, row -> {
+        var withoutEnd = new ArrayList<ScheduleEdit>();
+        Table.readStrictly(sheet.source(), sheet.text(), List.of("pool", "from"), row -> {
+            if (edits.getEditsCount() == 0) {
+                sheet.checkColumns(row, COLUMNS);
+            }
             if (edits.getEditsCount() == MAX_ROWS) {
                 throw row.error("there are more than " + MAX_ROWS + " rows. Split the table.");
             }
-            edits.addEdits(edit(row, zone));
+            ScheduleEdit edit = edit(row, sheet.zone()).build();
+            edits.addEdits(edit);
+            if (!row.has("until")) {
+                withoutEnd.add(edit);
+            }
         });
-        Sheets.refuseEmpty(source, edits.getEditsCount());
+        Sheets.refuseEmpty(sheet.source(), edits.getEditsCount());
+        refuseLongerBlocks(sheet.source(), withoutEnd);
         return edits;
+    }
+
+    /** Rows with no end may each be meant to last until the next: two on the hour, or three on half-hours. */
+    private static void refuseLongerBlocks(String source, List<ScheduleEdit> withoutEnd) {
+        if (!allBeginOn(2 * Award.QUARTER_SECONDS, withoutEnd)) {
+            return;
+        }
+        int mostRows = allBeginOn(4 * Award.QUARTER_SECONDS, withoutEnd) ? 1 : 2;
+        var startsByPool = new HashMap<String, Set<Long>>();
+        for (ScheduleEdit edit : withoutEnd) {
+            Set<Long> starts = startsByPool.computeIfAbsent(edit.getPool(), _ -> new HashSet<>());
+            starts.add(edit.getFromS());
+            if (starts.size() > mostRows) {
+                throw new InputException(
+                        source + " line " + edit.getLine()
+                                + ": without until a row lasts a quarter-hour, but these rows lie further apart. Give each an until.");
+            }
+        }
+    }
+
+    private static boolean allBeginOn(int stepSeconds, List<ScheduleEdit> edits) {
+        return edits.stream().allMatch(edit -> edit.getFromS() % stepSeconds == 0);
     }
 
     private static ScheduleEdit.Builder edit(Table row, Optional<ZoneId> zone) {
         long fromSecond = quarterHour(row, "from", zone);
         long untilSecond = row.has("until") ? quarterHour(row, "until", zone) : fromSecond + Award.QUARTER_SECONDS;
+        if (row.has("until") && Moments.isDateAlone(row, "until")) {
+            throw row.error("until", "a date alone may mean the start of that day or its end. Add 00:00 or 24:00.");
+        }
+        if (!row.has("until") && Moments.isDateAlone(row, "from")) {
+            throw row.error("from", "a date alone may mean that day, or its first quarter-hour. Add an until.");
+        }
         if (untilSecond <= fromSecond) {
             throw row.error("until", "this is not after from.");
         }
@@ -78,7 +122,7 @@ final class ScheduleSheet {
     }
 
     private static long watts(Table row, String column, double leastKw) {
-        return Math.round(row.number(column, leastKw, PoolRow.MAX_SOLD_KW) * 1e3);
+        return Math.round(row.largeNumber(column, leastKw, PoolRow.MAX_SOLD_KW) * 1e3);
     }
 
     private static long quarterHour(Table row, String column, Optional<ZoneId> zone) {

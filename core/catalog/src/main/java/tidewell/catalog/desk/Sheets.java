@@ -3,8 +3,7 @@ package tidewell.catalog.desk;
 import static tidewell.input.FleetRow.millis;
 import static tidewell.input.FleetRow.thousandths;
 
-import java.io.Reader;
-import java.util.ArrayList;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -19,7 +18,6 @@ import tidewell.catalog.wire.PoolEdits;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitEdits;
 import tidewell.input.FleetRow;
-import tidewell.input.Headings;
 import tidewell.input.InputException;
 import tidewell.input.Moments;
 import tidewell.input.PoolRow;
@@ -54,42 +52,39 @@ final class Sheets {
 
     private Sheets() {}
 
-    /** A table's edits, and the headings of its columns that were not read. */
-    record Sheet<T>(T edits, List<String> unread) {}
-
-    static Sheet<PoolEdits.Builder> pools(String source, Reader text) {
+    static PoolEdits.Builder pools(Sheet sheet) {
         var edits = PoolEdits.newBuilder();
-        var unread = new ArrayList<String>();
-        Table.read(source, text, List.of("pool"), row -> {
+        Table.read(sheet.source(), sheet.text(), List.of("pool"), row -> {
             if (edits.getEditsCount() == 0) {
-                unread.addAll(checkPoolColumns(row));
+                sheet.checkColumns(
+                        row,
+                        Stream.concat(Stream.of("pool"), POOL_KEYS.stream()).toList());
             }
             if (edits.getEditsCount() == PoolRow.MAX_POOLS) {
                 throw row.error("there are more than " + edits.getEditsCount() + " pools. Use fewer.");
             }
             edits.addEdits(pool(row));
         });
-        refuseEmpty(source, edits.getEditsCount());
-        return new Sheet<>(edits, unread);
+        refuseEmpty(sheet.source(), edits.getEditsCount());
+        return edits;
     }
 
     /** {@code eachRow} is told how many bytes each row has become, and may throw. */
-    static Sheet<UnitEdits.Builder> units(String source, Reader text, IntConsumer eachRow) {
+    static UnitEdits.Builder units(Sheet sheet, IntConsumer eachRow) {
         var edits = UnitEdits.newBuilder();
-        var unread = new ArrayList<String>();
-        Table.read(source, text, List.of("unit"), row -> {
+        Table.read(sheet.source(), sheet.text(), List.of("unit"), row -> {
             if (edits.getEditsCount() == 0) {
-                unread.addAll(checkUnitColumns(row));
+                checkUnitColumns(sheet, row);
             }
             if (edits.getEditsCount() == MAX_UNIT_ROWS) {
                 throw row.error("there are more than " + MAX_UNIT_ROWS + " units. Split the table.");
             }
-            var edit = unit(row).build().toByteString();
+            var edit = unit(row, sheet.zone()).build().toByteString();
             eachRow.accept(edit.size());
             edits.addEdits(edit);
         });
-        refuseEmpty(source, edits.getEditsCount());
-        return new Sheet<>(edits, unread);
+        refuseEmpty(sheet.source(), edits.getEditsCount());
+        return edits;
     }
 
     static void refuseEmpty(String source, int rows) {
@@ -98,31 +93,12 @@ final class Sheets {
         }
     }
 
-    /** Whatever starts like a setting, or has a unit, is taken for a misspelt one. */
-    private static List<String> checkPoolColumns(Table row) {
-        for (String column : row.columns()) {
-            String stem = column.replaceFirst("[_ ][^_ ]*$", "");
-            boolean near = POOL_COLUMNS.stream()
-                    .anyMatch(setting -> setting.startsWith(stem + "_") || setting.startsWith(column + "_"));
-            if (!POOL_COLUMNS.contains(column) && (near || column.matches(".*_(ms|s|pct|kw|mw|w)"))) {
-                throw row.error(
-                        column, "this is not a setting. The settings are: " + String.join(", ", POOL_COLUMNS) + ".");
-            }
-        }
-        return Headings.unread(
-                row, Stream.concat(POOL_COLUMNS.stream(), Stream.of("pool")).toList());
-    }
-
-    private static List<String> checkUnitColumns(Table row) {
-        var unread = new ArrayList<>(Headings.unread(
-                row,
-                Stream.concat(Stream.of("unit"), UnitJson.EDITABLE.stream()).toList()));
-        unread.removeAll(UnitJson.COLUMNS);
+    private static void checkUnitColumns(Sheet sheet, Table row) {
+        sheet.checkColumns(row, UnitJson.COLUMNS);
         if (Collections.disjoint(row.columns(), UnitJson.EDITABLE)) {
             throw row.error("no column says what to change. The columns are: unit, "
                     + String.join(", ", UnitJson.EDITABLE) + ".");
         }
-        return unread;
     }
 
     private static PoolEdit.Builder pool(Table row) {
@@ -144,7 +120,7 @@ final class Sheets {
         return edit;
     }
 
-    private static UnitEdit.Builder unit(Table row) {
+    private static UnitEdit.Builder unit(Table row, Optional<ZoneId> zone) {
         var edit = UnitEdit.newBuilder().setLine((int) row.line()).setName(row.name("unit"));
         given(row, "pool", row::name, edit::setPool);
         given(row, "maker", row::name, edit::setMaker);
@@ -163,7 +139,7 @@ final class Sheets {
         given(
                 row,
                 "owner_from",
-                column -> Moments.read(row, column, Optional.empty()).toEpochMilli() * 1_000,
+                column -> Moments.read(row, column, zone).toEpochMilli() * 1_000,
                 edit::setOwnerFromUs);
         given(
                 row,

@@ -42,10 +42,7 @@ final class Tickets {
     /** Once its body is read: the longest ago that the request can have been sent, as far as anything shows. */
     long ageMillis(Request request) throws IOException {
         Optional<String> ticket = request.header(NodeClient.TICKET_HEADER);
-        return Math.max(
-                request.waitedMillis(),
-                ticket.map(this::ageMillis)
-                        .orElseGet(() -> request.millisSinceConnect().orElse(0)));
+        return Math.max(request.waitedMillis(), ticket.map(this::ageMillis).orElseGet(request::dateByItsConnection));
     }
 
     private long ageMillis(String ticket) {

@@ -1,6 +1,5 @@
 package tidewell.catalog.desk;
 
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +30,16 @@ public final class UnitsCommand implements Subcommand {
                     "Enrols and changes the units of a CSV file: all of them, or none. Units not in it are left alone.")
     void apply(
             @Mixin Upload upload,
-            @Parameters(paramLabel = "FILE") Path file,
+            @Mixin Upload.TableFile file,
+            @Option(names = "--zone", description = "For an owner_from without an offset, such as Europe/Berlin.")
+                    @Nullable
+                    String zone,
             // Changes many units' pools with one table. The gain was not measured. Off by default, since a mistyped
             // pool would take a unit from the pool that counts on it. Turn it on when the move is meant. See
             // journal/bugs/M5-journal-knows-its-pool.md for what a move does to records.
             @Option(names = "--move", description = "Moves units that are listed under another pool than their own.")
                     boolean move) {
-        upload.file(ROUTE, file, move);
+        upload.file(ROUTE, file, zone, move);
     }
 
     @Command(description = "Enrols one unit, or a retired one again.")

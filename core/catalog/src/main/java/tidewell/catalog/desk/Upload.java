@@ -3,12 +3,15 @@ package tidewell.catalog.desk;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
@@ -40,8 +43,23 @@ final class Upload {
     @Option(names = "--odd-ratings", description = "Takes units' ratings that look as if they were in the wrong unit.")
     private boolean oddRatings;
 
-    void file(String route, Path file, boolean move) {
-        send(route, file.toString(), TextFiles.readAll(file, FleetRow.MAX_UPLOAD_BYTES), move);
+    /** The picocli mixin of the commands that send a file. */
+    static final class TableFile {
+        @Parameters(paramLabel = "FILE")
+        private Path path;
+
+        @Option(
+                names = "--ignore",
+                split = ",",
+                paramLabel = "COLUMN",
+                description = "Columns that are to have no effect. Any other that is not read is refused.")
+        private List<String> ignored = new ArrayList<>();
+    }
+
+    void file(String route, TableFile file, @Nullable String zone, boolean move) {
+        String query = (file.ignored.isEmpty() ? "" : "&ignore=" + NodeClient.encode(String.join(",", file.ignored)))
+                + (zone == null ? "" : "&zone=" + NodeClient.encode(zone));
+        send(route, query, file.path.toString(), TextFiles.readAll(file.path, FleetRow.MAX_UPLOAD_BYTES), move);
     }
 
     /**
@@ -58,7 +76,7 @@ final class Upload {
         }
         table.flush();
         try {
-            send(route, TYPED, text.toString().getBytes(StandardCharsets.UTF_8), move);
+            send(route, "", TYPED, text.toString().getBytes(StandardCharsets.UTF_8), move);
         } catch (InputException refusal) {
             // A line of a table that the user never saw would only confuse.
             throw new InputException(
@@ -86,9 +104,8 @@ final class Upload {
         return values;
     }
 
-    private void send(String route, String source, byte[] table, boolean move) {
-        String path = "%s%sdry_run=%b&move=%b&file=%s"
-                        .formatted(route, route.contains("?") ? "&" : "?", dryRun, move, NodeClient.encode(source))
+    private void send(String route, String query, String source, byte[] table, boolean move) {
+        String path = "%s?dry_run=%b&move=%b&file=%s%s".formatted(route, dryRun, move, NodeClient.encode(source), query)
                 + (oddRatings ? "&odd_ratings=true" : "");
         try (var client = node.client()) {
             client.change(path, Response.CSV, table, Changes.class)

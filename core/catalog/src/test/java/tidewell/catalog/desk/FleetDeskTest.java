@@ -62,7 +62,7 @@ class FleetDeskTest extends DeskFixture {
         assertThat(run("pools", "apply", file("pool,sold_kw,replica\neast,5,1\n")))
                 .contains("refused", "replicas");
         assertThat(run("units", "apply", file("unit,maker,Titulaire\nu1,m1,Ada\n")))
-                .contains("warning", "not read: \"titulaire\"", "1 unchanged");
+                .contains("refused", "column titulaire");
         assertThat(run("units", "apply", file(run("units", "list")))).isEqualTo("3 unchanged\n");
     }
 
@@ -99,7 +99,12 @@ class FleetDeskTest extends DeskFixture {
         assertThat(run("units", "apply", file(FLEET))).endsWith("3 enrolled\n");
         assertThat(run("units", "apply", file("unit,owner,Discharge (W)\nu1,Ada,7000\n")))
                 .contains("refused", "column discharge_w", "discharge_kw");
-        assertThat(run("units", "apply", file("unit,discharge_kw,discharge_w,charge_pct\nu1,7,7000,50\n")))
+        assertThat(run(
+                        "units",
+                        "apply",
+                        file("unit,discharge_kw,discharge_w,charge_pct\nu1,7,7000,50\n"),
+                        "--ignore",
+                        "discharge_w,charge_pct"))
                 .contains("1 changed");
     }
 
@@ -274,7 +279,7 @@ class FleetDeskTest extends DeskFixture {
     @Test
     void aMisspeltSettingIsNotTakenForANote() throws IOException {
         assertThat(run("pools", "apply", file("pool,sold_kw,period_s\nnorth,1000,4\n")))
-                .contains("column period_s: this is not a setting");
+                .contains("refused", "column period_s", "period_ms");
     }
 
     @Test

@@ -10,7 +10,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.web.NodeClient;
 import tidewell.web.Response;
 import tools.jackson.databind.JsonNode;
@@ -39,13 +38,15 @@ class HeldChangeTest extends DeskFixture {
         assertThat(run("pools", "list", "--csv")).contains("north,101,");
     }
 
-    /** Its bytes are those of a change that has just been sent. */
+    /** Its bytes are those of a change that has just been sent. A connection's age is by the real clock. */
     @Test
-    @ExpectedToFail("L18b")
-    void norDoesOneWithNoTicketOnAConnectionThatWasUsedBefore() throws IOException {
-        overtaken(change());
-
+    void norDoesOneWithNoTicketOnAConnectionThatWasUsedBefore() throws IOException, InterruptedException {
+        Thread.sleep(3_000);
+        assertThat(overtaken(change())).isEqualTo(503);
         assertThat(run("pools", "list", "--csv")).contains("north,101,");
+
+        assertThat(status(change())).as("the retry").isEqualTo(200);
+        assertThat(status(change())).as("the next change").isEqualTo(200);
     }
 
     @Test

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.input.InputException;
-import tidewell.testkit.ExpectedToFail;
 
 /** In these tables, {@code /} ends a line, {@code ~} is a tab, and {@code AT} is a time. */
 class ScheduleSheetTest {
@@ -37,6 +36,12 @@ class ScheduleSheetTest {
             pool,from,time,up_kw/p,2027-01-08,12:00,5                           | column time: this column is not read
             pool,from,zone,up_kw/p,AT,UTC,5                                     | column zone: this column is not read
             pool,from,,up_kw/p,AT,2027-01-08 12:00,5                            | a column with no heading
+            pool;from;up_kw/p;AT;18,000/q;AT;900                                | line 2, column up_kw: the ','
+            pool,from,up_kw/p,2027-01-08,5                                      | or its first quarter-hour
+            pool,from,until,up_kw/p,2027-01-11,2027-01-17,5                     | start of that day or its end
+            pool,from,scheduled_kw/p,AT,5/p,2027-01-08 09:00,6                  | lie further apart
+            START;END;PRODUCT/2027-01-08;2027-01-08;POS_00_04                   | has: "start,end,product"
+            pool,from,up_kw/p,AT,5/p,2027-01-08 08:30,6/p,2027-01-08 09:00,7     | lie further apart
             pool~from~up_kw/p~AT~18.000                                         | decimals or thousands
             pool,from,up_kw,down_kw,scheduled_kw/p,AT,1200,5                    | not as many cells
             pool,from,up_kw,down_kw,scheduled_kw/p,AT,1200,5,800,               | not as many cells
@@ -75,15 +80,30 @@ class ScheduleSheetTest {
 
     /** The same bytes are a full row that sells 1,200 kW up and 5 kW down, and schedules 800 kW. */
     @Test
-    @ExpectedToFail("R7")
     void aDecimalCommaIsSeenWhereItFillsEveryShortRow() {
         assertThatThrownBy(() -> read("pool,from,up_kw,down_kw,scheduled_kw/p,AT,1200,5,800"))
-                .isInstanceOf(InputException.class);
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("decimal comma");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            pool;from;up_kw/p;AT;18,000/q;AT;7,5                                      | 18000
+            pool,from,up_kw/p,AT,18.000                                               | 18000
+            pool,from,up_kw,down_kw/p,AT,1200,5/q,AT,900,0                            | 1200000
+            pool,from,up_kw,down_kw/p,AT,1200,5.0                                     | 1200000
+            pool,from,until,up_kw/p,2027-01-08,2027-01-08 24:00,5                     | 5000
+            pool,from,up_kw/p,AT,5/p,2027-01-08 09:00,6/p,2027-01-08 09:15,7          | 5000
+            pool,from,up_kw/p,AT,5/q,2027-01-08 09:00,6                               | 5000
+            """)
+    void theRestOfATableCanSettleADoubt(String table, long firstUpWatts) {
+        assertThat(read(table).getFirst().getUpW()).isEqualTo(firstUpWatts);
     }
 
     private static List<ScheduleEdit> read(String table) {
         String text = table.replace('/', '\n').replace('~', '\t').replace("AT", "2027-01-08 08:00");
-        return ScheduleSheet.read("table", new StringReader(text), Optional.of(ZoneId.of("America/New_York")))
+        return ScheduleSheet.read(new Sheet(
+                        "table", new StringReader(text), List.of(), Optional.of(ZoneId.of("America/New_York"))))
                 .getEditsList();
     }
 }

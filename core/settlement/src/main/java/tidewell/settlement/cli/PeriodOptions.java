@@ -33,6 +33,6 @@ final class PeriodOptions {
                 .with("zone", zone)
                 .with("epoch", epoch);
         question.selection();
-        return question;
+        return question.checked();
     }
 }

@@ -3,12 +3,17 @@ package tidewell.settlement.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tidewell.input.InputException;
 import tidewell.input.Subcommand;
+import tidewell.input.Words;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 
@@ -30,10 +35,10 @@ public final class QueryCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private PeriodOptions period;
 
-    @Option(names = "--unit", paramLabel = "NAME", description = "Only this unit's commands.")
+    @Option(names = "--unit", paramLabel = "NAME", description = "Only this unit's rows.")
     private @Nullable String unit;
 
-    @Option(names = "--owner", paramLabel = "NAME", description = "Only this owner's statement.")
+    @Option(names = "--owner", paramLabel = "NAME", description = "For owners: only this one's statement.")
     private @Nullable String owner;
 
     @Option(
@@ -45,13 +50,32 @@ public final class QueryCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--out", paramLabel = "FILE", description = "Where to write (default: standard output).")
     private @Nullable Path out;
 
+    @Spec
+    private CommandSpec spec;
+
     @Override
     public Integer call() throws IOException {
         Question question =
                 period.question().with("unit", unit).with("owner", owner).with("as_of", asOf);
+        for (String name : question.parameters().keySet()) {
+            if (!document.parameters().contains(name)) {
+                throw new InputException("%s does not go with `query %s`, which takes: %s"
+                        .formatted(
+                                option(name),
+                                Words.of(document),
+                                document.parameters().stream()
+                                        .map(QueryCommand::option)
+                                        .filter(spec.optionsMap()::containsKey)
+                                        .collect(Collectors.joining(", "))));
+            }
+        }
         try (RecordSource records = source.open()) {
             Outputs.file(out, stream -> records.write(RemotePool.checked(pool), document, question, stream));
         }
         return 0;
+    }
+
+    private static String option(String parameter) {
+        return "--" + parameter.replace('_', '-');
     }
 }

@@ -2,6 +2,7 @@ package tidewell.settlement.http;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.ledger.Tail;
 import tidewell.web.Access;
@@ -34,9 +35,10 @@ final class LogRoutes {
     void mount() {
         get(
                 "head",
+                List.of("seal"),
                 (ledger, request, out) ->
                         LedgerCalls.head(ledger, request.flag("seal")).writeTo(out));
-        get("tail", (ledger, request, out) -> {
+        get("tail", List.of("epoch"), (ledger, request, out) -> {
             Tail tail = LedgerCalls.view(ledger).tail();
             // A slow reader keeps a tail alive after it is sealed. Nodes, which look local without TLS, never wait.
             Role role = request.identity().role();
@@ -46,6 +48,7 @@ final class LogRoutes {
         });
         get(
                 "links/{page}",
+                List.of(),
                 (ledger, request, out) -> Readers.read(LedgerCalls.view(ledger), view -> {
                     long first = Math.clamp(request.pathLong("page"), 0, Integer.MAX_VALUE) * (long) LINKS_PER_PAGE + 1;
                     for (long number = first;
@@ -57,6 +60,7 @@ final class LogRoutes {
                 }));
         get(
                 "segments/{number}",
+                List.of(),
                 (ledger, request, out) -> Readers.read(LedgerCalls.view(ledger), view -> {
                     long number = request.pathLong("number");
                     if (number < 1 || number > view.head().number()) {
@@ -66,8 +70,8 @@ final class LogRoutes {
                 }));
     }
 
-    private void get(String path, Answer answer) {
-        router.get(LOG + path, Access.READ, request -> {
+    private void get(String path, List<String> keys, Answer answer) {
+        router.get(LOG + path, Access.READ, keys, request -> {
             PoolLedger ledger = logs.here(request.path("log"))
                     .orElseThrow(() -> HttpException.notFound("this node has no running replica of that log"));
             return Response.stream(BINARY, out -> answer.write(ledger, request, out));

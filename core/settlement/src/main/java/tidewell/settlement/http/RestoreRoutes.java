@@ -2,6 +2,7 @@ package tidewell.settlement.http;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import tidewell.input.DraftFile;
 import tidewell.input.InputException;
@@ -50,8 +51,9 @@ final class RestoreRoutes {
 
     void mount(Router router) {
         router.get(SettlementRoutes.POOL + "restoration", Access.ADMINISTER, this::state);
-        router.add("PUT", SettlementRoutes.POOL + "segments/{number}", Access.ADMINISTER, this::upload);
-        router.post(SettlementRoutes.POOL + "segments/{number}/restore", Access.ADMINISTER, this::restore);
+        router.put(SettlementRoutes.POOL + "segments/{number}", Access.ADMINISTER, this::upload);
+        router.action(
+                SettlementRoutes.POOL + "segments/{number}/restore", Access.ADMINISTER, List.of("leap"), this::restore);
     }
 
     private Response state(Request request) throws InterruptedException {

@@ -10,7 +10,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import tidewell.input.InputException;
 import tidewell.protocol.Shards;
 import tidewell.settlement.Document;
@@ -43,10 +42,6 @@ public final class SettlementRoutes {
     /** In place of a shard's number: what the pool commanded itself, before it was split. */
     private static final String OWN_LOG = "none";
 
-    /** A misspelt {@code zone} or {@code from} would give the figures of another period. */
-    private static final List<String> KEYS =
-            Stream.concat(Question.NAMES.stream(), Stream.of("seal")).sorted().toList();
-
     /** @param withOwners false for a grid operator, who checks every row and may not know who is paid for it */
     private record Asked(LiveRecord record, Question question, boolean withOwners) {
         void needOwners(String what) {
@@ -75,16 +70,19 @@ public final class SettlementRoutes {
     public static void mount(Router router, Logs logs) {
         var routes = new SettlementRoutes(router, logs);
         for (Document document : Document.values()) {
-            routes.get(document.path(), document.contentType(), (asked, out) -> write(document, asked, out));
+            String keys = String.join(" ", document.parameters()) + (document == Document.COMMANDS ? " shard" : "");
+            routes.get(document.path(), document.contentType(), keys, (asked, out) -> write(document, asked, out));
         }
         routes.get(
                 Checkpoint.FILE,
                 "text/plain",
+                "as_of",
                 (asked, out) -> out.write(
                         asked.record().checkpoint(asked.question()).text().getBytes(US_ASCII)));
-        routes.get("proof.json", Response.JSON, SettlementRoutes::proof);
-        routes.get(SEGMENTS, "application/zip", SettlementRoutes::segments);
-        routes.get("roster.csv", Response.CSV, (asked, out) -> {
+        routes.get("proof.json", Response.JSON, Question.OF_ROWS + " as_of", SettlementRoutes::proof);
+        routes.get(
+                SEGMENTS, "application/zip", Question.OF_ROWS + " as_of after shard links", SettlementRoutes::segments);
+        routes.get("roster.csv", Response.CSV, "", (asked, out) -> {
             asked.needOwners("the roster");
             CsvExport.units(asked.record().pool(), asked.record().units(), out);
         });
@@ -92,15 +90,19 @@ public final class SettlementRoutes {
         new RestoreRoutes(logs).mount(router);
     }
 
-    private void get(String path, String contentType, Answer answer) {
-        router.get(POOL + path, Access.READ, request -> {
-            request.allowQueryKeys(KEYS);
+    /** {@code spacedNames} are the parameters that the answer heeds. Every route also takes {@code seal}. */
+    private void get(String path, String contentType, String spacedNames, Answer answer) {
+        List<String> keys = Question.names((spacedNames + " seal").strip());
+        router.get(POOL + path, Access.READ, keys, request -> {
             var parameters = new TreeMap<String, String>();
-            Question.NAMES.forEach(name -> request.query(name).ifPresent(value -> parameters.put(name, value)));
-            if (path.equals(Document.EPOCH.path())) {
-                parameters.put("epoch", request.path("epoch"));
+            keys.forEach(name -> request.query(name).ifPresent(value -> parameters.put(name, value)));
+            if (path.equals(Document.EPOCH.path())
+                    && !parameters
+                            .computeIfAbsent("epoch", _ -> request.path("epoch"))
+                            .equals(request.path("epoch"))) {
+                throw new InputException("the query names another epoch than the path");
             }
-            var question = new Question(parameters);
+            Question question = new Question(parameters).checked();
             PoolLedger ledger = ledgerFor(request, path, question);
             if (request.flag("seal") || (path.equals(Checkpoint.FILE) && !parameters.containsKey("as_of"))) {
                 LiveRecord.bringUpToDate(logs, ledger, request.flag("seal"));
@@ -134,10 +136,7 @@ public final class SettlementRoutes {
             throw logs.elsewhere(request);
         }
         Optional<String> shard = question.text("shard").filter(_ -> !path.equals(SEGMENTS));
-        if (shard.isPresent()
-                && (!path.equals(Document.COMMANDS.path())
-                        || request.flag("seal")
-                        || question.text("as_of").isPresent())) {
+        if (shard.isPresent() && (request.flag("seal") || question.text("as_of").isPresent())) {
             throw new InputException(
                     "shard goes only with segments.zip, or with settlement.csv without as_of and seal");
         }
