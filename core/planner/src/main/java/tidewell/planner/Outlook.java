@@ -9,16 +9,36 @@ public sealed interface Outlook {
     record Open() implements Outlook {}
 
     /** The target will not be met. */
-    record Shortfall(long missingWatts, String cause) implements Outlook {}
+    record Shortfall(Size size, String cause) implements Outlook {
+        public Shortfall(long missingWatts, String cause) {
+            this(Size.exactly(missingWatts, 0), cause);
+        }
+
+        public long missingWatts() {
+            return size.watts();
+        }
+    }
 
     /**
      * The target cannot be shown to be met.
      *
-     * @param awaitingMeters readings that are still to come are expected to show it
+     * @param onTrack by the estimate it is, so this is no alarm
      */
-    record Unconfirmed(long doubtfulWatts, String cause, boolean awaitingMeters) implements Outlook {
+    record Unconfirmed(Size size, String cause, boolean onTrack) implements Outlook {
+        public Unconfirmed(long doubtfulWatts, String cause, boolean onTrack) {
+            this(Size.exactly(doubtfulWatts, 0), cause, onTrack);
+        }
+
         public Unconfirmed(long doubtfulWatts, String cause) {
             this(doubtfulWatts, cause, false);
+        }
+
+        public long doubtfulWatts() {
+            return size.watts();
+        }
+
+        public boolean awaitingMeters() {
+            return onTrack;
         }
     }
 }

@@ -7,7 +7,13 @@ package tidewell.planner;
  * @param insideMillis the latest time at which the meters prove that power was inside, or {@link #NEVER}
  * @param otherwise the shortfall or the doubt to tell of, should that be too long ago
  * @param astray the forecast or the energy counters have power outside it now, whatever older readings prove
+ * @param dark the units that answer could give under half of the aim in force, and what they lack is over a band
  */
-public record Standing(long insideMillis, Outlook otherwise, boolean astray) {
+public record Standing(long insideMillis, Outlook otherwise, boolean astray, boolean dark) {
     public static final long NEVER = Long.MIN_VALUE;
+
+    /** Of a pool that is not dark. */
+    public Standing(long insideMillis, Outlook otherwise, boolean astray) {
+        this(insideMillis, otherwise, astray, false);
+    }
 }

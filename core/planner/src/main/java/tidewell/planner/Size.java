@@ -1,0 +1,19 @@
+package tidewell.planner;
+
+/**
+ * The power that is missing, signed like a target.
+ *
+ * @param watts by the estimate
+ * @param leastWatts with {@code mostWatts}, what the readings and the units' ratings leave possible
+ * @param asOfMillis the time of the knowledge that all three rest on, on the caller's clock
+ */
+public record Size(long watts, long leastWatts, long mostWatts, long asOfMillis) {
+    public Size {
+        assert leastWatts <= watts && watts <= mostWatts;
+    }
+
+    /** Of what the pool itself gives up, which no meter has to show. */
+    public static Size exactly(long watts, long nowMillis) {
+        return new Size(watts, watts, watts, nowMillis);
+    }
+}
