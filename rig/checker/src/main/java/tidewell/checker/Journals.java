@@ -46,7 +46,7 @@ record Journals(
 
     record Fault(String action, long node, double startMicros, double endMicros) {}
 
-    record Node(long id, List<String> pools, double cpuSeconds) {}
+    record Node(long id, List<String> pools, double cpuSeconds, double warmCpuSeconds) {}
 
     record Exported(
             String pool,
@@ -105,7 +105,8 @@ record Journals(
                         row -> new Node(
                                 wholeOrNone(row, "node"),
                                 List.of(row.text("pools", "").split("\\s+", -1)),
-                                real(row, "cpu_s"))),
+                                real(row, "cpu_s"),
+                                row.number("warm_cpu_s", 0, Double.MAX_VALUE, Double.NaN))),
                 ofShards.getOrDefault(false, List.of()),
                 ofShards.getOrDefault(true, List.of()));
     }

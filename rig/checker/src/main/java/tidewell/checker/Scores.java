@@ -11,6 +11,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.checker.Judged.Outcome;
+import tidewell.scenario.SimulatorRun;
 
 /** Adds the pools' outcomes up into the scores of the whole drill. */
 final class Scores {
@@ -28,6 +29,8 @@ final class Scores {
     Result result(Drill drill, Journals journals, Summary summary) {
         Map<String, Double> byPool = byPool(this::deliveryRate);
         AlarmScore alarms = pools.stream().map(Judged::alarms).reduce(AlarmScore.NONE, AlarmScore::plus);
+        double simulatorCores =
+                summary.simulators.stream().mapToDouble(SimulatorRun::busyCores).sum();
         return new Result(
                 Result.VERSION,
                 drill.scenario.name(),
@@ -68,6 +71,16 @@ final class Scores {
                         journals.nodes().stream()
                                 .mapToDouble(Journals.Node::cpuSeconds)
                                 .sum()),
+                ratio(
+                        drill.units.size() * (drill.scenario.lastTargetSeconds() - drill.scenario.warmSeconds()),
+                        journals.nodes().stream()
+                                .mapToDouble(Journals.Node::warmCpuSeconds)
+                                .sum()),
+                latencyMillis(
+                        99,
+                        target -> !target.inFault()
+                                && target.verdict().target().atSeconds() >= drill.scenario.warmSeconds()),
+                simulatorCores > 0 ? simulatorCores * 1e9 / drill.units.size() : null,
                 ratio((double) summary.sentCommands, drill.units.size() * drill.targetsSeconds()),
                 Result.Simulators.of(summary.simulators),
                 drill.clocks.nodes().offsets(),

@@ -34,10 +34,13 @@ record Wording(Result result) {
         figures.put("Dispatch p99, outside faults", figure("%,.0f ms", result.dispatchP99MsOutsideFaults()));
         figures.put("Dispatch p99, in faults", figure("%,.0f ms", result.dispatchP99MsInFaults()));
         figures.put("Units for each busy core", figure("%,.0f", result.unitsPerCore()));
+        figures.put("Units for each core, once warm", figure("%,.0f", result.unitsPerCoreWarm()));
+        figures.put("Dispatch p99, once warm", figure("%,.0f ms", result.dispatchP99MsWarm()));
         figures.put("Commands a unit and second", figure("%.2f", result.commandsPerUnitSecond()));
         Result.Simulators simulators = result.simulators();
         if (simulators != null) {
             figures.put("Simulators' worst lag", figure("%,.0f ms", (double) simulators.worstLagMs()));
+            figures.put("Simulating a unit for a second", figure("%,.0f ns", result.simulatorNanosPerUnitSecond()));
         }
         if (result.nodeClocks() != null) {
             figures.put("Nodes' clocks", words(result.nodeClocks()));

@@ -412,6 +412,15 @@ class CheckerTest {
     }
 
     @Test
+    void theSimulatorsCostsAreAddedUpAndADrillThatEndsColdHasNoWarmFigures() throws IOException {
+        Result result = wholeAndInParts(_ -> {}).getLast();
+
+        assertThat(result.simulatorNanosPerUnitSecond()).isCloseTo(20_000, within(1e-6));
+        assertThat(result.unitsPerCoreWarm()).isNull();
+        assertThat(result.dispatchP99MsWarm()).isNull();
+    }
+
+    @Test
     void aFlawlessHistoryIsScored() throws IOException {
         Result result = new ModelHistory(folder).check();
 
@@ -487,7 +496,7 @@ class CheckerTest {
         Path copy = Files.copy(folder.resolve("parts/1.json.gz"), folder.resolve("parts/copy.json.gz"));
         assertThatThrownBy(this::merge).hasMessageContaining("part 1/2 overlaps");
 
-        new SimulatorRun(new Share(1, 2), at(1), List.of("p1"), 0, 0).write(folder.resolve("1"));
+        new SimulatorRun(new Share(1, 2), at(1), List.of("p1"), 0, 0, Double.NaN).write(folder.resolve("1"));
         Checker.summarise(Scenario.load(folder.resolve("scenario.yaml")), folder.resolve("1"), copy);
         assertThatThrownBy(this::merge).hasMessageContaining("time 0 was not " + ModelHistory.ZERO);
     }

@@ -238,7 +238,8 @@ final class ModelHistory {
                         row -> row.get("simulator").equals(simulator));
             }
             write("settlement", machine.resolve("settlement/p1.csv.gz"), _ -> true);
-            new SimulatorRun(Share.parse(simulator + "/2"), ZERO, List.of("p1"), lagMillis, recordsWithoutReceipt)
+            new SimulatorRun(
+                            Share.parse(simulator + "/2"), ZERO, List.of("p1"), lagMillis, recordsWithoutReceipt, 0.003)
                     .write(machine);
         }
         return writeScenario();

@@ -74,6 +74,8 @@ public final class BenchCommand extends LongCommand {
                 figure("dispatch_p99_ms_outside_faults", "%.1f", result.dispatchP99MsOutsideFaults()),
                 figure("dispatch_p99_ms_in_faults", "%.1f", result.dispatchP99MsInFaults()),
                 figure("units_per_core", "%.0f", result.unitsPerCore()),
+                figure("units_per_core_warm", "%.0f", result.unitsPerCoreWarm()),
+                figure("dispatch_p99_ms_warm", "%.1f", result.dispatchP99MsWarm()),
                 figure("peak_node_memory_mb", "%.0f", peakNodeMemoryMib())));
         return true;
     }

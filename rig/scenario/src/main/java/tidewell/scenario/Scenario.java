@@ -26,6 +26,8 @@ public record Scenario(
         int sites,
         Map<String, Integer> deadlinesMillis,
         int shards) {
+    private static final int COLD_SECONDS = 30;
+
     public static final int USUAL_DEADLINE_MILLIS = 4_000;
 
     private static final int USUAL_PERIOD_MILLIS = 2_000;
@@ -70,6 +72,11 @@ public record Scenario(
 
     public double firstTargetSeconds() {
         return targets.getFirst().atSeconds();
+    }
+
+    /** Costs are also given from this time on, when most code has been compiled. */
+    public double warmSeconds() {
+        return firstTargetSeconds() + COLD_SECONDS;
     }
 
     public double lastTargetSeconds() {

@@ -3,6 +3,7 @@ package tidewell.scenario;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tidewell.input.Folders;
 import tidewell.input.InputException;
 import tidewell.input.Table;
@@ -16,9 +17,15 @@ import tidewell.input.TableWriter;
  * @param pools those in which it had units
  * @param worstLagMillis the furthest that it fell behind the clock, from time 0 until the events ended
  * @param recordsWithoutReceipt the delivery records that its units still held when it stopped
+ * @param busyCores its processor time for each second, from the end of the cold start to the last target, or NaN
  */
 public record SimulatorRun(
-        Share share, long zeroMicros, List<String> pools, long worstLagMillis, long recordsWithoutReceipt) {
+        Share share,
+        long zeroMicros,
+        List<String> pools,
+        long worstLagMillis,
+        long recordsWithoutReceipt,
+        double busyCores) {
     public static final String FOLDER = "simulators";
 
     /** Reports that leave this late begin to look like a fault to the dispatcher. */
@@ -26,16 +33,19 @@ public record SimulatorRun(
 
     private static final List<String> COLUMNS =
             List.of("part", "parts", "zero_us", "pools", "worst_lag_ms", "records_without_receipt");
+    private static final List<String> WRITTEN =
+            Stream.concat(COLUMNS.stream(), Stream.of("busy_cores")).toList();
     private static final int MAX_SHARES = 999_999;
 
     public void write(Path history) {
-        try (var table = TableWriter.create(history.resolve(FOLDER, "part-" + share.index() + ".csv"), COLUMNS)) {
+        try (var table = TableWriter.create(history.resolve(FOLDER, "part-" + share.index() + ".csv"), WRITTEN)) {
             table.whole(share.index())
                     .whole(share.count())
                     .whole(zeroMicros)
                     .text(String.join(" ", pools))
                     .whole(worstLagMillis)
                     .whole(recordsWithoutReceipt)
+                    .number(busyCores)
                     .endRow();
         }
     }
@@ -66,6 +76,7 @@ public record SimulatorRun(
                 row.whole("zero_us", 0, Long.MAX_VALUE),
                 row.has("pools") ? List.of(row.text("pools").split("\\s+", -1)) : List.of(),
                 row.whole("worst_lag_ms", 0, Long.MAX_VALUE),
-                row.whole("records_without_receipt", 0, Long.MAX_VALUE));
+                row.whole("records_without_receipt", 0, Long.MAX_VALUE),
+                row.number("busy_cores", 0, Double.MAX_VALUE, Double.NaN));
     }
 }

@@ -6,19 +6,22 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tidewell.drill.support.Timetable;
 import tidewell.drill.support.Usage;
 import tidewell.drill.support.WallClock;
 import tidewell.input.TableWriter;
 
-/** What the nodes used: {@code nodes.csv}. CPU counts from the first target to the last. */
+/** What the nodes used: {@code nodes.csv}. CPU counts up to the last target, from the first and from the end of the cold start. */
 public final class NodeCosts {
-    private static final List<String> COLUMNS = List.of("node", "pools", "cpu_s", "peak_rss_mb", "disk_bytes");
+    private static final List<String> COLUMNS =
+            List.of("node", "pools", "cpu_s", "peak_rss_mb", "disk_bytes", "warm_cpu_s");
 
     private final RemoteCluster cluster;
     private final IntFunction<Usage> meter;
     private final Map<String, List<Integer>> replicasAtFirstTarget = new ConcurrentHashMap<>();
     private List<Usage> atFirstTarget;
+    private @Nullable List<Usage> whenWarm;
     private List<Usage> atLastTarget;
 
     public NodeCosts(RemoteCluster cluster, IntFunction<Usage> meter) {
@@ -34,8 +37,18 @@ public final class NodeCosts {
         cluster.groups()
                 .forEach(group ->
                         replicasAtFirstTarget.put(group, cluster.watch().replicas(group)));
+        List<Usage> warm = null;
+        if (times.scenario().warmSeconds() < times.scenario().lastTargetSeconds()) {
+            WallClock.sleepUntil(times.at(times.scenario().warmSeconds()));
+            warm = read();
+        }
         WallClock.sleepUntil(times.at(times.scenario().lastTargetSeconds()));
         atLastTarget = read();
+        whenWarm = warm;
+    }
+
+    private double cpuSecondsSince(List<Usage> start, int node) {
+        return atLastTarget.get(node).cpuTime().minus(start.get(node).cpuTime()).toMillis() / 1e3;
     }
 
     private List<Usage> read() {
@@ -52,15 +65,12 @@ public final class NodeCosts {
                                 .contains(node))
                         .map(group -> group.replace(ClusterWatch.SHARD_MARK, '/'))
                         .collect(Collectors.joining(" "));
-                var cpu = atLastTarget
-                        .get(node)
-                        .cpuTime()
-                        .minus(atFirstTarget.get(node).cpuTime());
                 table.whole(node)
                         .text(pools)
-                        .number(cpu.toMillis() / 1e3)
+                        .number(cpuSecondsSince(atFirstTarget, node))
                         .whole(now.get(node).peakResidentMib())
                         .whole(now.get(node).diskBytes())
+                        .number(whenWarm == null ? Double.NaN : cpuSecondsSince(whenWarm, node))
                         .endRow();
             }
         }

@@ -137,7 +137,8 @@ final class FleetThreads implements Simulation.Voice {
                                         .orElseThrow(),
                                 all.stream()
                                         .mapToLong(Simulation::recordsWithoutReceipt)
-                                        .sum())
+                                        .sum(),
+                                all.getFirst().busyCores())
                         .write(history));
     }
 

@@ -54,6 +54,7 @@ final class Simulation {
     private long warnAtMicros;
     private long recentLagMillis;
     private long worstLagMillis;
+    private final BusyCores busy = new BusyCores();
 
     Simulation(Scenario scenario, Links links, Voice voice) {
         this.scenario = scenario;
@@ -109,6 +110,11 @@ final class Simulation {
         return worstLagMillis;
     }
 
+    /** Of the whole process. */
+    double busyCores() {
+        return busy.mean();
+    }
+
     long recordsWithoutReceipt() {
         return links.fleet.recordsWithoutReceipt();
     }
@@ -131,6 +137,10 @@ final class Simulation {
                 checkAtMicros = nowMicros + CHECK_MICROS;
                 checkProgress(nowMicros);
                 warn(nowMicros);
+                double seconds = (double) (nowMicros - zeroMicros) / SECOND_MICROS;
+                if (seconds >= scenario.warmSeconds() && seconds <= scenario.lastTargetSeconds()) {
+                    busy.read(nowMicros);
+                }
             }
             if (fleetMicros == nowMicros) {
                 LockSupport.parkNanos(PAUSE_NANOS);
