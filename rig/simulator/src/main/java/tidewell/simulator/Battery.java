@@ -149,7 +149,7 @@ final class Battery {
         deliveredJoules += joules;
         double outJoules = joules + baselineWatts * seconds;
         double drawnJoules = outJoules > 0 ? outJoules / EFFICIENCY : outJoules * EFFICIENCY;
-        storedShare = Math.clamp(storedShare - drawnJoules / capacityJoules, 0, 1);
+        storedShare = between(0, storedShare - drawnJoules / capacityJoules, 1);
         applyLimits();
         path.sawTotal(baselineWatts + stage.watts(), nowMicros);
     }
@@ -168,11 +168,10 @@ final class Battery {
     }
 
     private void applyLimits() {
-        double powerShare = condition.powerShare;
         boolean atBackup = chargePercent() <= condition.backupPct;
-        dischargeLimitWatts = atBackup ? 0 : dischargeWatts * Math.min(powerShare, storedShare / TAPER_SHARE);
-        chargeLimitWatts = chargeWatts * Math.min(powerShare, (1 - storedShare) / TAPER_SHARE);
-        baselineWatts = Math.max(-chargeLimitWatts, Math.min(houseWatts, dischargeLimitWatts));
+        dischargeLimitWatts = atBackup ? 0 : dischargeWatts * tapered(storedShare);
+        chargeLimitWatts = chargeWatts * tapered(1 - storedShare);
+        baselineWatts = between(-chargeLimitWatts, houseWatts, dischargeLimitWatts);
         double allowedWatts = within(stage.watts());
         if (allowedWatts != stage.watts()) {
             stage.stopAt(allowedWatts);
@@ -180,6 +179,16 @@ final class Battery {
     }
 
     private double within(double offsetWatts) {
-        return Math.max(-downWatts(), Math.min(offsetWatts, upWatts()));
+        return between(-downWatts(), offsetWatts, upWatts());
+    }
+
+    /** The share of the nameplate that is allowed, with this share of the capacity left before the end. */
+    private double tapered(double leftShare) {
+        return leftShare > TAPER_SHARE ? condition.powerShare : Math.min(condition.powerShare, leftShare / TAPER_SHARE);
+    }
+
+    /** Limits seldom bind. With branches, unlike with {@link Math#clamp}, the next step need not wait for them. */
+    private static double between(double least, double value, double most) {
+        return value < least ? least : value > most ? most : value;
     }
 }

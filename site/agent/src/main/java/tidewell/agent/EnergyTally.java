@@ -193,7 +193,7 @@ final class EnergyTally {
         double slackJoules = Math.max(1, DIGIT_SLACK * Math.min(digitJoules, stepJoules));
         for (double rest = stepJoules; rest > slackJoules; ) {
             double divisor = rest;
-            rest = Math.abs(Math.IEEEremainder(digitJoules, rest));
+            rest = Math.abs(Math.fma(-Math.rint(digitJoules / rest), rest, digitJoules));
             digitJoules = divisor;
         }
     }
