@@ -22,12 +22,7 @@ public final class Client {
         this.world = world;
         if (cloud) {
             long phaseMicros = Math.floorMod(Seeds.derive(world.seed(), name), ReportBatcher.BATCH_MICROS);
-            world.timeline()
-                    .every(
-                            ReportBatcher.BATCH_MICROS,
-                            world.timeline().nowMicros() + phaseMicros,
-                            Timeline.Subject.NONE,
-                            this::flush);
+            world.timeline().every(ReportBatcher.BATCH_MICROS, world.timeline().nowMicros() + phaseMicros, this::flush);
         }
     }
 

@@ -110,17 +110,17 @@ final class Faults {
     /** Down for half of each period, and out of step with the other units. */
     private void flap(Site site, UnitFault.Flap flap, long endMicros) {
         DoubleSupplier half = () -> flap.everySeconds() / 2;
-        alternate(site, site.random.nextDouble(flap.everySeconds()), half, half, endMicros);
+        alternate(site, site.random().nextDouble(flap.everySeconds()), half, half, endMicros);
     }
 
     private void dropAtRandom(Site site) {
         if (site.unit.dropsPerHour() > 0) {
             double gapSeconds = SECONDS_PER_HOUR / site.unit.dropsPerHour();
             double dropSeconds = site.unit.dropSeconds();
-            DoubleSupplier gap = () -> gapSeconds * site.random.nextExponential();
+            DoubleSupplier gap = () -> gapSeconds * site.random().nextExponential();
             // As in a fleet that has been running for a while, some units start in the middle of a silence.
-            boolean silentNow = site.random.nextDouble(gapSeconds + dropSeconds) < dropSeconds;
-            DoubleSupplier drop = () -> dropSeconds * site.random.nextExponential();
+            boolean silentNow = site.random().nextDouble(gapSeconds + dropSeconds) < dropSeconds;
+            DoubleSupplier drop = () -> dropSeconds * site.random().nextExponential();
             alternate(site, silentNow ? 0 : gap.getAsDouble(), drop, gap, Long.MAX_VALUE);
         }
     }

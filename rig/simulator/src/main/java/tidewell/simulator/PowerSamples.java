@@ -1,20 +1,19 @@
 package tidewell.simulator;
 
 /**
- * A pool's power at each multiple of 100 ms. A unit adds its share whenever it is next looked at, which is
- * at least twice a second. That spares a pass over every battery for each sample, but a sum is complete only
- * later.
+ * A pool's power at each multiple of 100 ms. A unit adds its share whenever it is next looked at. That spares a pass
+ * over every battery for each sample, but a sum is complete only later.
  */
 final class PowerSamples {
-    static final long COMPLETE_AFTER_MICROS = Site.UPKEEP_MICROS;
-
-    private static final int OPEN_SAMPLES = (int) (COMPLETE_AFTER_MICROS / Fleet.SAMPLE_MICROS) + 3;
+    /** Over the longest that any unit is behind. */
+    private static final int OPEN_SAMPLES = 128;
 
     private final String pool;
     private final double[] deliveredWatts = new double[OPEN_SAMPLES];
     private final double[] upWatts = new double[OPEN_SAMPLES];
     private final double[] downWatts = new double[OPEN_SAMPLES];
     private long oldestOpenMicros;
+    private long completeAfterMicros;
 
     PowerSamples(String pool, long startMicros) {
         this.pool = pool;
@@ -23,6 +22,15 @@ final class PowerSamples {
 
     static long firstAfter(long micros) {
         return (Math.floorDiv(micros, Fleet.SAMPLE_MICROS) + 1) * Fleet.SAMPLE_MICROS;
+    }
+
+    /** A unit of the pool can be this far behind. */
+    void allowFor(long behindMicros) {
+        completeAfterMicros = Math.max(completeAfterMicros, behindMicros);
+    }
+
+    void closeComplete(long nowMicros, History history) {
+        closeThrough(nowMicros - completeAfterMicros, history);
     }
 
     void add(long atMicros, Battery battery, boolean steerable) {

@@ -1,7 +1,6 @@
 package tidewell.simulator;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /** Runs tasks at whole milliseconds of simulated time. Those of one millisecond run in the order they were added. */
 final class Timeline {
@@ -9,29 +8,33 @@ final class Timeline {
     static final long SECOND = 1_000_000;
 
     /** A timing wheel: a task that is more than one turn away waits in its slot. */
-    private static final int SLOTS = 4096;
+    private static final int SLOTS = 1024;
 
-    /** What a task will work on. */
-    interface Subject {
-        Subject NONE = () -> 0;
+    private static final long BETWEEN_TASKS = Long.MAX_VALUE;
+
+    /** It may be added again once it has begun to run. */
+    abstract static class Task {
+        private long dueMillis;
+        private long addedMillis;
+
+        abstract void run();
 
         /** Reads the state that the task will need, changes none, and returns anything that depends on it. */
-        long readAhead();
+        long readAhead() {
+            return 0;
+        }
     }
 
-    private record Task(long dueMillis, Subject subject, Runnable action) {}
-
-    private final List<List<Task>> slots = new ArrayList<>();
+    private final Task[][] slots = new Task[SLOTS][4];
+    private final int[] counts = new int[SLOTS];
     private long nowMillis;
+    private long runningAddedMillis = BETWEEN_TASKS;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
     private long readAhead;
 
     Timeline(long startMicros) {
         nowMillis = Math.floorDiv(startMicros, MILLISECOND);
-        for (int i = 0; i < SLOTS; i++) {
-            slots.add(new ArrayList<>());
-        }
     }
 
     static long micros(double seconds) {
@@ -42,21 +45,41 @@ final class Timeline {
         return nowMillis * MILLISECOND;
     }
 
-    /** A time that has passed means the next millisecond. */
+    /** When something that is added now for this time runs. A time that has passed means the next millisecond. */
+    long runsAtMicros(long dueMicros) {
+        return Math.max(Math.ceilDiv(dueMicros, MILLISECOND), nowMillis + 1) * MILLISECOND;
+    }
+
+    /** Whether a task would have run by now, had it been added. Among equals, those that were added come first. */
+    boolean isPast(long runsAtMicros, long addedMicros) {
+        return runsAtMicros < nowMicros()
+                || (runsAtMicros == nowMicros() && Math.floorDiv(addedMicros, MILLISECOND) < runningAddedMillis);
+    }
+
     void at(long dueMicros, Runnable action) {
-        at(dueMicros, Subject.NONE, action);
-    }
-
-    void at(long dueMicros, Subject subject, Runnable action) {
-        long dueMillis = Math.max(Math.ceilDiv(dueMicros, MILLISECOND), nowMillis + 1);
-        slots.get(Math.floorMod(dueMillis, SLOTS)).add(new Task(dueMillis, subject, action));
-    }
-
-    void every(long periodMicros, long firstMicros, Subject subject, Runnable action) {
-        at(firstMicros, subject, new Runnable() {
+        at(dueMicros, new Task() {
             @Override
-            public void run() {
-                at(nowMicros() + periodMicros, subject, this);
+            void run() {
+                action.run();
+            }
+        });
+    }
+
+    void at(long dueMicros, Task task) {
+        task.dueMillis = runsAtMicros(dueMicros) / MILLISECOND;
+        task.addedMillis = nowMillis;
+        int slot = Math.floorMod(task.dueMillis, SLOTS);
+        if (counts[slot] == slots[slot].length) {
+            slots[slot] = Arrays.copyOf(slots[slot], 2 * counts[slot]);
+        }
+        slots[slot][counts[slot]++] = task;
+    }
+
+    void every(long periodMicros, long firstMicros, Runnable action) {
+        at(firstMicros, new Task() {
+            @Override
+            void run() {
+                at(nowMicros() + periodMicros, this);
                 action.run();
             }
         });
@@ -65,24 +88,28 @@ final class Timeline {
     void advanceTo(long micros) {
         while (nowMillis < Math.floorDiv(micros, MILLISECOND)) {
             nowMillis++;
-            runDue(slots.get(Math.floorMod(nowMillis, SLOTS)));
+            runDue(Math.floorMod(nowMillis, SLOTS));
         }
+        runningAddedMillis = BETWEEN_TASKS;
     }
 
-    private void runDue(List<Task> slot) {
+    private void runDue(int slot) {
         // Units come in no order, so each waits for memory. Reading all of them first makes those waits overlap.
-        for (int i = 0; i < slot.size(); i++) {
-            readAhead += slot.get(i).subject.readAhead();
+        for (int i = 0; i < counts[slot]; i++) {
+            Task task = slots[slot][i];
+            readAhead += task.dueMillis == nowMillis ? task.readAhead() : 0;
         }
         int waiting = 0;
-        for (int i = 0; i < slot.size(); i++) {
-            Task task = slot.get(i);
+        for (int i = 0; i < counts[slot]; i++) {
+            Task task = slots[slot][i];
             if (task.dueMillis == nowMillis) {
-                task.action.run();
+                runningAddedMillis = task.addedMillis;
+                task.run();
             } else {
-                slot.set(waiting++, task);
+                slots[slot][waiting++] = task;
             }
         }
-        slot.subList(waiting, slot.size()).clear();
+        Arrays.fill(slots[slot], waiting, counts[slot], null);
+        counts[slot] = waiting;
     }
 }
