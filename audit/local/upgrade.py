@@ -1,6 +1,7 @@
 """Starts on an earlier release, upgrades by docs/operating/runbook.md under load, and uses what that release left."""
 import os
 import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -13,13 +14,23 @@ from ..client.web import await_true
 from ..history import Span, now
 from ..launcher import Launcher
 from ..run import PATIENCE_S, Run, say
-from . import disks, upkeep
+from . import disks
 from .cluster import Cluster
 from .harm import Harm
 
 EARLIER_S = 40
-MIXED_S = 10
+SETTLE_S = 10
+WAITS_S = 5
 AGENT_S = 20
+
+
+def _contents(folder: Path) -> dict[Path, bytes]:
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
+def _changed(before: dict[Path, bytes], folder: Path) -> list[str]:
+    after = _contents(folder)
+    return sorted(str(file) for file in {*before, *after} if before.get(file) != after.get(file))
 
 
 class Upgrade:
@@ -38,11 +49,9 @@ class Upgrade:
             time.sleep(EARLIER_S)
             self._store(run)
             say("upgrading")
-            self.tidewell.program = self.later
-            upkeep.restart_in_turn(cluster, run, 1)
-            self._fail_over_between_releases(harm)
-            upkeep.restart_in_turn(cluster, run, len(cluster.founders))
-            run.history.spans.append(Span("earlier_release", cluster.founders, start, start, now()))
+            self._upgrade_one_by_mistake(harm)
+            self._restart_together(harm, start)
+            self._refuse_the_way_back(harm)
             run.statements.note_upgrade()
             self._use_documented_commands(run)
             self._use_documented_requests(run)
@@ -81,12 +90,50 @@ class Upgrade:
                           for form in ["csv", "parquet"])]:
             run.history.probe("upgrade", f"the earlier {command[0]} exits with", 0, run.records.command(*command))
 
-    def _fail_over_between_releases(self, harm: Harm) -> None:
-        """Each node is lost once while the releases are mixed, so that each release leads the other."""
-        for node in harm.cluster.founders:
-            with harm.paused([node]):
-                time.sleep(3)
-            time.sleep(MIXED_S)
+    def _upgrade_one_by_mistake(self, harm: Harm) -> None:
+        """The node must wait with its disk as it was, so that the earlier release can take it back."""
+        probe, cluster = partial(harm.run.history.probe, "upgrade"), harm.cluster
+        node = harm.coordinator_first()[0]
+        log = self.tidewell.out / f"node{node}.log"
+        with harm.killed("kill", [node]):
+            before = _contents(cluster.data(node))
+            self.tidewell.program = self.later
+            cluster.start(node)
+            probe("a new node among earlier ones says what to do", True,
+                  await_true(lambda: "Restart all nodes on one release" in log.read_text(), PATIENCE_S))
+            time.sleep(WAITS_S)
+            cluster.kill([node], signal.SIGTERM)
+            probe("files that it changed", [], _changed(before, cluster.data(node)))
+            self.tidewell.program = self.earlier.program
+        harm.run.await_ready()
+        time.sleep(SETTLE_S)
+
+    def _restart_together(self, harm: Harm, first_start: float) -> None:
+        run, cluster = harm.run, harm.cluster
+        self.tidewell.program = self.later
+        stopping = now()
+        with harm.span("kill", [cluster.founders], partial(cluster.kill, cluster.founders, signal.SIGTERM)):
+            stopped = now()
+        run.history.spans.append(Span("earlier_release", cluster.founders, first_start, first_start, stopped))
+        for node in cluster.founders:
+            cluster.start(node)
+        run.await_ready()
+        time.sleep(SETTLE_S)
+        for pool in run.fleet.pools:
+            applied = [each.handled for each in run.history.commands if each.pool == pool and each.outcome == "applied"]
+            again = min((at for at in applied if at > stopped + 1), default=0)
+            run.history.probe("upgrade", f"{pool} is dispatched again", True, again > 0)
+            say(f"{pool}: its units applied a new command {again - stopping:.1f} s after the nodes were told to stop")
+
+    def _refuse_the_way_back(self, harm: Harm) -> None:
+        probe, cluster = partial(harm.run.history.probe, "upgrade"), harm.cluster
+        node = harm.coordinator_first()[-1]
+        with harm.killed("kill", [node]):
+            before = _contents(cluster.data(node))
+            code, said = self.earlier.said("node", self.tidewell.out / f"node{node}.yaml")
+            probe("the earlier release refuses an upgraded folder", (2, True), (code, "Run a newer release" in said))
+            probe("files that it changed", [], _changed(before, cluster.data(node)))
+        harm.run.await_ready()
 
     def _use_documented_commands(self, run: Run) -> None:
         """As the earlier docs give them, with today's launcher and with the earlier one."""
@@ -144,7 +191,7 @@ class Upgrade:
     def _follow_earlier_load(self, run: Run) -> None:
         """The load's operator and simulated units are the earlier release's programs."""
         since = now()
-        time.sleep(MIXED_S)
+        time.sleep(SETTLE_S)
         run.history.probe("upgrade", "the earlier operator's new targets are delivered by the earlier units", True, any(
             row.delivered_w and row.setpoint_w for row in run.records.rows("p02") if row.proposed > since)
             and any(each.revision == 0 and each.proposed > since for each in run.records.revisions("p02")))

@@ -57,11 +57,11 @@ def split_pools(run: Run, shards: int) -> None:
     run.history.probe("membership", "every new shard commands its units", True, await_true(done, SPLIT_S))
 
 
-def restart_in_turn(cluster: Cluster, run: Run, count: int = RESTARTED_NODES) -> None:
+def restart_in_turn(cluster: Cluster, run: Run) -> None:
     """`tidewell nodes restart` asks for each restart by making a file, since the processes are the audit's."""
     await_true(run.nodes.all_ready, PATIENCE_S)
     busiest = sorted(run.nodes.listing("nodes"), key=lambda node: -len({*node["coordinates"]} & {*run.fleet.pools}))
-    named = [node["id"] for node in busiest if node["id"] in run.nodes.http][:count]
+    named = [node["id"] for node in busiest if node["id"] in run.nodes.http][:RESTARTED_NODES]
     say(f"rolling restart of {named}")
     start, restarted = now(), []
     ask = f"touch {shlex.quote(str(run.tidewell.out))}/restart-$NODE_ID"

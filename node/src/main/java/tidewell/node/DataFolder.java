@@ -17,7 +17,9 @@ import tidewell.input.Yaml;
 
 /** A node's folder, held for as long as the process lives. Its label says whose it is, and in which format. */
 final class DataFolder implements AutoCloseable {
-    private static final int FORMAT = 1;
+    /** It covers every file in the folder. Format 1 is that of 0.5.0 and before, which therefore refuse this one. */
+    private static final int FORMAT = 2;
+
     private static final String LABEL = "label.yaml";
 
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
@@ -53,15 +55,16 @@ final class DataFolder implements AutoCloseable {
     }
 
     private void checkLabel(NodeConfig config) {
-        String text = intactLabel().orElse(label(config));
+        String text = intactLabel(path).orElse(label(config));
         if (text.equals(label(config))) {
             return;
         }
         Yaml yaml = Yaml.read(path.resolve(LABEL).toString(), new StringReader(text));
         long format = yaml.get("format").whole(1, Integer.MAX_VALUE);
-        if (format != FORMAT) {
+        if (format > FORMAT) {
             throw refusal(
-                    config, "has format " + format + ", and this release reads " + FORMAT + ". Run a newer release.");
+                    config,
+                    "has format " + format + ", and this release reads up to " + FORMAT + ". Run a newer release.");
         }
         Label label = yaml.as(Label.class);
         if (label.node() != config.self().id() || !label.cluster().equals(config.cluster())) {
@@ -73,14 +76,14 @@ final class DataFolder implements AutoCloseable {
     }
 
     /**
-     * Labels a new folder, or one whose label is damaged: its logs name their owner too, and have checks of their own.
+     * Labels a new folder, one of an earlier format, or one whose label is damaged: its logs name their owner too.
      * This is left until the start can no longer be refused, so that a refused one claims nothing.
      */
     void claim(NodeConfig config) {
-        if (intactLabel().isPresent()) {
+        if (isClaimed(config)) {
             return;
         }
-        if (Files.exists(path.resolve(LABEL))) {
+        if (Files.exists(path.resolve(LABEL)) && intactLabel(path).isEmpty()) {
             LOG.warn("{} was damaged, and is written anew: check the disk", path.resolve(LABEL));
         }
         Path draft = path.resolve(LABEL + ".new");
@@ -89,6 +92,11 @@ final class DataFolder implements AutoCloseable {
         } catch (IOException problem) {
             throw TextFiles.unwritable(draft, problem);
         }
+    }
+
+    /** This release has run on it. The question changes nothing. */
+    static boolean isClaimed(NodeConfig config) {
+        return intactLabel(config.data()).equals(Optional.of(label(config)));
     }
 
     private static String label(NodeConfig config) {
@@ -104,7 +112,7 @@ final class DataFolder implements AutoCloseable {
         return line + "\n# crc32c " + Long.toHexString(checksum.getValue()) + "\n";
     }
 
-    private Optional<String> intactLabel() {
+    private static Optional<String> intactLabel(Path path) {
         try {
             String text = Files.readString(path.resolve(LABEL));
             return text.lines().findFirst().map(DataFolder::sealed).filter(text::equals);

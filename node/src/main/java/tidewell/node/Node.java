@@ -78,7 +78,7 @@ public final class Node implements AutoCloseable {
         int self = config.self().id();
         TaskFailures failures = parts.own(TaskFailures.watchProcess());
         var revoked = new RevokedSerials(config.data());
-        Optional<Credentials> credentials = config.tls().map(tls -> credentials(tls, revoked));
+        Optional<Credentials> credentials = credentials(config, revoked);
         DataFolder folder = parts.own(DataFolder.hold(config));
         Sockets peerSockets = parts.own(new Sockets("peer", Math.clamp(CORES / 4, 1, 2), credentials.orElse(null)));
         Sockets mqttSockets =
@@ -116,7 +116,11 @@ public final class Node implements AutoCloseable {
         web.serve(router);
     }
 
-    private Credentials credentials(Path folder, RevokedSerials revoked) {
+    static Optional<Credentials> credentials(NodeConfig config, RevokedSerials revoked) {
+        return config.tls().map(folder -> credentials(config, folder, revoked));
+    }
+
+    private static Credentials credentials(NodeConfig config, Path folder, RevokedSerials revoked) {
         Credentials credentials = Credentials.load(folder, revoked.stored());
         Identity wanted = Identity.node(config.self().id());
         String found = credentials

@@ -23,6 +23,9 @@ public final class NodeCommand implements Subcommand, Callable<Integer> {
         try (var _ = StartWatch.ofThisProcess()) {
             config = NodeConfig.read(file);
             WarmUp.start();
+        }
+        FirstStart.awaitOtherNodes(config, LoggerFactory.getLogger(Node.class)::warn);
+        try (var _ = StartWatch.ofThisProcess()) {
             node = Node.start(config);
         }
         var stopped = new CountDownLatch(1);

@@ -107,8 +107,8 @@ final class CatalogState implements StateMachine {
 
     private static ChangePart part(ByteString entry) {
         var part = Codec.decode(ChangePart.parser(), entry);
-        if (part.getFormat() != Codec.FORMAT) {
-            throw new IllegalStateException("The catalog's log has format %d, and this node reads %d: upgrade it"
+        if (!Codec.isReadable(part.getFormat())) {
+            throw new IllegalStateException("The catalog's log has format %d, and this node reads up to %d: upgrade it"
                     .formatted(part.getFormat(), Codec.FORMAT));
         }
         return part;

@@ -11,7 +11,8 @@ import java.util.zip.CRC32C;
 
 /** Encodes and cuts up what the catalog stores and sends. */
 final class Codec {
-    static final int FORMAT = 1;
+    /** All is written in this one. Format 1 is that of 0.5.0 and before, and differs only by the fields that it lacks. */
+    static final int FORMAT = 2;
 
     /** Small enough that a piece never holds up a pool's messages on the connection that they share. */
     private static final int PART_BYTES = 256 * 1024;
@@ -19,6 +20,10 @@ final class Codec {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private Codec() {}
+
+    static boolean isReadable(int format) {
+        return format >= 1 && format <= FORMAT;
+    }
 
     /** For bytes that this program wrote and a checksum guarded. */
     static <T> T decode(Parser<T> parser, ByteString bytes) {
@@ -38,7 +43,7 @@ final class Codec {
     static ByteString unseal(ByteString file) throws IOException {
         ByteBuffer header = file.asReadOnlyByteBuffer();
         if (file.size() < HEADER_BYTES
-                || header.getInt() != FORMAT
+                || !isReadable(header.getInt())
                 || header.getInt() != checksum(file.substring(HEADER_BYTES))) {
             throw new IOException("its format or checksum is wrong");
         }

@@ -17,7 +17,7 @@ final class Envelopes {
     static ByteString encode(Envelope envelope, Consumer<Envelope.Builder> stamps) {
         var head = envelope.toBuilder().clearEntries().clearSnapshotPiece();
         stamps.accept(head);
-        head.setVersion(Formats.needed(head.getAncestorsList()));
+        head.setVersion(Formats.NEWEST);
         ByteString bytes = head.build().toByteString();
         for (LogItem entry : envelope.getEntriesList()) {
             bytes = bytes.concat(Ropes.field(Envelope.ENTRIES_FIELD_NUMBER, entry));

@@ -1,20 +1,16 @@
 package tidewell.replication;
 
-import java.util.List;
-import tidewell.replication.format.Ancestor;
-
-/** The version of messages and files. Each is written in the lowest that says it all, so that releases can be mixed. */
+/**
+ * The version of messages and files. It covers what the entries and snapshots in them hold, so that no release replays a
+ * log whose fields it would overlook.
+ */
 final class Formats {
     static final int FIRST = 1;
 
-    /** A voter has been given up. A release that overlooked this would pass the new lineage on to it, or take its log. */
-    static final int NEWEST = 2;
+    /** All is written in this one. 0.5.0 wrote 1, and 2 once a voter had been given up. */
+    static final int NEWEST = 3;
 
     private Formats() {}
-
-    static int needed(List<Ancestor> ancestors) {
-        return ancestors.stream().anyMatch(ancestor -> ancestor.getGoneCount() > 0) ? NEWEST : FIRST;
-    }
 
     static boolean readable(int version) {
         return version >= FIRST && version <= NEWEST;

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidewell.replication.StoredFile.Kind;
 import tidewell.replication.format.Ballot;
@@ -15,10 +14,10 @@ import tidewell.replication.format.SnapshotHead;
 /** Writes snapshots beside the log's writes, and only then deletes the files that they replace. */
 final class SnapshotWriter {
     private final DiskWorker worker;
-    private final Function<Ballot, ByteString> header;
+    private final ByteString header;
     private @Nullable Runnable waiting;
 
-    SnapshotWriter(DiskWorker worker, Function<Ballot, ByteString> header) {
+    SnapshotWriter(DiskWorker worker, ByteString header) {
         this.worker = worker;
         this.header = header;
     }
@@ -61,8 +60,7 @@ final class SnapshotWriter {
                 .setRoster(snapshot.roster())
                 .setPieces(snapshot.pieces().size());
         var records = new ArrayList<>(List.of(
-                header.apply(ballot),
-                DiskRecord.newBuilder().setSnapshot(head).build().toByteString()));
+                header, DiskRecord.newBuilder().setSnapshot(head).build().toByteString()));
         snapshot.pieces().forEach(piece -> records.add(Ropes.field(DiskRecord.SNAPSHOT_PIECE_FIELD_NUMBER, piece)));
         return records;
     }

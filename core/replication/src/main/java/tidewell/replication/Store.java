@@ -22,7 +22,7 @@ import tidewell.replication.format.LogItem;
  */
 final class Store {
     private final Clock clock;
-    private final FileHeader header;
+    private final ByteString header;
     private final DiskWorker worker;
     private final SnapshotWriter snapshots;
     private final Deque<Step> steps = new ArrayDeque<>();
@@ -69,9 +69,9 @@ final class Store {
 
     Store(Disk disk, FileHeader header, Recovery.Found found, Clock clock, Loop loop) {
         this.clock = clock;
-        this.header = header;
+        this.header = DiskRecord.newBuilder().setHeader(header).build().toByteString();
         worker = new DiskWorker(disk, loop);
-        snapshots = new SnapshotWriter(new DiskWorker(disk, loop), this::headerFor);
+        snapshots = new SnapshotWriter(new DiskWorker(disk, loop), this.header);
         generation = found.generation();
         ballot = found.ballot().toBuilder()
                 .setTerm(found.stored().term())
@@ -89,7 +89,7 @@ final class Store {
 
     static FileHeader header(String group, int node) {
         return FileHeader.newBuilder()
-                .setVersion(Formats.FIRST)
+                .setVersion(Formats.NEWEST)
                 .setGroup(group)
                 .setNode(node)
                 .build();
@@ -100,17 +100,12 @@ final class Store {
     }
 
     void lineage(long mark, List<Ancestor> ancestors) {
-        boolean sameFormat = Formats.needed(ancestors) == Formats.needed(ballot.getAncestorsList());
         ballot = ballot.toBuilder()
                 .setLineage(mark)
                 .clearAncestors()
                 .addAllAncestors(ancestors)
                 .build();
-        if (sameFormat) {
-            write(ballot.toBuilder());
-        } else {
-            startGeneration();
-        }
+        write(ballot.toBuilder());
     }
 
     void caughtUp() {
@@ -205,16 +200,9 @@ final class Store {
     private long startGeneration() {
         generation++;
         steps.add(new Append(true));
-        add(headerFor(ballot));
+        add(header);
         write(ballot.toBuilder());
         return generation;
-    }
-
-    private ByteString headerFor(Ballot first) {
-        return DiskRecord.newBuilder()
-                .setHeader(header.toBuilder().setVersion(Formats.needed(first.getAncestorsList())))
-                .build()
-                .toByteString();
     }
 
     private void add(ByteString record) {

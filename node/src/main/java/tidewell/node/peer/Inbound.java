@@ -2,6 +2,7 @@ package tidewell.node.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
@@ -18,6 +19,7 @@ final class Inbound extends ByteToMessageDecoder {
 
     private final SocketPeers peers;
     private @Nullable Greeting greeting;
+    private int version;
     private @Nullable Origin origin;
     private long nextSignMillis = Long.MIN_VALUE;
 
@@ -36,14 +38,28 @@ final class Inbound extends ByteToMessageDecoder {
                 return;
             }
             greeting = peers.admit(Greeting.read(bytes), context.channel());
+            version = Versions.OWN.answerTo(greeting.versions());
+            if (!greeting.versions().contains(version)) {
+                peers.turnedAway(greeting.from(), greeting.versions());
+                context.channel().config().setAutoRead(false);
+                context.writeAndFlush(answer()).addListener(ChannelFutureListener.CLOSE);
+            }
+        }
+        if (!greeting.versions().contains(version)) {
+            bytes.skipBytes(bytes.readableBytes());
+            return;
         }
         // Given for any bytes, not for whole frames: a snapshot on a slow network takes seconds.
         long nowMillis = peers.clock.nowMillis();
         if (nowMillis >= nextSignMillis && context.channel().isWritable()) {
             nextSignMillis = nowMillis + SIGN_OF_LIFE_GAP_MILLIS;
-            Sockets.send(context.channel(), Unpooled.copyBoolean(true));
+            Sockets.send(context.channel(), answer());
         }
         readFrame(greeting.from(), bytes);
+    }
+
+    private ByteBuf answer() {
+        return Unpooled.buffer(1).writeByte(version);
     }
 
     private void readFrame(int from, ByteBuf bytes) {

@@ -191,6 +191,11 @@ final class Outbound {
             ticksToLive = DEAD_AFTER_TICKS;
             if (!heard) {
                 peers.checkIdentity(channel, node);
+                int version = signOfLife.readUnsignedByte();
+                if (!Versions.OWN.contains(version)) {
+                    throw new DecoderException(
+                            "it runs another release, with version " + version + " of the peer protocol");
+                }
                 heard = true;
                 live = this;
                 refusals = 0;

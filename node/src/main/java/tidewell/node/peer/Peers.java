@@ -25,6 +25,9 @@ public abstract class Peers {
     /** A node that is away for less is starting or restarting, which is not worth a line in the log. */
     private static final long QUIET_ABSENCE_MILLIS = 5_000;
 
+    /** A node that is turned away dials again many times a second. */
+    private static final long TURNED_AWAY_MILLIS = 5_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
     /** Called on an I/O thread, so it only hands the message on. */
@@ -45,6 +48,7 @@ public abstract class Peers {
     private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
 
     private final Map<Integer, Absence> absences = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> turnedAwayMillis = new ConcurrentHashMap<>();
     private final Map<Part, Receiver> receivers = new ConcurrentHashMap<>();
     private final List<IntConsumer> disconnectListeners = new CopyOnWriteArrayList<>();
 
@@ -76,6 +80,21 @@ public abstract class Peers {
     /** The nodes of another founding that have lately been heard. They are ignored, and told nothing but this node's origin. */
     public List<Integer> strangers() {
         return strangers.nodes();
+    }
+
+    /** The nodes that have lately been turned away, since their release cannot run beside this one. */
+    public List<Integer> ofOtherReleases() {
+        return turnedAwayMillis.entrySet().stream()
+                .filter(last -> clock.nowMillis() - last.getValue() < TURNED_AWAY_MILLIS)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
+    void turnedAway(int node, Versions theirs) {
+        turnedAwayMillis.put(node, clock.nowMillis());
+        log.warn("node %d speaks %s of the peer protocol, and this node %s. Run one release on all nodes"
+                .formatted(node, theirs, Versions.OWN));
     }
 
     public void on(Part part, Receiver receiver) {

@@ -29,13 +29,13 @@ public final class SocketPeers extends Peers {
 
     final Sockets sockets;
     final Tally tally;
-    private final int cluster;
+    private final String cluster;
     private final Map<Route, Outbound> lanes = new ConcurrentHashMap<>();
     private @Nullable Channel listener;
 
     public SocketPeers(String cluster, int self, Sockets sockets, Clock clock, Tally tally) {
         super(self, clock);
-        this.cluster = cluster.hashCode();
+        this.cluster = cluster;
         this.sockets = sockets;
         this.tally = tally;
     }
@@ -75,11 +75,11 @@ public final class SocketPeers extends Peers {
     }
 
     Greeting greeting(int to) {
-        return new Greeting(cluster, self, to);
+        return Greeting.of(Versions.OWN, cluster, self, to);
     }
 
     Greeting admit(Greeting greeting, Channel channel) {
-        if (greeting.cluster() != cluster) {
+        if (greeting.cluster() != cluster.hashCode()) {
             throw new DecoderException("it belongs to a cluster of another name");
         }
         if (greeting.to() != self || greeting.from() == self) {

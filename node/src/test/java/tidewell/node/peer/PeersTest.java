@@ -28,6 +28,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.catalog.Origin;
 import tidewell.node.Eventually;
 import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.ProcessClock;
@@ -174,12 +177,62 @@ class PeersTest {
             a.peers.send(1, VOTE);
             try (Socket once = blackHole.accept()) {
                 new DataInputStream(once.getInputStream()).readFully(new byte[Greeting.BYTES]);
-                once.getOutputStream().write(1);
+                once.getOutputStream().write(Versions.OWN.newest());
                 a.locate(1, b.port);
                 a.reach(1, b);
             }
         }
         assertThat(a.peers.absent(1)).isFalse();
+    }
+
+    /** Says what a node answers to this greeting and a vote, until it hangs up. */
+    private static byte[] answerTo(Versions versions, End node) throws IOException {
+        var bytes =
+                Unpooled.buffer().writeBytes(Greeting.of(versions, "c", 0, 1).bytes());
+        Strangers.introduction(Origin.BLANK).writeFrame(bytes);
+        VOTE.writeFrame(bytes);
+        try (var socket = new Socket(LOOPBACK, node.port)) {
+            socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
+            socket.shutdownOutput();
+            return socket.getInputStream().readAllBytes();
+        }
+    }
+
+    @Test
+    void aLaterReleaseThatStillSpeaksThisVersionIsListenedTo() throws Exception {
+        var node = new End(1);
+        int own = Versions.OWN.newest();
+
+        assertThat(answerTo(new Versions(own, own + 2), node)).containsOnly(own);
+
+        assertThat(node.received).containsExactly(VOTE);
+        assertThat(node.peers.ofOtherReleases()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "100, 101"})
+    void oneWithNoVersionInCommonIsToldSoAndNamed(int oldest, int newest) throws Exception {
+        var node = new End(1);
+
+        assertThat(answerTo(new Versions(oldest, newest), node)).containsExactly(Versions.OWN.newest());
+
+        assertThat(node.received).isEmpty();
+        assertThat(node.peers.ofOtherReleases()).containsExactly(0);
+    }
+
+    @Test
+    void nothingIsSentToANodeThatAnswersInAnotherVersion() throws Exception {
+        var a = new End(0);
+        try (var later = new ServerSocket(0, 10, LOOPBACK)) {
+            a.locate(1, later.getLocalPort());
+            a.peers.send(1, VOTE);
+            try (Socket socket = later.accept()) {
+                new DataInputStream(socket.getInputStream()).readFully(new byte[Greeting.BYTES]);
+                socket.getOutputStream().write(Versions.OWN.newest() + 1);
+                Eventually.holds("it hangs up", () -> a.peers.absent(1));
+            }
+        }
+        assertThat(a.tally.get(Tally.Count.PEER_BYTES_SENT)).isZero();
     }
 
     @Test
