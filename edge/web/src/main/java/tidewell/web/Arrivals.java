@@ -12,14 +12,15 @@ import java.util.concurrent.TimeUnit;
  */
 final class Arrivals extends SimpleChannelInboundHandler<ByteBuf> {
     /** It is final once its request has been read whole. */
-    static final class Arrival {
+    static final class Arrival implements Connection.Arrival {
         private long nanos;
 
         private Arrival(long nanos) {
             this.nanos = nanos;
         }
 
-        long millisAgo() {
+        @Override
+        public long millisAgo() {
             return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
         }
     }

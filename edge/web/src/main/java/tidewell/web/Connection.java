@@ -1,240 +1,47 @@
 package tidewell.web;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.nio.channels.ClosedChannelException;
-import java.time.Duration;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
-/**
- * A client's connection, for a thread that may block. The socket is read only when that thread has run out of input,
- * so at most one read of it is held in memory.
- */
-final class Connection extends SimpleChannelInboundHandler<HttpObject> implements Places.Tenant {
+/** A client's connection, for a thread that may block. */
+interface Connection extends Places.Tenant {
     /** What a client sends, in order: each head is followed by pieces, of which the last says so. */
     sealed interface Input {}
 
-    record Head(HttpRequest request, Arrivals.Arrival arrival) implements Input {}
+    record Head(HttpRequest request, Arrival arrival) implements Input {}
 
     record Piece(byte[] bytes, boolean last) implements Input {}
 
     record Malformed(String cause) implements Input {}
 
-    private record End() implements Input {}
+    /** {@link #read} throws in its place. */
+    record End() implements Input {}
 
-    private static final Duration MAX_WRITE_TIME = Duration.ofMinutes(2);
-
-    /** Each costs far more memory than its bytes. */
-    static final int MAX_HEADERS = 100;
-
-    private final Channel channel;
-    private final BlockingQueue<Input> unread = new LinkedBlockingQueue<>();
-    private final Arrivals arrivals = new Arrivals();
-    private final long openedNanos = System.nanoTime();
-    private volatile long askedNanos = System.nanoTime();
-    /** The socket is also read unasked, when the client closes its side. */
-    private volatile boolean asking;
-
-    private volatile boolean resets;
-    private volatile boolean operates;
-
-    /** Of the present request: the waits for the client that are over, and when the one under way began. */
-    private volatile long waitedNanos;
-
-    private volatile long waitingSinceNanos = System.nanoTime();
-    private volatile boolean waiting = true;
-    private int headerCount;
-
-    Connection(Channel channel) {
-        this.channel = channel;
-        var _ = channel.closeFuture().addListener(_ -> unread.add(new End()));
-    }
-
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-        if (part.decoderResult().isFailure()) {
-            unread.add(new Malformed(String.valueOf(part.decoderResult().cause().getMessage())));
-        } else if (part instanceof HttpRequest request) {
-            headerCount = 0;
-            long millisSinceData = channel.isOpen() ? Transport.millisSinceData(channel) : 0;
-            unread.add(new Head(request, arrivals.ofRequest(millisSinceData, asking ? askedNanos : System.nanoTime())));
-        } else if (part instanceof HttpContent piece) {
-            if (piece instanceof LastHttpContent) {
-                arrivals.requestEnded();
-            }
-            unread.add(new Piece(ByteBufUtil.getBytes(piece.content()), piece instanceof LastHttpContent));
-        }
-    }
-
-    /** It belongs at the head of the pipeline, ahead of TLS. */
-    Arrivals arrivals() {
-        return arrivals;
-    }
-
-    /** A client may close its side, and still wait for its answers. */
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
-            unread.add(new End());
-        }
-    }
-
-    /** A reset, or bytes that are not TLS. Anyone can cause these, so they are not logged. */
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        close();
+    /** When a request reached this machine, at the earliest. */
+    interface Arrival {
+        long millisAgo();
     }
 
     /** Closes the connection, and throws, if nothing comes before the deadline. */
-    Input read(long deadlineNanos) throws IOException {
-        if (unread.isEmpty() && channel.isOpen()) {
-            askedNanos = System.nanoTime();
-            asking = true;
-            channel.read();
-        }
-        try {
-            long waitNanos = channel.isOpen() ? deadlineNanos - System.nanoTime() : 0;
-            beginWait();
-            Input next = unread.poll(waitNanos, TimeUnit.NANOSECONDS);
-            asking = false;
-            endWait();
-            if (next == null || next instanceof End) {
-                close();
-                throw new IOException("the client has gone, or was too slow");
-            }
-            return next;
-        } catch (InterruptedException stopping) {
-            throw interrupted();
-        }
-    }
+    Input read(long deadlineNanos) throws IOException;
 
     /** Returns once the system has the bytes, so a slow reader holds up its own response and fills no memory. */
-    void write(HttpObject part) throws IOException {
-        try {
-            ChannelFuture written = channel.writeAndFlush(part);
-            beginWait();
-            written.await(MAX_WRITE_TIME.toMillis());
-            endWait();
-            if (!written.isSuccess()) {
-                close();
-                throw new IOException("the client has gone, or has stopped reading", written.cause());
-            }
-        } catch (InterruptedException stopping) {
-            throw interrupted();
-        }
-    }
+    void write(HttpObject part) throws IOException;
 
-    /** The decoder calls this for each header's name. */
-    void countHeader(CharSequence name) {
-        if (++headerCount > MAX_HEADERS) {
-            throw new IllegalArgumentException("it has more than " + MAX_HEADERS + " headers");
-        }
-        DefaultHttpHeadersFactory.headersFactory().getNameValidator().validateName(name);
-    }
-
-    private void beginWait() {
-        waitingSinceNanos = System.nanoTime();
-        waiting = true;
-    }
-
-    private void endWait() {
-        waiting = false;
-        waitedNanos = waitedNanos() + System.nanoTime() - waitingSinceNanos;
-    }
-
-    long waitedNanos() {
-        return waitedNanos;
-    }
+    long waitedNanos();
 
     /** A request has begun or ended. */
-    void forgetWaits() {
-        waitedNanos = 0;
-    }
+    void forgetWaits();
 
-    void markOperating() {
-        operates = true;
-    }
+    void markOperating();
 
-    @Override
-    public long stalledNanos() {
-        return waiting ? waitedNanos + System.nanoTime() - waitingSinceNanos : -1;
-    }
+    long ageMillis();
 
-    @Override
-    public boolean operates() {
-        return operates;
-    }
-
-    @Override
-    public void evict() {
-        drop(channel);
-    }
-
-    long ageMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos);
-    }
-
-    long millisSince(Arrivals.Arrival arrival) throws IOException {
-        return whileOpen(arrival::millisAgo);
-    }
-
-    private static IOException interrupted() {
-        Thread.currentThread().interrupt();
-        return new InterruptedIOException("the server is stopping");
-    }
+    long millisSince(Arrival arrival) throws IOException;
 
     /** While this is set, any end of the connection is a reset, even the death of the process. */
-    void resetOnClose(boolean reset) throws IOException {
-        whileOpen(() -> channel.config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1));
-        resets = reset;
-    }
+    void resetOnClose(boolean reset) throws IOException;
 
-    /** Epoll calls on a descriptor's bare number, which is the next connection's once the socket's thread closes it. */
-    private <T> T whileOpen(Supplier<T> call) throws IOException {
-        try {
-            return channel.eventLoop()
-                    .submit(() -> {
-                        if (!channel.isOpen()) {
-                            throw new ClosedChannelException();
-                        }
-                        return call.get();
-                    })
-                    .get();
-        } catch (ExecutionException | RejectedExecutionException closed) {
-            throw new IOException("the client has gone", closed);
-        } catch (InterruptedException stopping) {
-            throw interrupted();
-        }
-    }
-
-    /** Closes at once, without the goodbye of TLS, which would wait for the client and tell it that all was sent. */
-    static void drop(Channel channel) {
-        ChannelHandlerContext first = channel.pipeline().firstContext();
-        var _ = first == null ? channel.close() : first.close();
-    }
-
-    void close() {
-        if (resets) {
-            drop(channel);
-        } else {
-            var _ = channel.close();
-        }
-    }
+    void close();
 }

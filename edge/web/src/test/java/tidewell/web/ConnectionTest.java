@@ -18,7 +18,7 @@ class ConnectionTest {
                     .register()
                     .sync()
                     .channel();
-            var closed = new Connection(first);
+            var closed = new SocketConnection(first);
             first.close().sync();
             sockets.handler(new ChannelInboundHandlerAdapter()).register().sync();
 
