@@ -182,6 +182,27 @@ class Sample(NamedTuple):
     true_kw: float
 
 
+class Stall(NamedTuple):
+    """The audit was held up, and asked its batteries for the samples of that time afterwards."""
+    start: float
+    end: float
+
+
+class UnitEnergy(NamedTuple):
+    """All that a battery gave in each direction, by its samples."""
+    pool: str
+    unit: str
+    up_kwh: float
+    down_kwh: float
+
+
+class Trip(NamedTuple):
+    pool: str
+    unit: str
+    at: float
+    nameplate_kw: float
+
+
 class Span(NamedTuple):
     """A fault that certainly held from start to end, and not before earliest. A partition's nodes form one side."""
     fault: str
@@ -402,6 +423,9 @@ class History:
     minutes: list[Minute] = field(default_factory=list)
     # Each open record that a unit had reported of a command under which it then tripped.
     open_records: list[Delivery] = field(default_factory=list)
+    unit_energies: list[UnitEnergy] = field(default_factory=list)
+    trips: list[Trip] = field(default_factory=list)
+    stalls: list[Stall] = field(default_factory=list)
 
     def probe(self, promise: str, question: str, expected: object, got: object) -> None:
         self.probes.append(Probe(promise, question, str(expected), str(got)))

@@ -107,7 +107,7 @@ class Run:
         self.records.compare_nodes()
         self.records.verify_copies()
         privacy.search(self.records, self.pki / f"operator-{self.operator_names[0]}", seen.rows[-1])
-        seen.probes = self.history.probes
+        seen.probes, seen.unit_energies = self.history.probes, self.fleet.energies()
         return seen
 
     def await_ready(self) -> None:

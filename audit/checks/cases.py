@@ -1,12 +1,10 @@
 """What the checks have in common."""
-from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import replace
-from itertools import pairwise
 from typing import TypeVar
 
-from ..history import KEEP_S, SAMPLE_S, Attempt, Command, Delivery, History, Keep, Notice, Receipt, Revision, Row, Span
+from ..history import KEEP_S, Attempt, Command, Delivery, History, Keep, Notice, Receipt, Revision, Row, Span
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -112,7 +110,5 @@ def stopped(history: History, node: int, start: float, end: float) -> bool:
 
 def own_stall(history: History, start: float, end: float) -> str:
     """Evidence to go with a breach about time. It excuses nothing."""
-    first = bisect_left(history.samples, start, key=lambda each: each.at)
-    last = bisect_right(history.samples, end, key=lambda each: each.at)
-    gaps_s = (later.at - earlier.at for earlier, later in pairwise(history.samples[max(0, first - 1):last + 1]))
-    return f"the audit's own longest stall: {max(0, max(gaps_s, default=0) - SAMPLE_S):.2f} s"
+    stalls_s = (each.end - each.start for each in history.stalls if each.start <= end and each.end >= start)
+    return f"the audit's own longest stall: {max(stalls_s, default=0):.2f} s"

@@ -2,11 +2,12 @@
 import unittest
 from collections.abc import Iterable
 
-from ..history import Attempt, Figure, History, Keep, Notice, Pool, Revision, Sample
-from .cases import Check
+from ..client.fleet import Fleet, Setup
+from ..history import Attempt, Figure, History, Keep, Notice, Pool, Revision, Sample, now
+from .cases import Check, own_stall
 from .notices import silence_is_true
 from .scores import pjm_scores_are_true
-from .statements import requested_energy_is_true, shortfall_is_true
+from .statements import requested_energy_is_true, shortfall_is_true, true_steps
 from .targets import carried_epochs_keep_the_target
 
 START = 1_800_000_000.0
@@ -46,6 +47,19 @@ class OwnFigures(unittest.TestCase):
         history = history_of([(0, 50), (10, 100)], [(-1, 50), (5, 50), (9, 100), (15, 100), (19, 0), (30, 0)])
         self.assertTrue(passes(pjm_scores_are_true, history, pjm_precision=1))
         self.assertFalse(passes(pjm_scores_are_true, history, pjm_precision=0.94))
+
+    def test_power_is_known_for_the_time_that_the_audit_was_held_up(self) -> None:
+        history = History()
+        fleet = Fleet(Setup(1, 40, 0, "ideal", "notes"), history)
+        unit, start = fleet.units[0], now()
+        unit.battery.steer(start + 0.1, 3600)
+        unit.battery.steer(start + 1.1, 0)
+        fleet.sample(start - 0.1, start)
+        fleet.sample(start, start + 2.5)
+
+        self.assertAlmostEqual(sum(kwh for _, kwh in true_steps(history, unit.pool)), 0.001, delta=5e-6)
+        self.assertAlmostEqual(fleet.energies()[0].up_kwh, 0.001, delta=5e-6)
+        self.assertIn("2.40 s", own_stall(history, start, start + 2))
 
     def test_a_cut_that_is_undone_at_once_counts_only_if_the_pool_says_so(self) -> None:
         history = standing((10, 50, 50), (300, 50.01, 50.04))

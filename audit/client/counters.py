@@ -3,10 +3,11 @@ from .battery import Battery
 from .protobuf import uint
 
 FALL_S = 10
+LONGEST_COUNT_S = 0.5
 
 
 class Counters:
-    """Of one boot. They must be read at least twice a second."""
+    """Of one boot."""
 
     def __init__(self, battery: Battery, at: float, carried_fall_j: tuple[float, float]) -> None:
         self.battery, self.read_at = battery, at
@@ -17,8 +18,10 @@ class Counters:
         self.is_open = False
         self.fall_ends = at
 
-    def read(self, at: float) -> None:
-        if at > self.read_at:
+    def read(self, until: float) -> None:
+        """Where the audit was held up, it makes up for the readings that an agent must take."""
+        while until > self.read_at:
+            at = min(until, self.read_at + LONGEST_COUNT_S)
             read_j = self.battery.energy_ws(at)
             gained_j, self.read_j, self.read_at = read_j - self.read_j, read_j, at
             if self.is_open:
