@@ -8,6 +8,8 @@
 import { createHash, createPublicKey, verify } from "node:crypto";
 import { readFileSync } from "node:fs";
 
+const STATES_DOUBT = 8;
+
 /** @typedef {{link: string, segment_path: string[], unit_path: string[], salt: string, owner: string,
  *             commands: number[][], late: number[][], seed?: string, counters?: number[][]}} Leaf */
 
@@ -72,7 +74,7 @@ for (const leaf of proof.leaves) {
   check(/^[0-9a-f]{64}$/.test(leaf.salt), "a salt has the wrong shape");
   if (leaf.counters?.length) {
     check(/^[0-9a-f]{64}$/.test(leaf.seed ?? ""), "a seed has the wrong shape");
-    const counters = Buffer.concat(leaf.counters.map((row) => packed(row, [4, 4, 4, 4, 4, 4])));
+    const counters = Buffer.concat(leaf.counters.map((row) => packed(row, Array(row[2] & STATES_DOUBT ? 7 : 6).fill(4))));
     const salt = sha256(Buffer.from(leaf.seed ?? "", "hex"), counters).toString("hex");
     check(salt === leaf.salt, `the counters are not those of segment ${link.number}`);
   }

@@ -1,5 +1,6 @@
 package tidewell.protocol;
 
+import java.util.OptionalLong;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -7,13 +8,22 @@ import tidewell.protocol.unit.DeliveryRecord;
 /**
  * A record's {@link Counters}, as the log and the archive keep them.
  *
- * @param marks 0 if the record has none. Otherwise 1, plus 2 if it was bridged and 4 if it was cut short
+ * @param marks 0 if the record has none. Otherwise 1, plus 2 if it was bridged, 4 if it was cut short, 8 if it states a doubt, and 16 if it is as last heard
  * @param startClockMillis the low bits of the unit's clock, of which only differences are used
  * @param upJoules unsigned, like the rest
  */
 public record Counted(
-        int marks, int startClockMillis, int upJoules, int downJoules, int fallUpJoules, int fallDownJoules) {
+        int marks,
+        int startClockMillis,
+        int upJoules,
+        int downJoules,
+        int fallUpJoules,
+        int fallDownJoules,
+        int doubtJoules) {
     public static final Counted NONE = new Counted(0, 0, 0, 0, 0, 0);
+
+    /** The marks that segments before format 5 can have lie in so many bits. */
+    public static final int FIRST_MARK_BITS = 3;
 
     /** Neither is negative. */
     public record BothWays(long upWattMillis, long downWattMillis) {
@@ -39,17 +49,30 @@ public record Counted(
     private static final int PRESENT = 1;
     private static final int BRIDGED = 2;
     private static final int CUT_SHORT = 4;
+    private static final int STATES_DOUBT = 8;
+    private static final int AS_LAST_HEARD = 16;
+
+    /** Of a record that states no doubt. */
+    public Counted(
+            int marks, int startClockMillis, int upJoules, int downJoules, int fallUpJoules, int fallDownJoules) {
+        this(marks, startClockMillis, upJoules, downJoules, fallUpJoules, fallDownJoules, 0);
+    }
 
     public static Counted of(DeliveryRecord record) {
         Counters counters = record.getCounters();
         return record.hasCounters()
                 ? new Counted(
-                        PRESENT | (counters.getBridged() ? BRIDGED : 0) | (counters.getCutShort() ? CUT_SHORT : 0),
+                        PRESENT
+                                | (counters.getBridged() ? BRIDGED : 0)
+                                | (counters.getCutShort() ? CUT_SHORT : 0)
+                                | (counters.hasDoubtJ() ? STATES_DOUBT : 0)
+                                | (counters.getAsLastHeard() ? AS_LAST_HEARD : 0),
                         (int) counters.getStartClockMs(),
                         counters.getUpJ(),
                         counters.getDownJ(),
                         counters.getFallUpJ(),
-                        counters.getFallDownJ())
+                        counters.getFallDownJ(),
+                        counters.getDoubtJ())
                 : NONE;
     }
 
@@ -61,7 +84,8 @@ public record Counted(
                         records.getUpJ(i),
                         records.getDownJ(i),
                         records.getFallUpJ(i),
-                        records.getFallDownJ(i))
+                        records.getFallDownJ(i),
+                        i < records.getDoubtJCount() ? records.getDoubtJ(i) : 0)
                 : NONE;
     }
 
@@ -72,6 +96,12 @@ public record Counted(
                 NONE.append(records);
             }
             append(records);
+        }
+        if (statesDoubt()) {
+            while (records.getDoubtJCount() < records.getSlotsCount() - 1) {
+                records.addDoubtJ(0);
+            }
+            records.addDoubtJ(doubtJoules);
         }
     }
 
@@ -94,6 +124,36 @@ public record Counted(
 
     public boolean isCutShort() {
         return (marks & CUT_SHORT) != 0;
+    }
+
+    /** Its unit had no note of it, or only an older one. */
+    public boolean isAsLastHeard() {
+        return (marks & AS_LAST_HEARD) != 0;
+    }
+
+    public boolean hasLaterMarks() {
+        return marks >>> FIRST_MARK_BITS != 0;
+    }
+
+    public Counted stating(int doubt) {
+        return new Counted(
+                marks | STATES_DOUBT, startClockMillis, upJoules, downJoules, fallUpJoules, fallDownJoules, doubt);
+    }
+
+    public boolean statesDoubt() {
+        return (marks & STATES_DOUBT) != 0;
+    }
+
+    /** The most by which the record and its fall can be off. Empty if the counters vouch for nothing. */
+    public OptionalLong knownDoubtJoules() {
+        return statesDoubt() || (isPresent() && !isBridged())
+                ? OptionalLong.of(Integer.toUnsignedLong(doubtJoules))
+                : OptionalLong.empty();
+    }
+
+    /** Of the record and its fall, in both directions. */
+    public long grossJoules() {
+        return (inForce().gross() + fall().gross()) / 1_000;
     }
 
     /** Whether up less down is the energy of a record with this mean. */

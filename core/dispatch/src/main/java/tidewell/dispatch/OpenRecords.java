@@ -155,7 +155,8 @@ final class OpenRecords {
                         .setFallUpJ(first(rows[row + FALL_UP_AND_DOWN]))
                         .setFallDownJ((int) rows[row + FALL_UP_AND_DOWN])
                         .setBridged((flags & BRIDGED) != 0)
-                        .setCutShort(true))
+                        .setCutShort(true)
+                        .setAsLastHeard(true))
                 .build();
     }
 

@@ -53,7 +53,10 @@ final class RecordRouter {
 
     /** @param maker a former one, whose mark by name these records move, or {@link FormerMakers#BY_STAMP} */
     void take(Report report, String maker) {
-        take(report, maker, new Origin(false, state.retirements().has(report.getSlot())));
+        take(
+                StatedDoubt.inRecords(report),
+                maker,
+                new Origin(false, state.retirements().has(report.getSlot())));
     }
 
     private void take(Report report, String maker, Origin origin) {

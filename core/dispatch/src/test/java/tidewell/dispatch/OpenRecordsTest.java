@@ -40,6 +40,12 @@ class OpenRecordsTest {
         return record.build();
     }
 
+    private static DeliveryRecord asHeard(long epoch, int millis) {
+        var record = cutShort(epoch, millis).toBuilder();
+        record.getCountersBuilder().setAsLastHeard(true);
+        return record.build();
+    }
+
     private static Report.Builder report(long bootId, DeliveryRecord... records) {
         return Report.newBuilder()
                 .setBootId(bootId)
@@ -64,7 +70,7 @@ class OpenRecordsTest {
                 .hasSize(1);
         for (int repeat = 0; repeat < 2; repeat++) {
             assertThat(hear(report(2, record(4, 100), record(6, 100)), 6_000))
-                    .containsExactly(record(4, 100), cutShort(5, 900), record(6, 100));
+                    .containsExactly(record(4, 100), asHeard(5, 900), record(6, 100));
         }
         storedThrough = Stamp.of(5, 2);
         assertThat(hear(report(2, record(6, 100)), 7_000)).containsExactly(record(6, 100));
@@ -73,7 +79,7 @@ class OpenRecordsTest {
     @Test
     void aUnitThatGetsNoMoreCommandsIsPaidToo() {
         assertThat(hear(report(2), 5_000)).isEmpty();
-        assertThat(hear(report(2), LATER)).containsExactly(cutShort(5, 900));
+        assertThat(hear(report(2), LATER)).containsExactly(asHeard(5, 900));
     }
 
     @Test
@@ -96,7 +102,7 @@ class OpenRecordsTest {
     void itTakesThePlaceOfAnOlderNoteUntilItIsStored() {
         for (int repeat = 0; repeat < 2; repeat++) {
             assertThat(hear(report(2, record(4, 100), cutShort(5, 400)), 5_000))
-                    .containsExactly(record(4, 100), cutShort(5, 900));
+                    .containsExactly(record(4, 100), asHeard(5, 900));
         }
         storedThrough = Stamp.of(5, 2);
         assertThat(hear(report(2), LATER)).isEmpty();
@@ -118,6 +124,6 @@ class OpenRecordsTest {
     void eachOfTwoRebootsInARowKeepsItsRecord() {
         hear(report(2).setOpenRecord(record(6, 300)), 5_000);
         assertThat(hear(report(3, record(7, 100)), 9_000))
-                .containsExactly(cutShort(5, 900), cutShort(6, 300), record(7, 100));
+                .containsExactly(asHeard(5, 900), asHeard(6, 300), record(7, 100));
     }
 }

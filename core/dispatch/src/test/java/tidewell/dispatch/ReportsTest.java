@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.dispatch.wire.Relayed;
 import tidewell.dispatch.wire.Summary;
+import tidewell.protocol.Counted;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Admission;
+import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
@@ -265,6 +272,33 @@ class ReportsTest {
         bench.run(700);
 
         assertThat(storedEpochs()).containsExactly(1L, 2L, 3L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false, , 0", "20, false, , 130", "20, true, 70, 200", "0, true, 0, 0", "20, true, , "})
+    void aRecordIsStoredWithWhatItsReportSaysOfTheMeter(
+            int errorPermille, boolean fromReadings, @Nullable Integer stated, @Nullable Long stored) {
+        bench.answer(0, 1, 5_000);
+        var counters = Counters.newBuilder().setUpJ(6_000).setFallDownJ(500);
+        Optional.ofNullable(stated).ifPresent(counters::setDoubtJ);
+        var report = Report.newBuilder()
+                .setBootId(1)
+                .setClockMs(1)
+                .setMeterErrorPermille(errorPermille)
+                .setRecordsFromReadings(fromReadings)
+                .addRecords(DeliveryRecord.newBuilder().setEpoch(1).setCounters(counters));
+        bench.node(0)
+                .replica
+                .reports(
+                        first,
+                        Reports.newBuilder().addReports(report).build().toByteString(),
+                        bench.node(0).nowMillis());
+        bench.run(700);
+
+        assertThat(bench.log())
+                .filteredOn(entry -> entry.hasDeliveries())
+                .extracting(entry -> Counted.of(entry.getDeliveries(), 0).knownDoubtJoules())
+                .containsExactly(stored == null ? OptionalLong.empty() : OptionalLong.of(stored));
     }
 
     @Test

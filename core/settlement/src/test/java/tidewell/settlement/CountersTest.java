@@ -174,7 +174,7 @@ class CountersTest {
     void anAlteredCounterIsFoundWithOrWithoutTheOwners() throws IOException {
         SegmentFile file = sealed(twoRecords(books(), 5_000, false));
         file.checkHashes();
-        assertThat(file.contents().getFormat()).isEqualTo(Segment.NEWEST_FORMAT);
+        assertThat(file.contents().getFormat()).isEqualTo(Segment.COUNTED_FORMAT);
 
         Block block = file.block(0);
         block.counters().set(0, new Counted(COUNTED, -1_000, 7_400, 1_400, 0, 0));
@@ -185,6 +185,47 @@ class CountersTest {
 
         assertThatThrownBy(forged::checkHashes).hasMessageContaining("is altered");
         assertThatThrownBy(withheld::checkHashes).hasMessageContaining("is altered");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDoubtIsSealedExportedAndProved(boolean late) throws Exception {
+        Books books = books();
+        for (int epoch = 1; epoch <= 4; epoch++) {
+            books.command(epoch, 3_000L * epoch, 3_000, 2_000);
+        }
+        if (late) {
+            books.replicas.sealAll();
+        }
+        books.report(0, 1, 2_000, 3_000, true, FIRST);
+        books.report(0, 2, 2_000, 3_000, false, FIRST.stating(777));
+        books.report(0, 3, 2_000, 3_000, false, new Counted(COUNTED | 2, 0, 6_000, 0, 0, 0));
+        books.report(0, 4, 2_000, 3_000);
+        SegmentFile file = sealed(books);
+        file.checkHashes();
+
+        assertThat(file.contents().getFormat()).isEqualTo(Segment.NEWEST_FORMAT);
+        assertThat(books.rows(Document.COMMANDS))
+                .extracting(row -> row.get("doubt_j"))
+                .containsExactly("0", "777", "", "");
+        Path proof = root.resolve("proof.json");
+        Path checkpoint = root.resolve("checkpoint.txt");
+        try (var desk = new Desk(books.replicas)) {
+            desk.run("checkpoint", "--pool=p01", "--out", checkpoint);
+            desk.run("prove", "--pool=p01", "--unit=u0", "--out", proof);
+        }
+        assertThat(Desk.verifyProof(proof, checkpoint).text()).contains("ok: 4 commands");
+        Files.writeString(proof, Files.readString(proof).replace(",777]", ",0]"));
+        assertThat(Desk.verifyProof(proof, checkpoint).text()).contains("FAILED: the counters");
+    }
+
+    @Test
+    void aRevisionIsExportedWithItsUnknownPower() {
+        Books books = books();
+        books.revise(Books.epoch(1, 0).setUnknownW(12_500));
+        books.replicas.sealAll();
+
+        assertThat(books.sum(Document.REVISIONS, "unknown_kw")).isEqualTo(12.5);
     }
 
     @Test

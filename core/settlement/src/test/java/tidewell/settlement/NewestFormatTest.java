@@ -46,7 +46,7 @@ class NewestFormatTest {
         books.replicas.cutOff.add(2);
         books.replicas.members.removeLast();
 
-        assertThat(sealed(changeSettingsBetweenTwoTargets(books)).getFormat()).isEqualTo(Segment.NEWEST_FORMAT);
+        assertThat(sealed(changeSettingsBetweenTwoTargets(books)).getFormat()).isEqualTo(Segment.COUNTED_FORMAT);
     }
 
     @Test
@@ -56,7 +56,7 @@ class NewestFormatTest {
         books.replicas.restart(0);
         Contents contents = sealed(books);
 
-        assertThat(contents.getFormat()).isEqualTo(Segment.NEWEST_FORMAT);
+        assertThat(contents.getFormat()).isEqualTo(Segment.COUNTED_FORMAT);
         assertThat(contents.getEarlierTermsList())
                 .singleElement()
                 .matches(terms -> terms.getSettings().equals(Books.POOL));

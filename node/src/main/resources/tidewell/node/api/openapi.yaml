@@ -1398,6 +1398,7 @@ components:
         allocated_kw: {type: number}
         held_kw: {type: number}
         short_kw: {type: number}
+        unknown_kw: {type: number, description: "The nameplates of units that may be under a command which the coordinator never saw."}
         if_heard_kw: {type: number, description: "What units were told beyond allocated_kw and held_kw, and is not counted on. Most of it is in force only if silent units hear."}
     LoggedNotice:
       type: object
@@ -1420,6 +1421,7 @@ components:
         outcome: {type: string}
         delivered_w: {type: integer}
         in_force_ms: {type: integer}
+        doubt_j: {type: integer, format: int64, description: "The most by which the record's energy, with the fall before it, can be off. Left out if that is not known."}
     Epoch:
       type: object
       description: The record is positive for upward regulation, whatever the sign convention of the pool.

@@ -44,7 +44,8 @@ public final class CsvExport {
         var table = TableWriter.to(
                 out,
                 "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms,outcome,hold_ms,owner,proposed_us"
-                        + (edition.includes(Edition.THIRD) ? ",impossible" : ""));
+                        + (edition.includes(Edition.THIRD) ? ",impossible" : "")
+                        + (edition.includes(Edition.SEVENTH) ? ",doubt_j" : ""));
         scan.rows((slice, unit, row, outcome) -> {
             if (!rows.has(slice, row, outcome)) {
                 return;
@@ -65,6 +66,9 @@ public final class CsvExport {
                 table.text(
                         slice.impossible(row).map(RecordLimits.Impossible::word).orElse(""));
             }
+            if (edition.includes(Edition.SEVENTH)) {
+                block.counters().get(row).knownDoubtJoules().ifPresentOrElse(table::whole, table::empty);
+            }
             table.endRow();
         });
         table.flush();
@@ -76,7 +80,8 @@ public final class CsvExport {
                 "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,token,due_us,outdated"
                         + (edition.includes(Edition.THIRD) ? ",shard" : "")
                         + (edition.includes(Edition.FOURTH) ? ",scheduled_kw,carried_on" : "")
-                        + (edition.includes(Edition.SIXTH) ? ",if_heard_kw" : ""));
+                        + (edition.includes(Edition.SIXTH) ? ",if_heard_kw" : "")
+                        + (edition.includes(Edition.SEVENTH) ? ",unknown_kw" : ""));
         scan.revisions(logged -> {
             Revision revision = logged.revision();
             Allocation allocation = revision.getAllocation();
@@ -96,6 +101,9 @@ public final class CsvExport {
             }
             if (edition.includes(Edition.SIXTH)) {
                 table.number(kilo(allocation.getIfHeardW()));
+            }
+            if (edition.includes(Edition.SEVENTH)) {
+                table.number(kilo(allocation.getUnknownW()));
             }
             table.endRow();
         });

@@ -15,9 +15,11 @@ public enum Edition {
     /** Has every notice that was raised in its period, and the column {@code awaiting_meters}. Heeds leaps. */
     FIFTH,
     /** Adds the column {@code if_heard_kw}. */
-    SIXTH;
+    SIXTH,
+    /** Adds the columns {@code doubt_j} and {@code unknown_kw}. */
+    SEVENTH;
 
-    public static final Edition CURRENT = SIXTH;
+    public static final Edition CURRENT = SEVENTH;
 
     /** Whether it has what that one added. */
     boolean includes(Edition other) {

@@ -90,6 +90,7 @@ public final class EpochJson {
                 .writeNumberProperty("held_kw", kilo(allocation.getHeldW()))
                 .writeNumberProperty("short_kw", kilo(allocation.getShortW()))
                 .writeNumberProperty("if_heard_kw", kilo(allocation.getIfHeardW()))
+                .writeNumberProperty("unknown_kw", kilo(allocation.getUnknownW()))
                 .writeEndObject();
     }
 
@@ -124,6 +125,10 @@ public final class EpochJson {
             json.writeNumberProperty("delivered_w", block.deliveredWatts()[row])
                     .writeNumberProperty("in_force_ms", block.inForceMillis()[row]);
             slice.impossible(row).ifPresent(flaw -> json.writeStringProperty("impossible", flaw.word()));
+            block.counters()
+                    .get(row)
+                    .knownDoubtJoules()
+                    .ifPresent(joules -> json.writeNumberProperty("doubt_j", joules));
         }
         json.writeEndObject();
     }

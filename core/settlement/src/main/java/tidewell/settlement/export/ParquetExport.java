@@ -44,6 +44,7 @@ public final class ParquetExport {
     private final ParquetColumn proposed = column("proposed_us", Type.INT64);
 
     private final @Nullable ParquetColumn impossible;
+    private final @Nullable ParquetColumn doubt;
     private final List<RowGroup> groups = new ArrayList<>();
     private final OutputStream out;
     private final byte[] poolName;
@@ -52,6 +53,7 @@ public final class ParquetExport {
 
     private ParquetExport(String poolName, Edition edition, OutputStream out) {
         impossible = edition.includes(Edition.THIRD) ? column("impossible", Type.BYTE_ARRAY) : null;
+        doubt = edition.includes(Edition.SEVENTH) ? column("doubt_j", Type.INT64) : null;
         this.poolName = poolName.getBytes(UTF_8);
         this.out = out;
     }
@@ -93,6 +95,9 @@ public final class ParquetExport {
             slice.impossible(row)
                     .map(flaw -> flaw.word().getBytes(UTF_8))
                     .ifPresentOrElse(impossible::addText, impossible::addNull);
+        }
+        if (doubt != null) {
+            block.counters().get(row).knownDoubtJoules().ifPresentOrElse(doubt::addLong, doubt::addNull);
         }
         if (++rowsInGroup == ROWS_PER_GROUP) {
             endGroup();

@@ -61,7 +61,7 @@ final class LedgerBook {
                 long base = tokenBase();
                 roster = roster.with(entry.getEnrolment());
                 // What was logged under an older format is replayed as that format had it.
-                if (tokenBase() != base && commonFormat >= Segment.NEWEST_FORMAT) {
+                if (tokenBase() != base && commonFormat >= Segment.COUNTED_FORMAT) {
                     entries.replaceAll(unsealed -> unsealed.keepingTokenBase(base));
                 }
             }

@@ -60,6 +60,7 @@ final class SegmentBuilder {
     private long[] stamps = {};
     private long reachStamp;
     private boolean hasCounters;
+    private boolean hasLaterMarks;
 
     SegmentBuilder(Tail tail, Tail.Range range, Purpose purpose) {
         this.tail = tail;
@@ -109,7 +110,10 @@ final class SegmentBuilder {
         boolean scheduled = format == Segment.FORMAT && EnergySchedule.exists(tail.settings());
         Contents built = Contents.newBuilder()
                 .setSalt(salt)
-                .setFormat(newest ? Segment.NEWEST_FORMAT : scheduled ? Segment.SCHEDULED_FORMAT : format)
+                .setFormat(
+                        hasLaterMarks
+                                ? Segment.NEWEST_FORMAT
+                                : newest ? Segment.COUNTED_FORMAT : scheduled ? Segment.SCHEDULED_FORMAT : format)
                 .addAllSpanW(
                         format == 0
                                 ? List.of()
@@ -245,6 +249,7 @@ final class SegmentBuilder {
     private Counted counters(Deliveries records, int i) {
         Counted counted = mayBeNewest || purpose == Purpose.QUERY ? Counted.of(records, i) : Counted.NONE;
         hasCounters |= counted.isPresent();
+        hasLaterMarks |= counted.hasLaterMarks();
         return counted;
     }
 

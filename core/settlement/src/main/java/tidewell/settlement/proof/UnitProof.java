@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tidewell.input.InputException;
 import tidewell.protocol.Stamp;
@@ -39,7 +41,8 @@ public final class UnitProof {
      * @param commands each is epoch, revision, proposed_us, setpoint_w, hold_ms, report, delivered_w, in_force_ms
      * @param late each is epoch, revision, report, delivered_w, in_force_ms
      * @param seed what the salt is made from, with the counters if there are any
-     * @param counters each is epoch, revision, marks, start_clock_ms, up_j, down_j, fall_up_j, fall_down_j
+     * @param counters each is epoch, revision, marks, start_clock_ms, up_j, down_j, fall_up_j, fall_down_j, and
+     *     doubt_j if the marks say so
      */
     public record Leaf(
             String link,
@@ -138,16 +141,10 @@ public final class UnitProof {
     }
 
     private static long[] values(UnitCounters.Row row) {
-        return new long[] {
-            Stamp.epoch(row.stamp()),
-            Stamp.revision(row.stamp()),
-            row.counted().marks(),
-            row.counted().startClockMillis(),
-            row.counted().upJoules(),
-            row.counted().downJoules(),
-            row.counted().fallUpJoules(),
-            row.counted().fallDownJoules()
-        };
+        return LongStream.concat(
+                        LongStream.of(Stamp.epoch(row.stamp()), Stamp.revision(row.stamp())),
+                        Arrays.stream(row.values()).asLongStream())
+                .toArray();
     }
 
     /** A block's leaves are a whole subtree. Format 1 does not store the other blocks' roots, and no hash guards them. */

@@ -11,13 +11,19 @@ final class BlockCodec {
     private static final byte VERSION = 2;
     /** The same, with each unit's counters after its records. */
     private static final byte COUNTED_VERSION = 3;
+    /** The same, with the counters' later marks, and their doubts. */
+    private static final byte DOUBTED_VERSION = 4;
 
     private static final int MAX_ROWS = 1 << 25;
 
     private BlockCodec() {}
 
     static byte[] encode(Block block, Revisions revisions) throws IOException {
-        return encode(block, revisions, block.counters().isEmpty() ? VERSION : COUNTED_VERSION);
+        BlockCounters counters = block.counters();
+        return encode(
+                block,
+                revisions,
+                counters.isEmpty() ? VERSION : counters.haveLaterMarks() ? DOUBTED_VERSION : COUNTED_VERSION);
     }
 
     static byte[] encode(Block block, Revisions revisions, byte version) throws IOException {
@@ -36,7 +42,7 @@ final class BlockCodec {
 
     static Block decode(byte[] section, Revisions revisions) throws IOException {
         byte version = version(section);
-        if (version < 1 || version > COUNTED_VERSION) {
+        if (version < 1 || version > DOUBTED_VERSION) {
             throw new IOException("its coding is of version " + version + ", which needs a newer release");
         }
         var decoder = new Decoder(section);
@@ -62,7 +68,7 @@ final class BlockCodec {
     private static void codeRows(Coder coder, Block block, Revisions revisions, byte version) {
         var commands = new CommandModel(coder, block, revisions, version);
         var records = new RecordModel(coder, block, commands.millis);
-        var counters = new CounterModel(coder, block, commands.millis);
+        var counters = new CounterModel(coder, block, commands.millis, version >= DOUBTED_VERSION);
         for (int unit = 0; unit < block.units(); unit++) {
             commands.code(block.starts()[unit], block.starts()[unit + 1]);
             records.code(block.starts()[unit], block.starts()[unit + 1]);

@@ -4,10 +4,11 @@ import tidewell.protocol.Counted;
 
 /** The counters of a block's records, by row. They take no memory until one record has any. */
 public final class BlockCounters {
-    private static final int COLUMNS = 6;
+    private static final int COLUMNS = 7;
 
     private final int rows;
     private int[] values = {};
+    private boolean haveLaterMarks;
 
     BlockCounters(int rows) {
         this.rows = rows;
@@ -17,12 +18,23 @@ public final class BlockCounters {
         return values.length == 0;
     }
 
+    /** Whether any has. */
+    boolean haveLaterMarks() {
+        return haveLaterMarks;
+    }
+
     public Counted get(int row) {
         int at = row * COLUMNS;
         return isEmpty() || values[at] == 0
                 ? Counted.NONE
                 : new Counted(
-                        values[at], values[at + 1], values[at + 2], values[at + 3], values[at + 4], values[at + 5]);
+                        values[at],
+                        values[at + 1],
+                        values[at + 2],
+                        values[at + 3],
+                        values[at + 4],
+                        values[at + 5],
+                        values[at + 6]);
     }
 
     public void set(int row, Counted counted) {
@@ -35,6 +47,8 @@ public final class BlockCounters {
             values[at + 3] = counted.downJoules();
             values[at + 4] = counted.fallUpJoules();
             values[at + 5] = counted.fallDownJoules();
+            values[at + 6] = counted.doubtJoules();
+            haveLaterMarks |= counted.hasLaterMarks();
         }
     }
 }

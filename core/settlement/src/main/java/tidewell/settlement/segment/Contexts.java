@@ -26,6 +26,8 @@ final class Contexts {
     static final int FALL = START + 1;
     static final int AGAINST = FALL + 2;
     static final int WITH = AGAINST + 4;
+    static final int LATER_MARKS = WITH + 4;
+    static final int DOUBT = LATER_MARKS + 2;
 
     private Contexts() {}
 

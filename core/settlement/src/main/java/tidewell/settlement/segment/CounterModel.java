@@ -5,14 +5,19 @@ import tidewell.protocol.Counted;
 /**
  * Predicts a unit's counters from its records. A record starts as the last one ended, or else as far after it as their
  * proposals say. The mean gives up less down, so only what reversed within the record, and the fall, are news.
+ * A doubt is the same share of the energy as the last was.
  */
 final class CounterModel {
+    private static final int FIRST_MARKS = (1 << Counted.FIRST_MARK_BITS) - 1;
+
     private final Coder coder;
     private final Block block;
     private final int[] millis;
+    private final boolean hasDoubts;
 
     /** {@code millis} says when each revision was proposed. */
-    CounterModel(Coder coder, Block block, int[] millis) {
+    CounterModel(Coder coder, Block block, int[] millis, boolean hasDoubts) {
+        this.hasDoubts = hasDoubts;
         this.coder = coder;
         this.block = block;
         this.millis = millis;
@@ -25,6 +30,12 @@ final class CounterModel {
             if (block.report()[row] != Block.NO_RECORD) {
                 boolean follows = last >= 0 && block.report()[row] == Block.RECORD;
                 Counted counted = codeRow(row, follows ? last : -1);
+                if (hasDoubts && counted.isPresent()) {
+                    counted = codeDoubt(
+                            counted,
+                            block.counters().get(row),
+                            last < 0 ? Counted.NONE : block.counters().get(last));
+                }
                 block.counters().set(row, counted);
                 last = counted.isPresent() ? row : -1;
             }
@@ -34,7 +45,7 @@ final class CounterModel {
     /** @param last the row of the record before it in the same boot, or -1 if there is none with counters */
     private Counted codeRow(int row, int last) {
         Counted given = block.counters().get(row);
-        int marks = coder.code(Contexts.MARKS + (last < 0 ? 0 : 1), given.marks());
+        int marks = coder.code(Contexts.MARKS + (last < 0 ? 0 : 1), given.marks() & FIRST_MARKS);
         if (marks == 0) {
             return Counted.NONE;
         }
@@ -60,6 +71,25 @@ final class CounterModel {
                 up ? given.upJoules() : given.downJoules(),
                 against + net);
         return new Counted(marks, start, up ? with : against, up ? against : with, fallUp, fallDown);
+    }
+
+    private Counted codeDoubt(Counted first, Counted given, Counted last) {
+        int laterMarks = coder.code(
+                Contexts.LATER_MARKS + (last.statesDoubt() ? 1 : 0), given.marks() >>> Counted.FIRST_MARK_BITS);
+        var known = new Counted(
+                first.marks() | laterMarks << Counted.FIRST_MARK_BITS,
+                first.startClockMillis(),
+                first.upJoules(),
+                first.downJoules(),
+                first.fallUpJoules(),
+                first.fallDownJoules());
+        if (!known.statesDoubt()) {
+            return known;
+        }
+        double share = (double) last.doubtJoules() / (double) Math.max(1, last.grossJoules());
+        int doubt = coder.code(Contexts.DOUBT + (last.doubtJoules() == 0 ? 0 : 1), given.doubtJoules(), (int)
+                Math.round(Math.min(share, 1) * (double) known.grossJoules()));
+        return known.stating(doubt);
     }
 
     /** How likely the power is to have had both signs: not, by noise around zero, or by a reversal. */

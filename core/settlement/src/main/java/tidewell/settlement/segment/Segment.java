@@ -15,7 +15,10 @@ public interface Segment {
     int SCHEDULED_FORMAT = 3;
 
     /** For a segment that needs a field which 0.4.0 lacks. */
-    int NEWEST_FORMAT = 4;
+    int COUNTED_FORMAT = 4;
+
+    /** For a segment with a record that states its doubt, or is as last heard. */
+    int NEWEST_FORMAT = 5;
 
     Contents contents() throws IOException;
 

@@ -2,16 +2,31 @@ package tidewell.settlement.segment;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tidewell.protocol.Counted;
 import tidewell.protocol.log.Deliveries;
 
 /** The counters that a segment has of one unit: those beside its commands, and then those of its late records. */
 public record UnitCounters(List<Row> rows) {
-    private static final int ROW_BYTES = Long.BYTES + 6 * Integer.BYTES;
+    private static final int MOST_ROW_BYTES = Long.BYTES + 7 * Integer.BYTES;
 
     /** Those of the record with this stamp. */
-    public record Row(long stamp, Counted counted) {}
+    public record Row(long stamp, Counted counted) {
+        /** As they are hashed and proved, after the stamp. The marks come first, and say whether a doubt is the last. */
+        public int[] values() {
+            int[] all = {
+                counted.marks(),
+                counted.startClockMillis(),
+                counted.upJoules(),
+                counted.downJoules(),
+                counted.fallUpJoules(),
+                counted.fallDownJoules(),
+                counted.doubtJoules()
+            };
+            return counted.statesDoubt() ? all : Arrays.copyOf(all, all.length - 1);
+        }
+    }
 
     public static UnitCounters of(Revisions revisions, Block block, Deliveries late, int slot) {
         var rows = new ArrayList<Row>();
@@ -30,16 +45,13 @@ public record UnitCounters(List<Row> rows) {
 
     /** As they are hashed. */
     byte[] bytes() {
-        var bytes = ByteBuffer.allocate(rows.size() * ROW_BYTES);
+        var bytes = ByteBuffer.allocate(rows.size() * MOST_ROW_BYTES);
         for (Row row : rows) {
-            bytes.putLong(row.stamp())
-                    .putInt(row.counted().marks())
-                    .putInt(row.counted().startClockMillis())
-                    .putInt(row.counted().upJoules())
-                    .putInt(row.counted().downJoules())
-                    .putInt(row.counted().fallUpJoules())
-                    .putInt(row.counted().fallDownJoules());
+            bytes.putLong(row.stamp());
+            for (int value : row.values()) {
+                bytes.putInt(value);
+            }
         }
-        return bytes.array();
+        return Arrays.copyOf(bytes.array(), bytes.position());
     }
 }

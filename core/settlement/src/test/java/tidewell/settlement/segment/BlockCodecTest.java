@@ -28,6 +28,9 @@ class BlockCodecTest {
             if (seed % 2 == 1) {
                 addCounters(block, random, values);
             }
+            if (seed % 4 == 3) {
+                addLaterMarks(block, random, values);
+            }
 
             Block decoded = BlockCodec.decode(BlockCodec.encode(block, revisions), revisions);
 
@@ -42,14 +45,18 @@ class BlockCodecTest {
     @CsvSource({
         "1, 5c4781e8ce3cdfe9faa826585581304a80cebd36c6ce9a1606761453a11d65f8",
         "3, 7c07906639fcb09163c0b9a49f2434d8527f933996787c71fd5df1bf595ccd68",
+        "4, 09a6aa534d23145af8ec04a12c4f173f85a3486a8d13fd668282b9ac144c5129",
         "2, 6f0730a04dcfd6154be166ae66d695af85b21823ad605f2d37b9dc35ec85e0b7"
     })
     void aCodingNeverChanges(byte version, String hash) throws IOException {
         var random = new Random(1);
         Revisions revisions = revisions(200, () -> 300_000 + random.nextInt(400_000));
         Block block = block(random, 50, revisions, () -> 1_000 + 10 * random.nextInt(300));
-        if (version == 3) {
+        if (version >= 3) {
             addCounters(block, random, () -> random.nextInt(4) * random.nextInt(5_000));
+        }
+        if (version == 4) {
+            addLaterMarks(block, random, () -> random.nextInt(3) * random.nextInt(500));
         }
 
         byte[] coded = BlockCodec.encode(block, revisions, version);
@@ -105,6 +112,22 @@ class BlockCodecTest {
                                         values.getAsInt(),
                                         values.getAsInt(),
                                         values.getAsInt()));
+            }
+        }
+    }
+
+    private static void addLaterMarks(Block block, Random random, IntSupplier values) {
+        for (int row = 0; row < block.rows(); row++) {
+            Counted counted = block.counters().get(row);
+            if (counted.isPresent() && random.nextInt(4) > 0) {
+                var heard = new Counted(
+                        counted.marks() | 16 * random.nextInt(2),
+                        counted.startClockMillis(),
+                        counted.upJoules(),
+                        counted.downJoules(),
+                        counted.fallUpJoules(),
+                        counted.fallDownJoules());
+                block.counters().set(row, random.nextInt(8) == 0 ? heard : heard.stating(values.getAsInt()));
             }
         }
     }
