@@ -30,6 +30,7 @@ import tidewell.input.Yaml;
  * @param founders the nodes that the cluster began with
  * @param listen the address that its ports are bound to
  * @param routes peers that are dialled at another address than their own
+ * @param witness a folder that does not go back with {@code data}
  */
 public record NodeConfig(
         Path file,
@@ -39,6 +40,7 @@ public record NodeConfig(
         InetAddress listen,
         Map<Integer, InetSocketAddress> routes,
         Path data,
+        Path witness,
         Optional<Path> tls,
         int replicas,
         int retentionDays,
@@ -52,6 +54,7 @@ public record NodeConfig(
     private record Keys(
             @Range(max = NodeAddress.MAX_ID) int node,
             String data,
+            @Nullable String witness,
             Yaml nodes,
             @Nullable Yaml joins,
             @Default("tidewell") String cluster,
@@ -97,6 +100,7 @@ public record NodeConfig(
         var routes = new HashMap<Integer, InetSocketAddress>();
         keys.routes().forEach((node, route) -> routes.put(node, route(route, keys)));
         Path place = file.toAbsolutePath();
+        Path data = place.resolveSibling(keys.data()).normalize();
         return new NodeConfig(
                 file,
                 keys.cluster(),
@@ -104,7 +108,8 @@ public record NodeConfig(
                 founders,
                 listen,
                 Map.copyOf(routes),
-                place.resolveSibling(keys.data()).normalize(),
+                data,
+                witness(yaml, keys, place, data),
                 Optional.ofNullable(keys.tls())
                         .map(tls -> place.resolveSibling(tls).normalize()),
                 replicas(yaml, keys, founders.size()),
@@ -208,14 +213,29 @@ public record NodeConfig(
         }
     }
 
+    private static Path witness(Yaml yaml, Keys keys, Path place, Path data) {
+        if (keys.witness() == null) {
+            return Path.of(data + ".witness");
+        }
+        Path witness = place.resolveSibling(keys.witness()).normalize();
+        if (witness.startsWith(data)) {
+            throw yaml.get("witness")
+                    .error("this is inside the data folder, and would go back with it. Name a folder outside.");
+        }
+        return witness;
+    }
+
     private static int replicas(Yaml yaml, Keys keys, int nodes) {
         Integer wanted = keys.replicas();
         if (wanted == null) {
-            return nodes >= 3 ? 3 : 1;
+            return Replicas.leastOn(nodes);
         }
         if (wanted > nodes) {
             throw yaml.get("replicas").error(wanted + " replicas need as many nodes, and nodes lists " + nodes + ".");
         }
+        Replicas.problem(wanted, nodes).ifPresent(problem -> {
+            throw yaml.get("replicas").error("a pool " + problem);
+        });
         return wanted;
     }
 }

@@ -23,37 +23,41 @@ class NewSlotOutOfReachTest extends BackupFixture {
 
     @Override
     int[] nodes() {
-        return new int[] {0, 1, 2};
+        return IntStream.range(0, 9).toArray();
     }
 
     /** An agent takes the slot of any Welcome, so this one undoes those of the nodes that know better. */
     @Test
     void aNodeThatCannotReachTheNewSlotsShardDoesNotNameTheRetiredOne() throws Exception {
-        apply("pools", "pool,sold_kw,shards,replicas\np,10,3,1\n");
+        apply("pools", "pool,sold_kw,shards\np,10,3\n");
         apply("units", UNITS + units("p", 0, 4));
         awaitWelcome(0, welcome -> names(welcome, "p-0", 0));
         apply("units", "unit,standing\np-0,retired\n");
         apply("units", "unit,standing\np-0,active\n");
-        Welcome layout = awaitWelcome(0, welcome -> names(welcome, "p-0", 4));
-        List<Integer> nodeByShard =
-                IntStream.range(0, 3).mapToObj(shard -> holder(layout, shard)).toList();
-        assertThat(nodeByShard).doesNotHaveDuplicates();
+        awaitWelcome(0, welcome -> names(welcome, "p-0", 4));
+        List<Integer> ofNewSlot = holders(1);
+        int asked = holders(2).stream()
+                .filter(Predicate.not(ofNewSlot::contains).and(Predicate.not(holders(0)::contains)))
+                .findFirst()
+                .orElseThrow();
+        assertThat(holders(0)).doesNotContainAnyElementsOf(ofNewSlot);
 
-        cluster.stop(nodeByShard.get(1));
+        cluster.stop(ofNewSlot.stream().mapToInt(node -> node).toArray());
         // Both names are looked up together, and p-3 is in service in shard 0.
-        Welcome answer = awaitWelcome(nodeByShard.get(2), welcome -> names(welcome, "p-3", 3));
+        Welcome answer = awaitWelcome(asked, welcome -> names(welcome, "p-3", 3));
 
         if (names(answer, "p-0", 0)) {
             throw new ToldItsRetiredSlot();
         }
     }
 
-    private int holder(Welcome layout, int shard) {
-        String address = layout.getShards(shard).getAddresses(0);
-        return IntStream.of(nodes())
-                .filter(node -> address.endsWith(":" + cluster.mqttPort(node)))
-                .findAny()
-                .orElseThrow();
+    private List<Integer> holders(int shard) throws Exception {
+        return TestCluster.json(cluster.get(0, "/v1/nodes"))
+                .path("nodes")
+                .valueStream()
+                .filter(node -> node.path("pools").toString().contains("p~" + shard))
+                .map(node -> node.path("id").asInt())
+                .toList();
     }
 
     private static boolean names(Welcome welcome, String unit, int slot) {

@@ -62,8 +62,10 @@ final class Certainty {
         List<Integer> unsure = voters.stream()
                 .filter(node -> attendance.freshPoll(node).map(Poll::getUnsure).orElse(true))
                 .toList();
-        // What follows on from version 0 is another founding, which the nodes of this one ignore.
-        if (directory.version() > 0 && 2 * unsure.size() > voters.size()) {
+        // What follows on from version 0 is another founding, which the nodes of this one ignore. An only member must
+        // not
+        // begin one by itself: it has had no other member to ask whether the cluster exists.
+        if ((directory.version() > 0 || voters.size() == 1) && 2 * unsure.size() > voters.size()) {
             List<String> unheard = silent.isEmpty() ? unheardLogs(directory, census.get()) : List.of();
             List<String> unlisted = silent.isEmpty() ? unlistedLogs(directory, census.get()) : List.of();
             if (!silent.isEmpty() || !unheard.isEmpty() || !unlisted.isEmpty()) {
@@ -90,17 +92,28 @@ final class Certainty {
                 .toList();
     }
 
-    /** A node sets aside a log that moves away, so these came there in versions that are lost. */
+    /** A node sets aside a log that moves away, so these may have come there in versions that are lost. */
     private static List<String> unlistedLogs(Directory directory, Census census) {
         return census.polls().entrySet().stream()
                 .flatMap(poll -> poll.getValue().getIdleLogsList().stream()
                         .filter(log -> directory
                                 .poolRow(log)
-                                .filter(row -> Directory.hosts(row).contains(poll.getKey()))
+                                .filter(row -> Directory.hosts(row).contains(poll.getKey())
+                                        || isLeftover(row, poll.getKey(), census))
                                 .isEmpty())
                         .map(log -> log + " on node " + poll.getKey()))
                 .sorted()
                 .toList();
+    }
+
+    /** The catalog knows that the log was once there, and the group's coordinator knows of no move that the catalog lacks. */
+    private static boolean isLeftover(PoolRow group, int node, Census census) {
+        return (group.getFormerHostsList().contains(node)
+                        || group.getFoundersList().contains(node))
+                && census.coordinator(group)
+                        .filter(report -> !report.getMembersList().contains(node))
+                        .filter(report -> report.getMembersList().containsAll(group.getReplicasList()))
+                        .isPresent();
     }
 
     /** A damaged log says no more until the catalog has given it a leap. */

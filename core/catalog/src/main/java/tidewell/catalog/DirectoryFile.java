@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 import tidewell.catalog.wire.Delta;
 import tidewell.input.Durable;
 
-/** This node's last copy of the directory, so that it starts its pools without waiting for any other. */
+/** A copy of the directory on this node's disk. */
 final class DirectoryFile {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
 
@@ -49,6 +49,10 @@ final class DirectoryFile {
             }
             behind = true;
         }
+    }
+
+    boolean isBehind() {
+        return behind;
     }
 
     void saveIfBehind(Directory directory) {

@@ -3,7 +3,7 @@ package tidewell.catalog;
 import java.util.List;
 
 /**
- * Why the catalog's leader makes no change yet: see {@link Certainty}.
+ * Why the catalog's leader neither changes nor lists anything yet: see {@link Certainty}.
  *
  * @param silent the nodes that may know of later changes
  * @param leaderless the pools and shards whose logs may, once no node is silent
@@ -11,9 +11,15 @@ import java.util.List;
  * @param restarted the members whose disks may be old
  */
 public record Doubt(List<Integer> silent, List<String> leaderless, List<String> unlisted, List<Integer> restarted) {
+    /** A pool with no coordinator is no sign of that, and may be one whose only voter waits for the catalog. */
+    boolean mayHideAMove() {
+        return !silent.isEmpty() || !unlisted.isEmpty();
+    }
+
     public String problem() {
         if (!unlisted.isEmpty()) {
-            return "the catalog may be old, and changes nothing: it does not know the logs of " + unlisted;
+            return "the catalog's members have restarted, and change nothing while there are logs that they do not place there: "
+                    + unlisted;
         }
         return "the catalog's members have restarted, and change nothing until they hear from "
                 + (silent.isEmpty() ? "a coordinator of " + leaderless : "nodes " + silent);
@@ -21,8 +27,9 @@ public record Doubt(List<Integer> silent, List<String> leaderless, List<String> 
 
     public String action() {
         if (!unlisted.isEmpty()) {
-            return "Put the newest `catalog` folders back, or restore the cluster. If those logs are only leftovers,"
-                    + " move them out of `pools`, and restart their nodes.";
+            return "If the disks of nodes " + restarted + " were neither replaced nor restored, those are leftovers:"
+                    + " run `tidewell vouch` for each of these nodes. Otherwise put their newest `catalog` folders back,"
+                    + " or restore the cluster.";
         }
         return (silent.isEmpty() ? "Get those running." : "Start those, empty if need be.")
                 + " Or run `tidewell vouch` for each of nodes " + restarted

@@ -29,6 +29,7 @@ final class Draft {
 
     private Optional<Delta> regained = Optional.empty();
     private long versionForAllNodes;
+    private long versionForWitnesses;
     private boolean leavesTrace;
 
     Draft(Contents base) {
@@ -120,6 +121,16 @@ final class Draft {
         return versionForAllNodes;
     }
 
+    /** A request adds a node, by this version. It too may be a repeat. See {@link Witness}. */
+    void concernsWitnesses(long version) {
+        versionForWitnesses = Math.max(versionForWitnesses, version);
+    }
+
+    /** 0 if there is none. */
+    long versionForWitnesses() {
+        return versionForWitnesses;
+    }
+
     /** The log gets an entry even if nothing changes, so that the next leader knows of the request. See {@link Overtaking}. */
     void leaveTrace() {
         leavesTrace = true;
@@ -171,6 +182,7 @@ final class Draft {
         concerned.clear();
         withNewOwners.clear();
         versionForAllNodes = 0;
+        versionForWitnesses = 0;
         leavesTrace = false;
     }
 

@@ -15,6 +15,7 @@ import tidewell.catalog.wire.PoolEdits;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.input.Names;
+import tidewell.input.Replicas;
 import tidewell.protocol.BackupMarks;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
@@ -154,6 +155,7 @@ final class FleetRestorer {
                 .map(PoolRow::getCommonAddress)
                 .collect(Collectors.toCollection(HashSet::new));
         var edits = PoolEdits.newBuilder();
+        int least = Replicas.leastOn(homes.size());
         for (SavedPool pool : pools) {
             var edit = edits.addEditsBuilder().addGiven(PoolSettings.SOLD_W_FIELD_NUMBER);
             edit.getSettingsBuilder()
@@ -162,9 +164,9 @@ final class FleetRestorer {
             if (pool.getReplicas() > homes.size()) {
                 tally.warn("pool %s had %d replicas, and there are only %d nodes"
                         .formatted(name(pool), pool.getReplicas(), homes.size()));
-                edit.setReplicas(Directory.largestOddUpTo(homes.size()));
+                edit.setReplicas(Math.max(least, Directory.largestOddUpTo(homes.size())));
             } else if (pool.getReplicas() > 0) {
-                edit.setReplicas(pool.getReplicas());
+                edit.setReplicas(Math.max(least, pool.getReplicas()));
             }
             if (pool.getCommonAddress() > 0 && addresses.add(pool.getCommonAddress())) {
                 edit.setCommonAddress(pool.getCommonAddress());

@@ -7,23 +7,15 @@ import tidewell.catalog.wire.Outcome;
 /** One attempt at a request, by what the leader knew as it began. It is judged on the worker, and read on the loop afterwards. */
 final class Hearing {
     private final Census census;
-    private final Optional<Doubt> doubt;
     private boolean premature;
     private Uptake uptake = Uptake.NONE;
 
-    Hearing(Census census, Optional<Doubt> doubt) {
+    Hearing(Census census) {
         this.census = census;
-        this.doubt = doubt;
     }
 
     Outcome.Builder judge(CatalogRequest request, Draft draft, int defaultReplicas, long author) {
         var outcome = Requests.judge(request, draft, census, defaultReplicas);
-        if (doubt.isPresent() && (request.getOnlyIfCertain() || draft.delta().isPresent())) {
-            premature = doubt.get().silent().isEmpty();
-            return refuse(
-                    draft,
-                    doubt.get().problem() + ". Dispatch goes on. " + doubt.get().action());
-        }
         Optional<String> obstacle = Uptake.obstacle(draft, census);
         if (obstacle.isPresent()) {
             premature = true;
@@ -33,9 +25,7 @@ final class Hearing {
         if (Overtaking.canOvertake(request)) {
             draft.leaveTrace();
         }
-        if (doubt.isEmpty()) {
-            draft.sign(author);
-        }
+        draft.sign(author);
         return outcome;
     }
 

@@ -24,7 +24,7 @@ final class Leftovers {
             return;
         }
         asking = true;
-        var question = CatalogRequest.newBuilder().setSurvey(true).setOnlyIfCertain(true);
+        var question = CatalogRequest.newBuilder().setSurvey(true);
         sender.submit(question.build().toByteString(), outcome -> {
             asking = false;
             if (outcome.getStatus() == Outcome.Status.DONE) {

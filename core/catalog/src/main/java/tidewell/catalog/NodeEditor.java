@@ -30,6 +30,11 @@ final class NodeEditor {
                     .filter(node -> node.getState() == State.ACTIVE)
                     .forEach(node -> set(node.getId(), State.FILLING));
         }
+        refuseNoHome();
+        Redundancy.raise(draft, tally);
+        if (edits.getStatesMap().containsValue(State.LEAVING)) {
+            Redundancy.lower(draft, tally);
+        }
         refuseTooFewHomes();
     }
 
@@ -38,6 +43,7 @@ final class NodeEditor {
         var address = NodeAddress.in(row);
         if (directory.node(row.getId()).map(NodeEditor::listeners).equals(Optional.of(listeners(address)))) {
             tally.unchanged();
+            draft.concernsWitnesses(draft.base().directory().version());
             return;
         }
         if (directory.nodeRow(row.getId()).isPresent()) {
@@ -52,6 +58,7 @@ final class NodeEditor {
             }
         }
         draft.node(row.getId()).mergeFrom(row).setState(State.FILLING);
+        draft.concernsWitnesses(draft.version());
         tally.changed("added", () -> "add node " + row.getId() + " at " + address.peer());
     }
 
@@ -79,12 +86,15 @@ final class NodeEditor {
         tally.changed("changed", () -> "node " + id + ": " + Words.of(state) + " -> " + Words.of(wanted));
     }
 
-    private void refuseTooFewHomes() {
-        var directory = draft.directory();
-        long homes = directory.nodeRows().stream().filter(Directory::stays).count();
-        if (homes == 0) {
+    private void refuseNoHome() {
+        if (Redundancy.homes(draft.directory()) == 0) {
             throw Tally.refusal(0, "no node would be left. Add one first.");
         }
+    }
+
+    private void refuseTooFewHomes() {
+        var directory = draft.directory();
+        int homes = Redundancy.homes(directory);
         for (var pool : directory.poolRows()) {
             if (pool.getWantedReplicas() > homes) {
                 throw Tally.refusal(

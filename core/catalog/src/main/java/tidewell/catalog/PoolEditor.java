@@ -94,7 +94,9 @@ final class PoolEditor {
         if (!PoolSetting.SOLD_KW.givenIn(edit)) {
             throw refusal(edit, "does not exist. Correct the name, or give sold_kw to create it.");
         }
-        int possible = defaultReplicas <= homes.size() ? defaultReplicas : Directory.largestOddUpTo(homes.size());
+        int possible = Math.max(
+                Replicas.leastOn(homes.size()),
+                defaultReplicas <= homes.size() ? defaultReplicas : Directory.largestOddUpTo(homes.size()));
         if (!edit.hasReplicas() && possible < defaultReplicas) {
             tally.warn("pool %s has %d of the usual %d replicas, for lack of nodes"
                     .formatted(name, possible, defaultReplicas));
@@ -239,7 +241,7 @@ final class PoolEditor {
         if (!edit.hasReplicas()) {
             return otherwise;
         }
-        Replicas.problem(edit.getReplicas()).ifPresent(problem -> {
+        Replicas.problem(edit.getReplicas(), homes.size()).ifPresent(problem -> {
             throw refusal(edit, problem);
         });
         if (edit.getReplicas() > homes.size()) {

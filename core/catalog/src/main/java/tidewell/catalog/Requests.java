@@ -30,6 +30,7 @@ final class Requests {
                         .forEach(outcome::addUnits);
             case RESTORE -> new FleetRestorer(draft, tally, defaultReplicas, census).apply(request.getRestore());
             case ENLIST -> Refounding.enlist(draft, census, tally);
+            case WHERE_LOGS_ARE -> {}
             case SURVEY -> outcome.addAllNodes(census.survey(contents.directory()));
             case KIND_NOT_SET ->
                 throw new InputException("the catalog's leader does not know this request. Upgrade it.");

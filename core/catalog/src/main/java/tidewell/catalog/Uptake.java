@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tidewell.catalog.wire.Founding;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
@@ -15,9 +16,11 @@ import tidewell.catalog.wire.PoolRow;
  *
  * @param versionByPool the definition that each pool's log must have
  * @param nodes those whose copies must reach {@code version}
+ * @param witnessVersion the one whose nodes most of the catalog's members must have in their {@link Witness}, or 0
  */
-record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version, long patienceMillis) {
-    static final Uptake NONE = new Uptake(Map.of(), List.of(), 0, 0);
+record Uptake(
+        Map<String, Long> versionByPool, List<Integer> nodes, long version, long witnessVersion, long patienceMillis) {
+    static final Uptake NONE = new Uptake(Map.of(), List.of(), 0, 0, 0);
 
     /** Longer than a failover. */
     static final long PATIENCE_MILLIS = 6_000;
@@ -42,6 +45,7 @@ record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version
                 versions,
                 version > 0 ? readers(next, census) : List.of(),
                 version,
+                draft.versionForWitnesses(),
                 PATIENCE_MILLIS + slots / SLOTS_PER_MILLI);
     }
 
@@ -96,7 +100,7 @@ record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version
     }
 
     boolean isNone() {
-        return versionByPool.isEmpty() && nodes.isEmpty();
+        return versionByPool.isEmpty() && nodes.isEmpty() && witnessVersion == 0;
     }
 
     /** Those who have not shown that they have it, in words. */
@@ -105,10 +109,24 @@ record Uptake(Map<String, Long> versionByPool, List<Integer> nodes, long version
                 .filter(wanted -> !logged(directory.poolRow(wanted.getKey()).orElseThrow(), wanted.getValue(), census))
                 .map(Map.Entry::getKey)
                 .toList();
-        List<Integer> behind = behind(nodes, version, census);
+        List<Integer> behind = Stream.concat(
+                        behind(nodes, version, census).stream(), lackingWitnesses(directory, census).stream())
+                .distinct()
+                .toList();
         return pools.isEmpty()
                 ? Optional.of("nodes " + behind).filter(_ -> !behind.isEmpty())
                 : Optional.of("pools " + pools);
+    }
+
+    /** Empty once they are a minority of the members. */
+    private List<Integer> lackingWitnesses(Directory directory, Census census) {
+        List<Integer> lacking = directory.seats().stream()
+                .filter(node -> {
+                    Poll poll = census.polls().getOrDefault(node, Poll.getDefaultInstance());
+                    return witnessVersion > 0 && (poll.getVersion() < witnessVersion || poll.getWitnessUnwritten());
+                })
+                .toList();
+        return 2 * lacking.size() < directory.seats().size() ? List.of() : lacking;
     }
 
     /** What any replica has applied is committed. That of a pool speaks for its shards too. */

@@ -164,11 +164,12 @@ class DeathDuringAJobTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 4, 5})
     void aPoolIsListedAsLargerOnlyOnceACommitTakesAMajorityOfThatSize(int size) {
-        var cluster = withPools(empty(7), 1);
-        cluster.insist(0, Edits.replicas("p0", 1));
-        cluster.await(() -> Directory.hosts(row(cluster)).size() == 1, 60_000);
-
+        var cluster = withPools(empty(1), 1);
+        List<Integer> added = IntStream.range(1, size == 2 ? 2 : 7).boxed().toList();
+        added.forEach(node -> cluster.insist(0, Edits.add(node)));
         cluster.insist(0, Edits.replicas("p0", size));
+
+        added.forEach(cluster::start);
         cluster.await(() -> Lineups.counted(row(cluster)).size() == size, 60_000);
         Lineups.counted(row(cluster)).subList(size / 2, size).forEach(cluster::crash);
 
@@ -227,14 +228,15 @@ class DeathDuringAJobTest {
 
     @Test
     void aLeaverKeepsItsPlaceIfItsSuccessorDiesBeforeItVotes() {
-        var cluster = withPools(empty(4), 1);
-        cluster.insist(0, Edits.replicas("p0", 1));
-        cluster.await(() -> Directory.hosts(row(cluster)).size() == 1, 60_000);
-        int leaver = row(cluster).getReplicas(0);
-        cluster.insist(0, Edits.state(leaver, State.DRAINING));
+        var cluster = withPools(empty(2), 1);
+        int leaver = 1;
+        cluster.start(2);
+        cluster.insist(0, Edits.replace(leaver, 2));
         cluster.await(() -> row(cluster).getMove().getStage() == Stage.RELINKING, 20_000);
 
-        cluster.crash(row(cluster).getReplicas(0));
+        cluster.crash(2);
+        cluster.start(3);
+        cluster.insist(0, Edits.replace(2, 3));
 
         cluster.await(() -> !hosts(cluster, leaver), MENDED_MILLIS);
         assertThat(cluster.commits("p0", 5_000)).isTrue();

@@ -173,13 +173,19 @@ class EveryJobEndsTest {
                 .getReplicasList()
                 .forEach(node ->
                         drain.mergeFrom(Edits.state(node, State.DRAINING).build()));
+        IntStream.range(0, FOUNDERS)
+                .filter(node ->
+                        wantedReplicas == 1 && !row(cluster).getReplicasList().contains(node))
+                .skip(1)
+                .forEach(
+                        node -> drain.mergeFrom(Edits.state(node, State.LEAVING).build()));
         cluster.nodes().forEach(node -> node.whole = false);
-        cluster.insist(0, Edits.replicas("p0", wantedReplicas));
         cluster.insist(0, drain);
         cluster.nodes().forEach(node -> node.whole = true);
 
         cluster.await(() -> settled(cluster), 120_000);
 
+        assertThat(row(cluster).getReplicasList()).hasSize(wantedReplicas);
         assertThat(cluster.commits("p0", 10_000)).isTrue();
         assertThat(cluster.history.breaches).isEmpty();
     }

@@ -42,19 +42,27 @@ class JobsUnderFaultsTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("seeds")
     void nothingCommittedIsLostAndEveryJobEndsOnceTheFaultsDo(int seed) {
-        new Story(root, seed).play(seed % 2 == 0);
+        new Story(root, seed, false).play(seed % 2 == 0);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("seeds")
+    void norIfANodeThatHasLostItsDiskStartsCutOff(int seed) {
+        new Story(root, seed, true).play(seed % 2 == 0);
     }
 
     private static final class Story {
         private final SplittableRandom random;
         private final Cluster cluster;
+        private final boolean startsCutOff;
         private final Map<Integer, Runnable> copies = new HashMap<>();
         private final List<String> told = new ArrayList<>();
 
         /** The node that has lost its disk and has not caught up. The promises allow one. */
         private Optional<Integer> emptied = Optional.empty();
 
-        Story(Path root, int seed) {
+        Story(Path root, int seed, boolean startsCutOff) {
+            this.startsCutOff = startsCutOff;
             random = new SplittableRandom(seed);
             int founders = List.of(1, 3, 6).get(seed % 3);
             cluster = new Cluster(root, founders, seed, random.nextBoolean() ? SITES : List.of());
@@ -167,7 +175,7 @@ class JobsUnderFaultsTest {
             cluster.nodes().forEach(node -> node.whole = true);
         }
 
-        /** Only while every group has a disk to spare, and, as the promises ask of one that may take itself for a sole replica, while it can hear the others. */
+        /** Only while every group has a disk to spare. */
         private void empty(int node) {
             mend();
             write(Census.ABSENT_MILLIS);
@@ -182,6 +190,7 @@ class JobsUnderFaultsTest {
                 emptied = Optional.of(node);
                 cluster.crash(node);
                 copies.getOrDefault(node, () -> cluster.wipe(node)).run();
+                cluster.cutOff = startsCutOff ? Set.of(node) : Set.of();
                 cluster.start(node);
                 write(node == 0 || copies.containsKey(node) ? 3_000 : 0);
             }
@@ -192,6 +201,7 @@ class JobsUnderFaultsTest {
                     && statuses(node).anyMatch(status -> status.need() == Need.WORD_FOR_DISK)) {
                 tell("a word for the disk of node " + node.id);
                 var _ = node.catalog.vouch(List.of());
+                var _ = node.catalog.vouchForOnlyVoters();
                 node.logs.values().forEach(PoolLog::vouch);
             }
         }

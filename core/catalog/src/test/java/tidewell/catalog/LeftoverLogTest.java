@@ -45,11 +45,25 @@ class LeftoverLogTest {
     }
 
     @Test
+    void norIfItIsFirstSeenInSuchARestart() {
+        ALL.forEach(cluster::kill);
+        ALL.forEach(cluster::start);
+        cluster.run(30_000);
+
+        assertThat(cluster.ask(0, Edits.pools(8001)).getProblem()).isEmpty();
+        assertThat(cluster.node(away).dropped).containsExactly("p0");
+    }
+
+    /** The pool's own log has yet to show that it has not moved back. */
+    @Test
     void itIsKeptWhileTheLeaderIsInDoubt() {
+        cluster.leaderless.add("p0");
         ALL.forEach(cluster::kill);
         ALL.forEach(cluster::start);
         cluster.run(30_000);
         assertThat(cluster.node(away).dropped).isEmpty();
+        assertThat(cluster.ask(0, Edits.pools(8001)).getProblem())
+                .containsSubsequence("p0 on node " + away, "leftovers", "`tidewell vouch`", "restore");
 
         cluster.vouch(cluster.directory().seats());
         cluster.run(3_000);

@@ -16,7 +16,7 @@ class LostAfterAMoveTest {
     Path root;
 
     @ParameterizedTest
-    @CsvSource({"3, 1", "3, 3", "1, 1"})
+    @CsvSource({"3, 1", "3, 3", "4, 1"})
     void itsLogIsFoundedAgainOnceNoNodeMayHaveIt(int replicas, int moved) {
         var cluster = new Cluster(root, 9, 1);
         cluster.realLogs = true;

@@ -121,9 +121,9 @@ class MembershipTest {
     }
 
     @Test
-    void aPoolGrowsToFiveReplicasAndShrinksToOne() {
+    void aPoolGrowsToFiveReplicasAndShrinksToThree() {
         var cluster = cluster(5);
-        for (int count : List.of(5, 1)) {
+        for (int count : List.of(5, 3)) {
             cluster.insist(0, Edits.replicas("p3", count));
             cluster.await(
                     () -> cluster.nodes().stream()
@@ -139,7 +139,8 @@ class MembershipTest {
                     120_000);
         }
         assertThat(cluster.directory().pool("p3").orElseThrow().members())
-                .containsExactly(cluster.coordinators.get("p3"));
+                .hasSize(3)
+                .contains(cluster.coordinators.get("p3"));
     }
 
     @Test

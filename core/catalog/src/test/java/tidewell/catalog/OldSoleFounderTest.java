@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.NodeRow.State;
 
-/** The founder of a cluster of one has been drained, so no group calls it. It gets its disk of that time, while the others run. */
+/** The founder of a cluster of one has been drained, so no group calls it. Its whole machine goes back to that time, the witness too. */
 class OldSoleFounderTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 250, 500, 750})
@@ -27,6 +27,7 @@ class OldSoleFounderTest {
 
         cluster.crash(0);
         oldDisk.run();
+        cluster.loseWitness(0);
         cluster.start(0);
         for (int step = 0; step < 250; step++) {
             cluster.node(0).logs.values().forEach(PoolLog::propose);
@@ -65,6 +66,7 @@ class OldSoleFounderTest {
         cluster.cutOff = Set.of(0);
         cluster.crash(0);
         oldDisk.run();
+        cluster.loseWitness(0);
         cluster.start(0);
         for (int change = 1; change <= changes; change++) {
             cluster.insist(0, Edits.pools(1000 + change, 500));

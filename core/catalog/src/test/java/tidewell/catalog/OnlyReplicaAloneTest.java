@@ -9,54 +9,92 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.wire.NodeRow.State;
-import tidewell.testkit.ExpectedToFail;
 
-/** The home of a pool's only replica starts, and hears neither of the two other nodes. It has the same disk in both cases. */
+/** Node 0 of three has a pool's only replica, as 0.5.0 allowed. All three have stopped. */
 class OnlyReplicaAloneTest {
+    private static final List<Integer> ALL = List.of(0, 1, 2);
+
     private Cluster cluster;
-    private int home;
 
     @BeforeEach
-    void found(@TempDir Path root) {
-        cluster = new Cluster(root, 3, 1);
-        cluster.realLogs = true;
-        cluster.insist(0, Edits.pools(1000));
-        cluster.insist(0, Edits.replicas("p0", 1));
-        cluster.await(() -> hosts().size() == 1, 120_000);
-        cluster.run(3_000);
-        assertThat(cluster.commits("p0", 10_000)).isTrue();
-        home = hosts().getFirst();
+    void stopAll(@TempDir Path root) {
+        cluster = Cluster.withOnlyReplica(root, 3);
     }
 
     @Test
-    void itGoesOnWhileTheOthersAreDead() {
-        List.of(0, 1, 2).forEach(cluster::kill);
-        cluster.start(home);
+    void itGoesOnOnceTheOthersAreBackAndGetsThreeReplicas() {
+        ALL.forEach(cluster::start);
 
-        assertThat(cluster.commits("p0", 30_000)).isTrue();
+        assertThat(cluster.commits("p0", 10_000)).isTrue();
+        cluster.await(() -> Lineups.of(cluster.pool("p0")).voters().size() == 3, 60_000);
+        cluster.run(5_000);
+        cluster.crash(0);
+        assertThat(cluster.commits("p0", 10_000)).isTrue();
+        assertThat(cluster.history.breaches).isEmpty();
     }
 
     @Test
-    @ExpectedToFail("L2d")
-    void itTakesNoEntryIfTheReplicaHasLeftSinceThatDisk() {
-        Runnable oldDisk = cluster.copyDisk(home);
-        cluster.insist(0, Edits.state(home, State.DRAINING));
-        cluster.await(() -> !hosts().contains(home), 120_000);
+    void orOnceAPersonVouchesWhileTheyAreDead() {
+        cluster.start(0);
+        assertThat(cluster.commits("p0", 30_000)).isFalse();
+        Wait wait = cluster.node(0).catalog.waits().getFirst();
+        assertThat(wait.action()).contains("`tidewell vouch 0`");
+        assertThat(wait.logs()).containsExactly("p0");
+
+        var started = cluster.node(0).catalog.vouchForOnlyVoters();
+
+        assertThat(cluster.commits("p0", 10_000)).isTrue();
+        assertThat(started).isCompletedWithValue(List.of("p0"));
+        assertThat(cluster.node(0).catalog.waits()).isEmpty();
+    }
+
+    @Test
+    void itTakesNoEntryIfThePoolHasGrownSinceThatDisk() {
+        Runnable oldDisk = cluster.copyDisk(0);
+        ALL.forEach(cluster::start);
+        cluster.run(60_000);
         assertThat(cluster.commits("p0", 10_000)).isTrue();
 
-        cluster.cutOff = Set.of(home);
-        cluster.crash(home);
-        oldDisk.run();
-        cluster.start(home);
-        for (int step = 0; step < 20; step++) {
-            cluster.node(home).logs.values().forEach(PoolLog::propose);
-            cluster.run(500);
-        }
+        proposeAlone(oldDisk);
 
         assertThat(cluster.history.breaches).isEmpty();
     }
 
-    private List<Integer> hosts() {
-        return List.copyOf(Directory.hosts(cluster.directory().poolRow("p0").orElseThrow()));
+    @Test
+    void norIfTheReplicaHasLeftSinceThatDisk() {
+        Runnable oldDisk = cluster.copyDisk(0);
+        ALL.forEach(cluster::start);
+        cluster.start(3);
+        cluster.insist(0, Edits.add(3));
+        cluster.insist(0, Edits.state(0, State.DRAINING));
+        cluster.await(() -> !Directory.hosts(cluster.pool("p0")).contains(0), 120_000);
+        assertThat(cluster.commits("p0", 10_000)).isTrue();
+
+        proposeAlone(() -> {
+            oldDisk.run();
+            cluster.loseWitness(0);
+        });
+
+        assertThat(cluster.history.breaches).isEmpty();
+    }
+
+    /** Every copy of the catalog is old, and only the logs on the other disks show it. */
+    @Test
+    void norWhileOtherNodesHaveLogsOfThePool() {
+        List.of(1, 2).forEach(node -> cluster.logsOnDisk.put(node, List.of("p0")));
+        ALL.forEach(cluster::start);
+
+        assertThat(cluster.commits("p0", 30_000)).isFalse();
+    }
+
+    private void proposeAlone(Runnable disk) {
+        cluster.cutOff = Set.of(0);
+        cluster.crash(0);
+        disk.run();
+        cluster.start(0);
+        for (int step = 0; step < 20; step++) {
+            cluster.node(0).logs.values().forEach(PoolLog::propose);
+            cluster.run(500);
+        }
     }
 }

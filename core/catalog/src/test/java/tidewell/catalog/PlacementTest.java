@@ -60,7 +60,7 @@ class PlacementTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 2, 2", "4, 3, 3", "2, 3, 1", "4, 5, 3"})
+    @CsvSource({"2, 2, 2", "4, 3, 3", "2, 3, 2", "4, 5, 3", "4, 1, 3", "1, 3, 1"})
     void aNewPoolGetsTheUsualReplicasIfThereAreNodesForThem(int nodes, int usual, int expected) {
         var directory = after(cluster(nodes), Edits.pools(100), usual).directory();
         assertThat(directory.poolRow("p0").orElseThrow().getReplicasList()).hasSize(expected);

@@ -15,7 +15,7 @@ import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.Outcome.Status;
-import tidewell.testkit.ExpectedToFail;
+import tidewell.catalog.wire.UnitQuery;
 
 /** The catalog's members restart while node 3, which is none, is silent. */
 class StartOfAllTest {
@@ -72,13 +72,12 @@ class StartOfAllTest {
     }
 
     @Test
-    void theLeaderSaysWhatItWaitsForAndStillLists() {
+    void theLeaderSaysWhatItWaitsForAndListsNothing() {
         restartWithoutNode3();
 
         assertThat(cluster.node(cluster.leader()).catalog.doubt())
                 .contains(new Doubt(List.of(3), List.of(), List.of(), MEMBERS));
-        assertThat(cluster.ask(0, CatalogRequest.newBuilder().setSurvey(true)).getNodesList())
-                .hasSize(4);
+        assertNothingIsListed();
     }
 
     @Test
@@ -125,9 +124,7 @@ class StartOfAllTest {
         cluster.run(30_000);
 
         assertThat(enrol().getProblem()).contains("a coordinator of [p0]", "vouch");
-        assertThat(cluster.ask(0, CatalogRequest.newBuilder().setSurvey(true).setOnlyIfCertain(true))
-                        .getStatus())
-                .isEqualTo(Status.UNAVAILABLE);
+        assertNothingIsListed();
 
         cluster.leaderless.clear();
         assertThat(enrol().getProblem()).contains("log of p0", "restore");
@@ -143,9 +140,7 @@ class StartOfAllTest {
         cluster.run(30_000);
 
         assertThat(enrol().getProblem()).contains("p1 on node 3", "restore");
-        assertThat(cluster.ask(0, CatalogRequest.newBuilder().setSurvey(true).setOnlyIfCertain(true))
-                        .getStatus())
-                .isEqualTo(Status.UNAVAILABLE);
+        assertNothingIsListed();
 
         cluster.vouch(MEMBERS);
         assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
@@ -165,17 +160,14 @@ class StartOfAllTest {
     }
 
     @Test
-    void theNodeThatAPoolsOnlyReplicaHasLeftDoesNotStartItAnew() {
-        cluster.insist(0, Edits.replicas("p0", 1));
-        cluster.await(() -> hostsOfP0().size() == 1, 120_000);
-        cluster.run(3_000);
+    void theNodeThatAReplicaHasLeftDoesNotStartItAnew() {
         int former = hostsOfP0().getFirst();
         List<Integer> all = List.of(0, 1, 2, 3);
         List<Runnable> oldDisks = all.stream().map(cluster::copyDisk).toList();
         cluster.insist(0, Edits.state(former, NodeRow.State.DRAINING));
         cluster.await(() -> !hostsOfP0().contains(former), 120_000);
         cluster.run(3_000);
-        cluster.logsOnDisk.put(hostsOfP0().getFirst(), List.of("p0"));
+        hostsOfP0().forEach(host -> cluster.logsOnDisk.put(host, List.of("p0")));
         cluster.onlyCatalogsGoBack = true;
         restart(all, oldDisks);
         cluster.run(3_000);
@@ -232,9 +224,8 @@ class StartOfAllTest {
         assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
     }
 
-    /** The members read and hear just what those of a sound cluster of four do. */
+    /** But for their witnesses, the members read and hear just what those of a sound cluster of four do. */
     @Test
-    @ExpectedToFail("L13")
     void nothingIsConfirmedWhileOnlyANodeThatTheOldDisksDoNotListKnowsMore() {
         List<Integer> listed = List.of(0, 1, 2, 3);
         List<Runnable> oldDisks = listed.stream().map(cluster::copyDisk).toList();
@@ -246,6 +237,23 @@ class StartOfAllTest {
         cluster.run(30_000);
 
         assertThat(enrol().getStatus()).isEqualTo(Status.UNAVAILABLE);
+        cluster.cutOff = Set.of();
+        cluster.run(60_000);
+        assertThat(enrol().getStatus()).isEqualTo(Status.DONE);
+    }
+
+    private void assertNothingIsListed() {
+        var confirmed = cluster.node(0).catalog.confirm();
+        cluster.await(confirmed::isDone, 30_000);
+        assertThat(confirmed.join().getStatus()).isEqualTo(Status.UNAVAILABLE);
+        assertThat(List.of(
+                        CatalogRequest.newBuilder().setSurvey(true),
+                        CatalogRequest.newBuilder().setFindUnit("u"),
+                        CatalogRequest.newBuilder()
+                                .setListUnits(UnitQuery.newBuilder().setPool("p0")),
+                        Edits.pools(8000)))
+                .allSatisfy(request ->
+                        assertThat(cluster.ask(0, request).getStatus()).isEqualTo(Status.UNAVAILABLE));
     }
 
     private void restartWithoutNode3() {

@@ -6,12 +6,25 @@ import java.util.Optional;
 public final class Replicas {
     public static final int MOST = 7;
 
+    /** With fewer, one lost or old disk can lose what was accepted, or stop the pool. */
+    private static final int SAFE = 3;
+
     private Replicas() {}
 
-    /** What is wrong with this many, and what to do. It reads on from the name of a pool. */
-    public static Optional<String> problem(int count) {
-        return count >= 1 && count <= MOST
-                ? Optional.empty()
-                : Optional.of("cannot have " + count + " replicas. Give 1 to " + MOST + ".");
+    public static int leastOn(int nodes) {
+        return Math.min(SAFE, nodes);
+    }
+
+    /** What is wrong with this many on so many nodes, and what to do. It reads on from the name of a pool. */
+    public static Optional<String> problem(int count, int nodes) {
+        int least = leastOn(nodes);
+        if (count < 1 || count > MOST) {
+            return Optional.of("cannot have " + count + " replicas. Give " + least + " to " + MOST + ".");
+        }
+        return count < least
+                ? Optional.of(
+                        "needs at least %d replicas on %d nodes, or one bad disk can lose accepted targets. Give %1$d or more."
+                                .formatted(least, nodes))
+                : Optional.empty();
     }
 }

@@ -89,7 +89,9 @@ public final class SelfCheck {
     /** A node that holds no replica may only not have heard of its pools yet. */
     public static boolean ready(HostedPools pools, Catalog catalog) {
         List<HostedPool> hosted = pools.all();
-        return (catalog.informed() || !hosted.isEmpty()) && hosted.stream().allMatch(HostedPool::readyAndWhole);
+        return (catalog.informed() || !hosted.isEmpty())
+                && !catalog.holdsBack()
+                && hosted.stream().allMatch(HostedPool::readyAndWhole);
     }
 
     /** Why a restart of the process would help, if it would. */
@@ -158,6 +160,9 @@ public final class SelfCheck {
 
     private void checkHistories(List<Finding> found) {
         subject.catalog().doubt().ifPresent(doubt -> found.add(Finding.warning(doubt.problem(), doubt.action())));
+        subject.catalog()
+                .waits()
+                .forEach(wait -> found.add(new Finding(Finding.CRITICAL, wait.problem(), wait.action(), wait.logs())));
         for (int node : subject.catalog().parted()) {
             found.add(
                     Finding.critical(

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.catalog.Catalog;
@@ -94,6 +95,8 @@ final class VouchRoute {
 
     private CompletableFuture<Vouched> vouchHere(Word word) {
         var seat = inTime(catalog.vouch(word.gone()));
+        var started =
+                catalog.vouchForOnlyVoters().completeOnTimeout(List.of(), REPLICA_PATIENCE_SECONDS, TimeUnit.SECONDS);
         List<HostedPool> hosted = pools.all();
         List<HostedPool> damaged = hosted.stream().filter(VouchRoute::isDamaged).toList();
         CompletableFuture<Void> leapt = seat.thenCompose(_ -> leap(damaged));
@@ -103,11 +106,18 @@ final class VouchRoute {
             byPool.put(pool.placement().pool(), fit.thenCompose(_ -> inTime(pool.vouch(word.gone()))));
         }
         return CompletableFuture.allOf(byPool.values().toArray(CompletableFuture<?>[]::new))
-                .thenCombine(seat, (_, seatWaited) -> {
+                .thenCompose(_ -> started)
+                .thenCombine(seat, (onlyVoters, seatWaited) -> {
                     var waited = byPool.entrySet().stream()
                             .filter(pool -> pool.getValue().join())
                             .map(Map.Entry::getKey);
-                    var vouched = new Vouched(calls.self(), waited.toList(), seatWaited);
+                    var vouched = new Vouched(
+                            calls.self(),
+                            Stream.concat(waited, onlyVoters.stream())
+                                    .sorted()
+                                    .distinct()
+                                    .toList(),
+                            seatWaited);
                     LOG.warn(
                             "{} vouched for this node's disk, and gave up {}: {}", word.person(), word.gone(), vouched);
                     return vouched;

@@ -94,7 +94,7 @@ final class ScenarioReader {
             throw file.get("sites")
                     .error(nodes + " nodes cannot fill " + sites + " sites. Use more nodes or fewer sites.");
         }
-        Replicas.problem(replicas).ifPresent(problem -> {
+        Replicas.problem(replicas, nodes).ifPresent(problem -> {
             throw file.get("replicas").error("a pool " + problem);
         });
         if (replicas > nodes) {

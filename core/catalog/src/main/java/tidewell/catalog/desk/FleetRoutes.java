@@ -56,7 +56,7 @@ final class FleetRoutes {
         SavedFleet fleet = FleetCopy.read(new FleetCopy.Source() {
                     @Override
                     public Directory current() throws InterruptedException {
-                        asker.ask(CatalogRequest.newBuilder().setSurvey(true).setOnlyIfCertain(true));
+                        asker.ask(CatalogRequest.newBuilder().setSurvey(true));
                         return catalog.directory();
                     }
 

@@ -248,9 +248,9 @@ class FleetDeskTest extends DeskFixture {
                 .contains("band_pct 3 -> 5, offtake_positive false -> true");
         assertThat(run("pools", "apply", file("pool,sold_kw,notes\nnorth,1000,x\nsouth,500,y\n")))
                 .isEqualTo("2 unchanged\n");
-        assertThat(run("pools", "create", "east", "sold_kw=20", "replicas=1")).contains("create east on nodes [");
+        assertThat(run("pools", "create", "east", "sold_kw=20", "replicas=4")).contains("create east on nodes [");
         String export = run("pools", "list", "--csv");
-        assertThat(export).containsPattern("east,20,2000,4000,3,10,false,.*,1,3,1\n");
+        assertThat(export).containsPattern("east,20,2000,4000,3,10,false,.*,4,3,1\n");
         assertThat(run("pools", "apply", file(export))).isEqualTo("3 unchanged\n");
     }
 
@@ -260,6 +260,7 @@ class FleetDeskTest extends DeskFixture {
             set    | north | period_ms=60000     | must be at least twice period_ms
             set    | north | deadline_ms=3000 fence_ms=3000 | must be below deadline_ms
             set    | north | deadline_ms=2999 | out of range
+            set    | north | replicas=2          | needs at least 3 replicas on 4 nodes
             set    | north | replicas=5          | cannot have 5 replicas on 4 nodes
             set    | north | common_address=2    | would share common_address 2
             set    | nort  | sold_kw=5           | there is no pool "nort"
