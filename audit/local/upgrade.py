@@ -120,10 +120,13 @@ class Upgrade:
         run.await_ready()
         time.sleep(SETTLE_S)
         for pool in run.fleet.pools:
-            applied = [each.handled for each in run.history.commands if each.pool == pool and each.outcome == "applied"]
-            again = min((at for at in applied if at > stopped + 1), default=0)
+            new = {each.epoch for each in run.history.attempts
+                   if each.pool == pool and each.answer == "accepted" and not each.outdated and each.sent > stopped}
+            again = min((each.handled for each in run.history.commands
+                         if each.pool == pool and each.outcome == "applied" and each.epoch in new
+                         and each.handled > stopped), default=0)
             run.history.probe("upgrade", f"{pool} is dispatched again", True, again > 0)
-            say(f"{pool}: its units applied a new command {again - stopping:.1f} s after the nodes were told to stop")
+            say(f"{pool}: a unit followed a new target {again - stopping:.1f} s after the nodes were told to stop")
 
     def _refuse_the_way_back(self, harm: Harm) -> None:
         probe, cluster = partial(harm.run.history.probe, "upgrade"), harm.cluster

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
@@ -88,7 +89,24 @@ class FirstStartTest {
     }
 
     @Test
-    void norFromStartingAgainOnceItHasUpgradedItsFolder() throws Exception {
+    void aStragglerThatGreetsARunningNodeIsAFinding() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, null)) {
+            cluster.start(0);
+
+            Eventually.holds("the status names it", () -> {
+                try (var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.peerPort(0))) {
+                    var greeting = ByteBuffer.allocate(5 * Integer.BYTES);
+                    greeting.asIntBuffer().put(new int[] {0x54494445, 1, "tidewell".hashCode(), 2, 0});
+                    socket.getOutputStream().write(greeting.array());
+                    socket.getInputStream().readAllBytes();
+                }
+                return cluster.get(0, "/v1/status").body().contains("node 2 runs a release that cannot work");
+            });
+        }
+    }
+
+    @Test
+    void itStartsAmongThemOnceItHasUpgradedItsFolder() throws Exception {
         try (var cluster = new TestCluster(folder, 3, null)) {
             cluster.start(0);
             cluster.stop(0);

@@ -117,6 +117,7 @@ public final class SelfCheck {
         checkDisk(found);
         checkClock(found);
         checkStrangers(found);
+        checkReleases(found);
         checkHistories(found);
         subject.pools().all().forEach(pool -> checkPool(pool, nowMillis, found));
         subject.catalog().seatStatus().ifPresent(seat -> checkWait("the catalog", seat, found));
@@ -145,6 +146,15 @@ public final class SelfCheck {
                         self + " has trouble with its disk: " + problem,
                         "Free space, or replace the disk. Restart no other node until then.",
                         problems.keySet().toArray(String[]::new))));
+    }
+
+    private void checkReleases(List<Finding> found) {
+        for (int node : premises.peers().ofOtherReleases()) {
+            found.add(Finding.critical(
+                    "node " + node + " runs a release that cannot work with that of " + self
+                            + ", and they ignore each other",
+                    "Restart the one with the older release on the newer."));
+        }
     }
 
     private void checkStrangers(List<Finding> found) {
@@ -190,14 +200,21 @@ public final class SelfCheck {
         return subject.clock().machineError();
     }
 
+    private static String aheadOrBehind(Duration error) {
+        return Math.max(1, error.abs().plusMillis(500).toSeconds()) + (error.isNegative() ? " s behind" : " s ahead");
+    }
+
     private void checkClock(List<Finding> found) {
         Duration error = clockError();
-        String off = "the clock of %s is %d s %s"
-                .formatted(
-                        self,
-                        Math.max(1, error.abs().plusMillis(500).toSeconds()),
-                        error.isNegative() ? "behind" : "ahead");
-        if (subject.clock().wallTrust() == Clock.Trust.DISPUTED) {
+        String off = "the clock of %s is %s".formatted(self, aheadOrBehind(error));
+        Duration leap = subject.clock().leap();
+        if (!leap.isZero()) {
+            found.add(
+                    Finding.critical(
+                            "most nodes' clocks have stepped, and are " + aheadOrBehind(leap) + ", by the time that "
+                                    + self + " keeps",
+                            "It closes up by 18 s an hour, and statements mark this time. If the step was wrong, mend NTP. If it was right and is large, restart all nodes together."));
+        } else if (subject.clock().wallTrust() == Clock.Trust.DISPUTED) {
             found.add(
                     Finding.critical(
                             (error.isZero() ? "the clock of " + self + " disagrees with another's" : off)
