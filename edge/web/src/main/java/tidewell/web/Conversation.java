@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.input.InputException;
@@ -14,12 +12,11 @@ import tidewell.web.identity.Identity;
 /**
  * Answers the requests of one connection in turn.
  *
- * @param client asked anew for each request, and empty once its certificate no longer holds
  * @param otherRequests shared by all requests but targets and notices
  */
 record Conversation(
         Connection connection,
-        Supplier<Optional<Identity>> client,
+        Client client,
         boolean tls,
         Router router,
         Places otherRequests,
@@ -114,9 +111,9 @@ record Conversation(
     }
 
     private Identity identify(Exchange exchange) {
-        return client.get().orElseThrow(() -> {
+        return client.identity().get().orElseThrow(() -> {
             exchange.hangUpAfterwards();
-            return new HttpException(403, "this certificate is revoked or expired: ask for a new one");
+            return new HttpException(403, client.refusal());
         });
     }
 

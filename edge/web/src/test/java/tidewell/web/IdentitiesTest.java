@@ -86,6 +86,15 @@ class IdentitiesTest {
         server.close();
     }
 
+    @Test
+    void aSoundCertificateWithNoKnownRoleIsToldThat() {
+        NodeClient client = client(authority.credentials(new Identity(Role.LOCAL, "tso", Set.of())));
+
+        assertThatThrownBy(() -> client.get("/anyone", String.class))
+                .hasMessageContainingAll("CN=tso,O=local", "names no known role")
+                .hasMessageNotContaining("revoked");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "ADMIN,    /anyone /read /read/mine /read/other /listen /administer",

@@ -87,6 +87,30 @@ class WebServerTest {
     }
 
     @Test
+    void aHeadGetsWhatAGetWouldButForTheBody() throws IOException {
+        assertThat(send("HEAD /echo/a", "", ""))
+                .startsWith("HTTP/1.1 200")
+                .containsIgnoringCase("content-length: 8")
+                .endsWith("\r\n\r\n");
+        assertThat(send("HEAD /pools/p", JSON, "{}")).startsWith("HTTP/1.1 405");
+        assertThat(orders).hasValue(0);
+    }
+
+    @Test
+    void soItDoesOfABodyThatNeverEnds() throws IOException {
+        router.get(
+                "/endless",
+                Access.READ,
+                _ -> Response.stream("text/plain", out -> {
+                    while (true) {
+                        out.write('x');
+                    }
+                }));
+
+        assertThat(send("HEAD /endless", "", "")).startsWith("HTTP/1.1 200").endsWith("\r\n\r\n");
+    }
+
+    @Test
     void wrongPathsAndMethodsAreToldApart() throws IOException {
         assertThat(send("GET /nowhere", "", "")).startsWith("HTTP/1.1 404");
         assertThat(send("GET /pools/p", "", "")).startsWith("HTTP/1.1 405").contains("takes [POST]");

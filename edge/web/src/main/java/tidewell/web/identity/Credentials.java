@@ -196,6 +196,19 @@ public final class Credentials {
         }
     }
 
+    /** Why {@link #identify} may find nobody at the other end of a finished handshake. */
+    public static String refusalOf(SSLSession session) {
+        try {
+            var certificate = (X509Certificate) session.getPeerCertificates()[0];
+            return Identity.of(certificate).isPresent()
+                    ? "this certificate is revoked or expired: ask for a new one"
+                    : "this certificate's subject, %s, names no known role: it needs one CN, and one O that is a role such as operator"
+                            .formatted(certificate.getSubjectX500Principal().getName());
+        } catch (SSLPeerUnverifiedException anonymous) {
+            return "no certificate was shown";
+        }
+    }
+
     /** When the certificate ends that each operator and maker last showed, unless it no longer holds. */
     public SortedMap<String, Instant> clientExpiries() {
         lastShown.values().removeIf(certificate -> !keys.stillTrusts(certificate));
