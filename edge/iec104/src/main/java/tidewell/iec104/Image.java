@@ -11,11 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import tidewell.planner.Figures;
 
 /** One pool's points, as one master should see them and as it last did. */
 final class Image {
     /** A feed that is older than this is no longer shown as valid. */
     static final long STALE_MILLIS = 2_000;
+
+    /** A few units are always away, so a flag for any silent one would never go out. */
+    private static final double LEAST_SHARE_ANSWERING = 0.9;
 
     private static final int INVALID = 0x80;
     private static final int NOT_TOPICAL = 0x40;
@@ -82,8 +86,18 @@ final class Image {
         }
         double number =
                 point.in(feed, pool.settings(), readMillis) * (point.kind == Point.Kind.SIGNED ? pool.sign() : 1);
-        return new Value(
-                number / binding.step(), !fresh ? INVALID : feed.ready() || point == Point.READY ? 0 : NOT_TOPICAL);
+        return new Value(number / binding.step(), fresh ? quality(point, feed) : INVALID);
+    }
+
+    /** A sum of meters has only the units that answer. Others cover for the rest, but its power is not known. */
+    private static int quality(Point point, Feed feed) {
+        Figures figures = feed.figures();
+        boolean lacksSilentUnits = point == Point.POWER || point == Point.BASELINE;
+        if ((lacksSilentUnits || point == Point.DELIVERY) && figures.answering() == 0) {
+            return INVALID;
+        }
+        boolean partial = lacksSilentUnits && figures.answering() < LEAST_SHARE_ANSWERING * figures.units();
+        return partial || (!feed.ready() && point != Point.READY) ? NOT_TOPICAL : 0;
     }
 
     private List<Asdu> pack(Map<Binding, Value> values, int cause, int originator, ByteString time) {

@@ -29,6 +29,7 @@ final class FakePlant implements Plant {
     volatile List<Pool> pools = List.of(NORTH, SOUTH);
     volatile boolean reachable = true;
     volatile boolean ready = true;
+    volatile int answering = 97;
     volatile boolean isShort;
     volatile boolean awaitingMeters;
     volatile Consumer<String> warned = _ -> {};
@@ -60,7 +61,7 @@ final class FakePlant implements Plant {
     @Override
     public CompletableFuture<Optional<Feed>> read(String pool) {
         var up = new Figures.Direction(2_400_000, 1_900_000, 1_000_000, 1_900_000, 2_400_000, 5_000_000, 0, 0);
-        var figures = new Figures(100, 97, 250_000, -40_000, 0, up, up, List.of());
+        var figures = new Figures(100, answering, 250_000, -40_000, 0, up, up, List.of());
         long target = accepted.isEmpty() ? 0 : accepted.getLast().targetWatts();
         var feed = new Feed(
                 ready,

@@ -153,6 +153,15 @@ class SessionTest {
                 .hasSize(14);
     }
 
+    /** The first three measurements are delivery, power and baseline. */
+    @ParameterizedTest
+    @CsvSource({"97, 0, 0", "72, 0, 0x40", "0, 0x80, 0x80"})
+    void sumsOfMetersThatLackManyUnitsAreFlagged(int answering, int ofDelivery, int ofPowerAndBaseline) {
+        plant.answering = answering;
+        bench.run(300);
+        assertThat(qualities(1)).startsWith(ofDelivery, ofPowerAndBaseline, ofPowerAndBaseline);
+    }
+
     private List<Integer> qualities(int commonAddress) {
         int objectBytes = Asdu.ADDRESS_BYTES + Float.BYTES + 1 + TimeTag.BYTES;
         return bench.asdus().stream()
