@@ -25,3 +25,19 @@ The others were thought through and not built.
 
 With libfaketime on real nodes, the statements of two pools whose coordinators stepped by an hour were 1% and, in a second run, 2% off in their worst column, where they had been 67 to 69% off.
 A node 400 days ahead for 80 s kept every row.
+
+## When most clocks step together
+
+A common time server can step them all. Any majority was believed, so a step of 30 s back made revisions overlap: a pool that had delivered every target was stated as
+27 of 68 s in band, where the truth was 96 of 98, with no finding. A leap forward would have counted as age for retention.
+
+| option | against |
+| --- | --- |
+| Follow the step, and mark the revisions around it | The figures stay wrong, and so does retention |
+| Never follow it, as a lone node does | A true correction of 2 s is an alarm until all nodes restart, and that restart then makes the step |
+| **Carry the time on, close up at 0.5%, and mark all revisions meanwhile** | A true correction is followed slowly: 30 s in 100 minutes, an hour in eight days. Schedules and awards are as early or late until then |
+
+Nodes vote on the time that they carry, as they do on their machines'. So a restarted node takes the carried time, and one whose virtual machine stood still takes the others' at once.
+My first try jumped to the machines' time once it was within the tolerance. The others' readings were still just outside it, and pulled the node back for ever. It now never jumps.
+
+A step while all nodes are down cannot be told from a longer or shorter outage. If it goes back past the last revision, only the two revisions around it are marked.

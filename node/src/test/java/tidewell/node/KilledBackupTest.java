@@ -162,7 +162,11 @@ class KilledBackupTest extends BackupFixture {
             seal();
         }
         days.add(FIRST_DAY.plus(2L * days.size(), ChronoUnit.DAYS));
+        // Nodes that run would not follow such a step.
+        cluster.stop(nodes());
         cluster.setClocks(days.getLast());
+        cluster.start(nodes());
+        awaitCatalog();
         long micros = days.getLast().toEpochMilli() * 1_000;
         for (int node : nodes()) {
             Eventually.holds("the node has the day", () -> Math.abs(fleet(node).getSavedUs() - micros) < 600e6);
@@ -171,7 +175,8 @@ class KilledBackupTest extends BackupFixture {
 
     private void addQuestions(String pool, long epoch) {
         for (Document document : Document.values()) {
-            questions.add(pool + "/" + document.path().replace("{epoch}", Long.toString(epoch)) + on(days.getLast()));
+            String query = document == Document.EPOCH ? "?limit=100" : on(days.getLast());
+            questions.add(pool + "/" + document.path().replace("{epoch}", Long.toString(epoch)) + query);
         }
     }
 
@@ -234,7 +239,7 @@ class KilledBackupTest extends BackupFixture {
             default ->
                 apply(
                         "schedule",
-                        "pool,from,until,up_kw,down_kw,scheduled_kw\n%s,%s,%s,%d,%d,%d"
+                        "pool,from,until,up_kw,down_kw,scheduled_kw\n%s,%s,%s,%d.0,%d.0,%d.0"
                                 .formatted(pool, from, from.plusSeconds(900), 10 * power, 10 * power, -power));
         }
     }

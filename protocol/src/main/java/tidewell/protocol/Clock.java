@@ -22,7 +22,7 @@ public interface Clock {
         CONFIRMED,
         /** One machine's clock, which has kept pace with the time that has passed. */
         ALONE,
-        /** Clocks disagree, and nothing shows which is right. */
+        /** Clocks disagree with each other, or with the time that has passed, and nothing shows which is right. */
         DISPUTED
     }
 }

@@ -12,13 +12,17 @@ import tidewell.protocol.Clock;
 
 /**
  * The wall time that most machines agree on. Where there is no majority, the monotonic clock carries the last agreed
- * time on. Any thread may read it.
+ * time on. So it does when most clocks step together, and then closes up with them slowly: the record measures durations by
+ * this time. Any thread may read it.
  */
 public final class AgreedClock implements Clock {
     /** Clocks this near agree. It is far more than NTP leaves, and far less than would matter to a statement. */
     private static final long TOLERANCE_MICROS = 500_000;
 
     private static final long FRESH_MILLIS = 5_000;
+
+    /** 0.5%, which is how far off a duration is meanwhile. A step of 30 s is made up in 100 minutes. */
+    private static final long SLEW_MICROS_PER_MILLI = 5;
 
     /**
      * What a node says of the time.
@@ -38,6 +42,10 @@ public final class AgreedClock implements Clock {
         boolean shows(long offset) {
             return Math.abs(machineOffset - offset) <= TOLERANCE_MICROS + slackMicros;
         }
+
+        boolean carries(long offset) {
+            return Math.abs(agreedOffset - offset) <= TOLERANCE_MICROS + slackMicros;
+        }
     }
 
     private record Agreement(long offset, Trust trust, boolean onceConfirmed) {}
@@ -46,10 +54,13 @@ public final class AgreedClock implements Clock {
     private final long startedMillis;
     private final Map<Integer, Witness> others = new HashMap<>();
     private volatile Agreement agreement;
+    private volatile Duration leap = Duration.ZERO;
+    private long consideredMillis;
 
     public AgreedClock(Clock machine) {
         this.machine = machine;
         startedMillis = machine.nowMillis();
+        consideredMillis = startedMillis;
         agreement = new Agreement(machine.wallMicros() - startedMillis * 1_000, Trust.ALONE, false);
     }
 
@@ -77,6 +88,11 @@ public final class AgreedClock implements Clock {
         return Math.abs(errorMicros) <= TOLERANCE_MICROS ? Duration.ZERO : Duration.ofMillis(errorMicros / 1_000);
     }
 
+    /** How far most machines' clocks are ahead of the agreed time, since they stepped. Zero if they have not. */
+    public Duration leap() {
+        return leap;
+    }
+
     Reading reading() {
         return new Reading(machine.wallMicros(), wallMicros(), agreement.onceConfirmed(), nowMillis() - startedMillis);
     }
@@ -100,7 +116,15 @@ public final class AgreedClock implements Clock {
                 0,
                 nowMillis));
         all.addAll(others.values());
-        agreement = majority(all).orElseGet(() -> carriedOn(all));
+        Optional<Long> shown = majority(all);
+        long slewMicros = (nowMillis - consideredMillis) * SLEW_MICROS_PER_MILLI;
+        consideredMillis = nowMillis;
+        Agreement next =
+                shown.map(offset -> closingUpWith(offset, all, slewMicros)).orElseGet(() -> carriedOn(all));
+        leap = shown.filter(_ -> next.trust() == Trust.DISPUTED)
+                .map(offset -> Duration.ofMillis((offset - next.offset()) / 1_000))
+                .orElse(Duration.ZERO);
+        agreement = next;
     }
 
     private Witness witness(Reading reading, long askedMillis) {
@@ -115,13 +139,32 @@ public final class AgreedClock implements Clock {
                 nowMillis);
     }
 
-    private static Optional<Agreement> majority(List<Witness> all) {
+    private static Optional<Long> majority(List<Witness> all) {
         return all.stream()
                 .map(Witness::machineOffset)
                 .filter(offset ->
                         all.stream().filter(witness -> witness.shows(offset)).count() > Math.max(1, all.size() / 2))
-                .findFirst()
-                .map(offset -> new Agreement(offset, Trust.CONFIRMED, true));
+                .findFirst();
+    }
+
+    /**
+     * Most clocks show this offset. It has leapt if most nodes that have had a majority carry another. One node's word is
+     * not enough against another's, since its monotonic clock may have stood still with its virtual machine.
+     */
+    private static Agreement closingUpWith(long shown, List<Witness> all, long slewMicros) {
+        List<Witness> keepers = all.stream().filter(Witness::onceConfirmed).toList();
+        long carried = keepers.stream()
+                .min(Comparator.comparingLong((Witness keeper) -> -carriers(keeper.agreedOffset(), keepers))
+                        .thenComparing(keeper -> !keeper.carries(shown)))
+                .map(Witness::agreedOffset)
+                .orElse(shown);
+        long offset = carried + Math.clamp(shown - carried, -slewMicros, slewMicros);
+        return new Agreement(
+                offset, Math.abs(shown - offset) <= TOLERANCE_MICROS ? Trust.CONFIRMED : Trust.DISPUTED, true);
+    }
+
+    private static long carriers(long offset, List<Witness> keepers) {
+        return keepers.stream().filter(keeper -> keeper.carries(offset)).count();
     }
 
     /** The time that once had a majority, or else the one that has been kept for longest. */

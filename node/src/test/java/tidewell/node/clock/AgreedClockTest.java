@@ -2,12 +2,15 @@ package tidewell.node.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Clock;
 import tidewell.testkit.VirtualTime;
@@ -71,13 +74,66 @@ class AgreedClockTest {
         expect(Clock.Trust.ALONE, 0);
     }
 
-    @Test
-    void aCorrectionOfMostClocksIsFollowed() {
+    @ParameterizedTest
+    @CsvSource({"-30, 3", "30, 3", "30, 2", "-120, 2"})
+    void aStepOfMostClocksIsInDoubtAndIsMadeUpWithoutAStepOfTheAgreedTime(long stepSeconds, int stepped) {
         talk(2, 0, 1, 2);
-        trueMicros += HOUR_MICROS;
-        machines.subList(0, 2).forEach(machine -> machine.setWall(trueMicros));
+        trueMicros += stepSeconds * 1_000_000;
+        machines.subList(0, stepped).forEach(machine -> machine.setWall(trueMicros));
+        AgreedClock clock = clocks.get(0);
+
+        for (long second = 0; second < (Math.abs(stepSeconds) - 1) * 200; second++) {
+            long before = clock.wallMicros();
+            talk(1, 0, 1, 2);
+            assertThat(clock.wallMicros() - before).isBetween(995_000L, 1_005_000L);
+            assertThat(clock.wallTrust()).isEqualTo(Clock.Trust.DISPUTED);
+        }
+        assertThat(clock.leap().abs()).isBetween(Duration.ofMillis(950), Duration.ofMillis(1_050));
+
+        talk(210, 0, 1, 2);
+        expect(Clock.Trust.CONFIRMED, 0, 1, 2);
+        assertThat(clock.leap()).isZero();
+    }
+
+    /** Retention would take a confirmed leap for age. */
+    @Test
+    void aLeapOfAllThatIsTakenBackNeverShowsEvenOnANodeThatRestartsMeanwhile() {
+        talk(2, 0, 1, 2);
+        machines.forEach(machine -> machine.setWall(trueMicros + 9_600 * HOUR_MICROS));
+        talk(10, 0, 1, 2);
+        restart(0);
+        talk(10, 0, 1, 2);
+        for (AgreedClock clock : clocks) {
+            assertThat(clock.wallMicros()).isBetween(trueMicros, trueMicros + 110_000);
+            assertThat(clock.wallTrust()).isEqualTo(Clock.Trust.DISPUTED);
+        }
+
+        machines.forEach(machine -> machine.setWall(trueMicros));
         talk(1, 0, 1, 2);
         expect(Clock.Trust.CONFIRMED, 0, 1, 2);
+    }
+
+    @Test
+    void aRestartOfAllTakesACorrectionAtOnce() {
+        talk(2, 0, 1, 2);
+        trueMicros += HOUR_MICROS;
+        machines.forEach(machine -> machine.setWall(trueMicros));
+        talk(2, 0, 1, 2);
+        List.of(0, 1, 2).forEach(this::restart);
+        talk(1, 0, 1, 2);
+        expect(Clock.Trust.CONFIRMED, 0, 1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aMachineWhoseMonotonicClockStoodStillTakesTheOthersTimeAtOnce(int running) {
+        int[] nodes = IntStream.range(0, running).toArray();
+        talk(2, nodes);
+        machines.subList(1, 3).forEach(machine -> machine.pass(60_000));
+        trueMicros += 60_000_000;
+        machines.get(0).setWall(trueMicros);
+        talk(2, nodes);
+        expect(Clock.Trust.CONFIRMED, nodes);
     }
 
     private void restart(int node) {
