@@ -194,7 +194,7 @@ class GivingUpTest {
 
     /** Releases before 0.5.0 read format 1 only. They would hand the new mark to the voter that was given up. */
     @Test
-    void messagesAndFilesChangeTheirFormatOnlyOnceAVoterIsGivenUp() {
+    void messagesAndFilesHaveAFormatThatEarlierReleasesRefuseBeforeAndAfterAVoterIsGivenUp() {
         var formats = new TreeSet<Integer>();
         stage.cluster.filter(packet -> {
             formats.add(Stage.open(packet).getVersion());
@@ -204,22 +204,22 @@ class GivingUpTest {
         stage.cluster.kill(0);
         stage.cluster.start(2);
         stage.writeFor(3_000);
-        assertThat(formats).containsExactly(1);
-        assertThat(formatsOnDisk(1)).containsOnly(1);
+        assertThat(formats).containsExactly(3);
+        assertThat(formatsOnDisk(1)).containsOnly(3);
 
         assertThat(stage.log(1).vouch(List.of(0))).isTrue();
         stage.commit(3);
         formats.clear();
         stage.commit(1);
 
-        assertThat(formats).containsExactly(2);
-        assertThat(formatsOnDisk(1)).contains(2);
-        assertThat(formatsOnDisk(2)).contains(2);
+        assertThat(formats).containsExactly(3);
+        assertThat(formatsOnDisk(1)).containsOnly(3);
+        assertThat(formatsOnDisk(2)).containsOnly(3);
         stage.commit(2 * Stage.SNAPSHOT_ENTRIES);
         stage.restart(1, () -> {});
         stage.wipe(0);
         stage.assertWell();
-        assertThat(formatsOnDisk(1)).containsOnly(2);
+        assertThat(formatsOnDisk(1)).containsOnly(3);
     }
 
     private List<Integer> formatsOnDisk(int node) {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.Answer;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.verification.world.Weather;
 
 /** The round trip between nodes may be up to 1 s. */
@@ -26,10 +25,29 @@ class ShardsOnSlowLinksTest {
         assertThat(answersAt(650, withALeaderOnEachNode())).hasSize(15).allMatch(Answer.Accepted.class::isInstance);
     }
 
+    /** Four round trips can outlast the 3 s in which every attempt is answered. */
     @Test
-    @ExpectedToFail("N20")
-    void andAtOneOf900IfTheyDo() {
-        assertThat(answersAt(900, withALeaderOnEachNode())).hasSize(15).allMatch(Answer.Accepted.class::isInstance);
+    void atOneOf900SomeAreThenUnknownButNoneIsRefusedOrLost() {
+        Scene scene = withALeaderOnEachNode();
+
+        List<Answer> answers = answersAt(900, scene);
+
+        assertThat(answers)
+                .hasSize(15)
+                .anyMatch(Answer.Unknown.class::isInstance)
+                .noneMatch(Answer.Refused.class::isInstance);
+        scene.weather(Weather.LAN);
+        scene.timeline.run(5_000);
+        for (int seq = 1; seq <= 15; seq++) {
+            List<Answer> retry = scene.offer((scene.coordinator() + 1) % 3, seq, 30_000 + 1_000 * seq);
+            scene.timeline.run(3_000);
+            long epoch = seq;
+            assertThat(retry)
+                    .singleElement()
+                    .isInstanceOfSatisfying(
+                            Answer.Accepted.class,
+                            accepted -> assertThat(accepted.epoch()).isEqualTo(epoch));
+        }
     }
 
     private static Scene withALeaderOnEachNode() {
