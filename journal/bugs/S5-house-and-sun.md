@@ -20,3 +20,5 @@ It did not recur in 19 runs. With the inverter following for a second more, it d
 `aHouseThatDrawsMoreShowsInNoReport*` shows that the reports are equal, and are zero at the first look after it has left. `whatTheHouseWouldHaveDrawnMeanwhileIsNotReported` is expected to fail.
 
 **Cost.** A unit that is steered without pause is withdrawn for 2 to 5% of the time. In the sun the battery's AC power rests on [learned losses](S5e-losses-in-the-sun.md).
+
+**Since 0.5.0.** What this page leaves open is [mended, stated as doubt or a stated limit](../decisions/second-source.md).

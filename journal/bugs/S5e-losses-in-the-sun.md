@@ -21,3 +21,5 @@ Both are now split anew with each reading, by one rule: the learned share, but w
 The loss in a smaller step is under 0.3% of the rating, which is about the registers' noise.
 
 **Cost.** None.
+
+**Since 0.5.0.** What this page leaves open is [mended, stated as doubt or a stated limit](../decisions/second-source.md).

@@ -31,3 +31,5 @@ Holding that energy back until the value moves would put it into a later record,
 An agent or a node of 0.4.0 has the old fault.
 
 **Cost.** The load of a frozen unit is taken off after 5 s at the soonest. A register whose steps are wider than the pool's band proves no steady target. Where a register has no noise, the battery gives 0.5% of its rating less for up to half of the time, and 4% less if the register is coarse. Each nudge is four writes, and can make the revert timer end up to a second after the hold. A sound and noisy register that stands longer than it ever has loses the difference, once.
+
+**Since 0.5.0.** What this page leaves open is [mended, stated as doubt or a stated limit](../decisions/second-source.md).

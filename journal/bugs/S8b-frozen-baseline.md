@@ -31,3 +31,5 @@ And a tester of it found that a sleeping battery then never woke (`noNudgeKeepsA
 
 **Cost.** If a register has no noise, and the house draws just what was asked as the setpoint ends, the unit is out until the house changes.
 A sound unit whose load is too small for its register gives 4% of its rating once, after 7 s: less than its baseline, or more if it stood still. Until then a small pool's targets can be `unconfirmed`, as they are while a battery that is full, empty or asleep has a load, and a register without noise.
+
+**Since 0.5.0.** What this page leaves open is [mended, stated as doubt or a stated limit](../decisions/second-source.md).

@@ -19,3 +19,5 @@ Found by: a tester of the fix of S8.
 One that froze at rest is never called frozen, and proves no target while it has a load ([S8b](S8b-frozen-baseline.md)).
 
 **Cost.** That remainder.
+
+**Since 0.5.0.** What this page leaves open is [mended, stated as doubt or a stated limit](../decisions/second-source.md).

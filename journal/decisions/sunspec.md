@@ -21,6 +21,8 @@ A SunSpec setpoint is absolute, and Tidewell's is an offset from what the batter
 | Work it out from the house's meter | Needs a second device and a copy of each maker's control. |
 | **Keep the last power seen before steering** | Needs nothing, and is what the meter can show. The house is not followed meanwhile. |
 
+Since 0.5.0 [a site meter is used](second-source.md) where there is one.
+
 After a crash the inverter may still be on the old setpoint. The first version joined at once and refused commands until that had faded,
 and failed `reboot` in `conformance`. It now waits before it joins.
 

@@ -1,8 +1,10 @@
 """inverter.py [percent]: a 5 kW SunSpec battery inverter on pymodbus's server. It prints the port that it took.
 
 Its owner draws 300 W. Its meter is in tens of watts, and its setpoint in tenths. With `percent` it has no WSet.
+The unit identifier 2 is the meter at the grid connection, with model 213 and the import positive.
 """
 import asyncio
+import struct
 import sys
 import time
 
@@ -28,6 +30,7 @@ for model, (length, given) in MODELS.items():
     image += [model, length] + [given.get(offset, ABSENT) & 0xFFFF for offset in range(2, length + 2)]
 image += [0xFFFF, 0]
 registers = ModbusSequentialDataBlock(BASE, image)
+site_meter = ModbusSequentialDataBlock(BASE, [0x5375, 0x6E53, 213, 124, *[0] * 124, 0xFFFF, 0])
 store = registers.setValues
 reverts_at_s = float("inf")
 
@@ -45,7 +48,9 @@ def written(address: int, values: list[int]) -> None:
 
 async def main() -> None:
     registers.setValues = written
-    context = ModbusServerContext(slaves={1: ModbusSlaveContext(hr=registers, zero_mode=True)}, single=False)
+    devices = {1: registers, 2: site_meter}
+    slaves = {number: ModbusSlaveContext(hr=block, zero_mode=True) for number, block in devices.items()}
+    context = ModbusServerContext(slaves=slaves, single=False)
     server = ModbusTcpServer(context, address=("127.0.0.1", 0))
     serving = asyncio.create_task(server.serve_forever())
     await server.serving
@@ -55,7 +60,9 @@ async def main() -> None:
         if time.monotonic() >= reverts_at_s:
             store(starts[704] + 22, [control(30)])
         asked_w = control(24, 2) / 10 if control(23) == 1 else control(28) / 10_000 * RATED_W
-        store(starts[701] + 10, [round((asked_w if control(22) == 1 else BASELINE_W) / 10) & 0xFFFF])
+        given_w = asked_w if control(22) == 1 else BASELINE_W
+        store(starts[701] + 10, [round(given_w / 10) & 0xFFFF])
+        site_meter.setValues(BASE + 30, list(struct.unpack(">HH", struct.pack(">f", BASELINE_W - given_w))))
 
 
 asyncio.run(main())

@@ -2,8 +2,12 @@ package tidewell.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Stamp;
@@ -138,20 +142,40 @@ class ProofTest {
         assertThat(repeatExactly(true)).isInstanceOf(Outlook.Unconfirmed.class);
     }
 
-    /** Its register may have frozen at rest, and the load then be added to a baseline that is kilowatts off. */
-    @Test
-    void theSmallestLoadOnSuchAUnitLeavesNoProofWhileItsReadingHasNotMoved() {
-        assertThat(loadAfterARest(0)).isInstanceOf(Outlook.Unconfirmed.class);
+    /** Its agent, like those of 0.5.0, does not say whether the load is added to a baseline that is kilowatts off. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void theSmallestLoadOnSuchAUnitLeavesNoProof(int onceWatts) {
+        assertThat(loadAfterARest(24, onceWatts, _ -> {})).isInstanceOf(Outlook.Unconfirmed.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "50, true", "500, false", "-1, false"})
+    void unlessItStatesADoubtThatTheBandHasRoomFor(int doubtWatts, boolean met) {
+        assertThat(loadAfterARest(24, 10, report -> report.setDoubtW(doubtWatts)) instanceof Outlook.Met)
+                .isEqualTo(met);
     }
 
     @Test
-    void butOneMoveIsEnough() {
-        assertThat(loadAfterARest(10)).isInstanceOf(Outlook.Met.class);
+    void withNoLoadItNeedStateNone() {
+        assertThat(loadAfterARest(99, 0, _ -> {})).isInstanceOf(Outlook.Met.class);
     }
 
-    private Outlook loadAfterARest(int onceWatts) {
+    /** As of a battery that may be waiting to reverse. */
+    @Test
+    void butOneThatItStatesThenCounts() {
+        assertThat(loadAfterARest(99, 0, report -> report.setDoubtW(1_500))).isInstanceOf(Outlook.Unconfirmed.class);
+    }
+
+    @Test
+    void aDoubtEndsWhenItsAgentSaysSo() {
+        assertThat(loadAfterARest(24, 10, report -> report.setDoubtW(nowMillis < 14_000 ? 5_000 : 0)))
+                .isInstanceOf(Outlook.Met.class);
+    }
+
+    private Outlook loadAfterARest(int loadedStep, int onceWatts, Consumer<Report.Builder> agent) {
         for (int step = 0; step < 37; step++) {
-            int loadWatts = step < 24 ? 0 : 10;
+            int loadWatts = step < loadedStep ? 0 : 10;
             if (step == 30) {
                 planner.aim(2, new Aim(TARGET_WATTS, 0), nowMillis);
             }
@@ -164,12 +188,10 @@ class ProofTest {
                     .addHoldMs(HOLD_MILLIS));
             nowMillis += PERIOD_MILLIS;
             planner.heard(report(0, TARGET_WATTS).build(), nowMillis);
-            planner.heard(
-                    report(1, loadWatts)
-                            .setRecordsFromReadings(true)
-                            .setDeliveredW(step == 26 ? onceWatts : 0)
-                            .build(),
-                    nowMillis);
+            Report.Builder report =
+                    report(1, loadWatts).setRecordsFromReadings(true).setDeliveredW(step == 26 ? onceWatts : 0);
+            agent.accept(report);
+            planner.heard(report.build(), nowMillis);
         }
         return planner.outlook(2, nowMillis + 150, true);
     }

@@ -19,6 +19,9 @@ final class BatteryMeter {
      */
     record Reading(double acWatts, double dcWatts, double otherWatts) {}
 
+    /** A model that only an inverter with PV strings has. */
+    private static final int PV_TRACKERS = 160;
+
     private static final int STORAGE_PORT = 1;
     /** From this type on, a device's only port may be its battery's. */
     private static final int TWO_WAY_PORT = 5;
@@ -66,9 +69,10 @@ final class BatteryMeter {
 
     private static void checkAloneOnItsInverter(Device device) throws IOException {
         List<OptionalDouble> types = device.all(Point.PRT_TYP);
-        if (types.stream()
-                .flatMapToDouble(OptionalDouble::stream)
-                .anyMatch(type -> type != STORAGE_PORT && (type < TWO_WAY_PORT || types.size() > 1))) {
+        if (device.models().contains(PV_TRACKERS)
+                || types.stream()
+                        .flatMapToDouble(OptionalDouble::stream)
+                        .anyMatch(type -> type != STORAGE_PORT && (type < TWO_WAY_PORT || types.size() > 1))) {
             throw new IOException("it has a PV port or another that is not the battery's, and shows the battery's own"
                     + " power in neither model 714 nor 802, so that port's power would count as delivery");
         }

@@ -33,7 +33,9 @@ final class Device {
     }
 
     private List<Place> placesOf(int model) {
-        return places.stream().filter(place -> place.model() == model).toList();
+        return places.stream()
+                .filter(place -> Point.familyOf(place.model()) == model)
+                .toList();
     }
 
     /**
@@ -95,10 +97,18 @@ final class Device {
 
     private static OptionalDouble get(Point point, int[] block, int offset) {
         OptionalDouble step = step(point, block);
-        if (step.isEmpty() || point.type.decode(block, offset) == point.type.absent) {
+        if (step.isEmpty() || !Double.isFinite(point.type.decode(block, offset))) {
             return OptionalDouble.empty();
         }
         return OptionalDouble.of(point.type.decode(block, offset) * step.getAsDouble());
+    }
+
+    double orNaN(Point point) {
+        return get(point).orElse(Double.NaN);
+    }
+
+    double less(Point point, Point other) {
+        return orNaN(point) - orNaN(other);
     }
 
     boolean is(Point point, int value) {

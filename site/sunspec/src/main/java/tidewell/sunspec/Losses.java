@@ -53,6 +53,15 @@ final class Losses {
                 Math.min(watts, reading.acWatts()), lessLosses(reading, MOST_SHARE), lessLosses(reading, LEAST_SHARE));
     }
 
+    /** How far that split may be off. There is none to make while the other ports show nothing. */
+    double doubtWatts(Reading reading, Reading atRest) {
+        double watts = batteryWatts(reading, atRest);
+        if (reading.otherWatts() == 0 && watts == reading.acWatts()) {
+            return 0;
+        }
+        return Math.max(watts - lessLosses(reading, MOST_SHARE), lessLosses(reading, LEAST_SHARE) - watts);
+    }
+
     private static double leastSunWatts(Reading reading) {
         return Math.max(0, reading.acWatts() - lessLosses(reading, LEAST_SHARE));
     }

@@ -1,9 +1,12 @@
 package tidewell.sunspec;
 
+import tidewell.sunspec.BatteryMeter.Reading;
+
 /**
  * Tells a quiet power register from a frozen one, which no second register can be relied on to do. While a value that
  * counts as delivery stands still, the battery is asked for a little less, until the value moves. So it is if the value
- * has not moved since a rest, for the baseline is then in doubt.
+ * has not moved since a rest, for the baseline is then in doubt. A hybrid's value is made of an AC and a DC register,
+ * and has moved only once each of them has.
  */
 final class MeterProbe {
     private static final long QUIET_MILLIS = 2_000;
@@ -18,7 +21,12 @@ final class MeterProbe {
 
     private final boolean mayNudge;
     private final Stillness stillness = new Stillness(QUIET_MILLIS);
+    private final Unanswered unanswered = new Unanswered();
+    private final Standing ac = new Standing();
+    private final Standing dc = new Standing();
 
+    private long movedMillis = Long.MIN_VALUE;
+    private double askedWatts;
     private double shownWatts = Double.NaN;
     private double deliveredWatts;
     private double ratedWatts;
@@ -35,17 +43,29 @@ final class MeterProbe {
     }
 
     /** @param claimedWatts what of the reading counts as delivery */
-    void see(double totalWatts, double claimedWatts, boolean following, long nowMillis) {
-        hasSetpointInIt = (following && Math.abs(claimedWatts) > LARGE_SHARE * ratedWatts)
-                || (hasSetpointInIt && totalWatts == shownWatts);
+    void see(Reading reading, double totalWatts, double claimedWatts, boolean following, long nowMillis) {
+        ac.see(reading.acWatts(), nowMillis);
+        dc.see(reading.dcWatts(), nowMillis);
+        boolean moved = totalWatts != shownWatts && ac.hasMovedAfter(movedMillis) && dc.hasMovedAfter(movedMillis);
+        hasSetpointInIt =
+                (following && Math.abs(claimedWatts) > LARGE_SHARE * ratedWatts) || (hasSetpointInIt && !moved);
         steered = following;
-        hasMovedSinceRest = following && (hasMovedSinceRest || totalWatts != shownWatts);
-        if (totalWatts != shownWatts) {
+        hasMovedSinceRest = following && (hasMovedSinceRest || moved);
+        long millis = Math.min(nowMillis - seenMillis, Delivery.FRESH_MILLIS);
+        if (moved) {
             changed(totalWatts - shownWatts);
+            unanswered.moved();
+            shownWatts = totalWatts;
+            // The value is a median, so this look's registers show in it only at the next.
+            movedMillis = seenMillis;
         } else {
-            stood(Math.min(nowMillis - seenMillis, Delivery.FRESH_MILLIS), claimedWatts);
+            stood(millis, claimedWatts);
         }
-        shownWatts = totalWatts;
+        if (following && !hasMovedSinceRest) {
+            unanswered.stood(askedWatts - shownWatts, millis, nowMillis);
+        } else {
+            unanswered.rested(nowMillis);
+        }
         deliveredWatts = claimedWatts;
         seenMillis = nowMillis;
     }
@@ -89,7 +109,21 @@ final class MeterProbe {
 
     /** It stays so until the value changes. */
     boolean isFrozen() {
-        return stage() >= 2 && !isAtStandstill();
+        return (stage() >= 2 && !isAtStandstill()) || unanswered.isFrozen();
+    }
+
+    /** One of the registers has stood for longer than a sound one does under load. */
+    boolean isStill() {
+        return ac.isStill(seenMillis) || dc.isStill(seenMillis);
+    }
+
+    boolean hasMovedSinceRest() {
+        return hasMovedSinceRest;
+    }
+
+    /** Such a load has not moved the value, and is not to be tried again for now. It includes the baseline. */
+    boolean isInVain(double totalWatts) {
+        return unanswered.isInVain(totalWatts - shownWatts);
     }
 
     /** It is frozen, or has noise and has never stood still for so long. */
@@ -105,6 +139,7 @@ final class MeterProbe {
     /** What to ask of the battery in place of this. Both include the baseline. */
     double nudged(double askedWatts, double ratedWatts) {
         this.ratedWatts = ratedWatts;
+        this.askedWatts = askedWatts;
         double way = Math.signum(deliveredWatts);
         if (!mayNudge) {
             return askedWatts;

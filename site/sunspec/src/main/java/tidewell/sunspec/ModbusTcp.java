@@ -42,10 +42,39 @@ final class ModbusTcp implements Bus, AutoCloseable {
         master = dialled;
     }
 
+    /** Another device behind the same server. It shares the connection, since some servers take only one. */
+    Bus beside(int otherId) {
+        return new Bus() {
+            @Override
+            public boolean connected() {
+                return ModbusTcp.this.connected();
+            }
+
+            @Override
+            public void connect() throws IOException {
+                ModbusTcp.this.connect();
+            }
+
+            @Override
+            public int[] read(int address, int count) throws IOException {
+                return readFrom(otherId, address, count);
+            }
+
+            @Override
+            public void write(int address, int... values) throws IOException {
+                throw new IOException("it is only read");
+            }
+        };
+    }
+
     @Override
     public int[] read(int address, int count) throws IOException {
+        return readFrom(deviceId, address, count);
+    }
+
+    private int[] readFrom(int id, int address, int count) throws IOException {
         try {
-            Register[] registers = master().readMultipleRegisters(deviceId, address, count);
+            Register[] registers = master().readMultipleRegisters(id, address, count);
             if (registers.length != count) {
                 throw new ModbusException("the answer has " + registers.length + " registers of " + count);
             }

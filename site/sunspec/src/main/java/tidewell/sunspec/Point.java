@@ -2,8 +2,20 @@ package tidewell.sunspec;
 
 /** The points that are used, under their names in the SunSpec models. An offset counts from the model's id. */
 enum Point {
+    /** Models 202 to 204 have these three at the same places. */
+    METER_W(201, 18, Type.INT16, 22),
+    METER_WH_EXP(201, 38, Type.ACC32, 54),
+    METER_WH_IMP(201, 46, Type.ACC32, 54),
+
+    /** And models 212 to 214 these, which are the same points. */
+    FLOAT_W(211, 28, Type.FLOAT32),
+    FLOAT_WH_EXP(211, 60, Type.FLOAT32),
+    FLOAT_WH_IMP(211, 68, Type.FLOAT32),
+
     CONN_ST(701, 5, Type.UINT16),
     W(701, 10, Type.INT16, 116),
+    TOT_WH_INJ(701, 19, Type.UINT64, 120),
+    TOT_WH_ABS(701, 23, Type.UINT64, 120),
 
     W_MAX_RTG(702, 2, Type.UINT16, 45),
     W_CHA_RTE_MAX_RTG(702, 10, Type.UINT16, 45),
@@ -43,7 +55,10 @@ enum Point {
         INT16(1, Short.MIN_VALUE),
         UINT16(1, 0xFFFF),
         INT32(2, Integer.MIN_VALUE),
-        UINT32(2, 0xFFFF_FFFFL);
+        UINT32(2, 0xFFFF_FFFFL),
+        ACC32(2, 0),
+        UINT64(4, -1),
+        FLOAT32(2, 0x7FC0_0000);
 
         final int registers;
         final long absent;
@@ -53,13 +68,17 @@ enum Point {
             this.absent = absent;
         }
 
-        long decode(int[] block, int at) {
-            return switch (this) {
-                case INT16 -> (short) block[at];
-                case UINT16 -> block[at];
-                case INT32 -> block[at] << Short.SIZE | block[at + 1];
-                case UINT32 -> Integer.toUnsignedLong(block[at] << Short.SIZE | block[at + 1]);
-            };
+        /** NaN if it is not implemented. */
+        double decode(int[] block, int at) {
+            long bits = 0;
+            for (int register = 0; register < registers; register++) {
+                bits = bits << Short.SIZE | block[at + register];
+            }
+            long value = this == INT16 ? (short) bits : this == INT32 ? (int) bits : bits;
+            if (value == absent) {
+                return Double.NaN;
+            }
+            return this == FLOAT32 ? Float.intBitsToFloat((int) bits) : (double) value;
         }
 
         /** What does not fit becomes the nearest that does. */
@@ -86,6 +105,11 @@ enum Point {
         this.offset = offset;
         this.type = type;
         this.scaleOffset = scaleOffset;
+    }
+
+    /** The model under which the points of this one are listed here. */
+    static int familyOf(int model) {
+        return model >= 201 && model <= 214 && model % 10 >= 1 && model % 10 <= 4 ? model - model % 10 + 1 : model;
     }
 
     /** How many of the model's registers must be read to have it. */

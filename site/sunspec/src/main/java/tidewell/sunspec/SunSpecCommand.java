@@ -104,6 +104,24 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--wset-without-sun", description = "On this hybrid inverter, WSet is the battery's power alone.")
     private boolean wsetWithoutSun;
 
+    @Option(
+            names = "--site-meter",
+            paramLabel = "HOST[:PORT]",
+            description = "The Modbus TCP server of the meter at the grid connection, if it is not the inverter's.")
+    private @Nullable String meterServer;
+
+    @Option(
+            names = "--site-meter-id",
+            paramLabel = "ID",
+            description = "That meter's unit identifier. With neither option, a meter in the inverter's map is used.")
+    private @Nullable Integer meterId;
+
+    // Lets a unit with no site meter prove targets, and takes the doubt off its energy. Off by default, since most home
+    // batteries follow their house, which would then count as delivery. Turn it on if the battery stands idle whenever
+    // it has no setpoint. See journal/decisions/second-source.md.
+    @Option(names = "--no-own-control", description = "Without a setpoint this battery always stands idle.")
+    private boolean noOwnControl;
+
     private final Map<String, Long> complainedMillis = new ConcurrentHashMap<>();
     private final LongSupplier clockMillis =
             Files.isReadable(UPTIME) ? SunSpecCommand::uptimeMillis : () -> System.nanoTime() / 1_000_000;
@@ -112,12 +130,7 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     public Integer call() throws InterruptedException {
         checkOptions();
         var caller = new NodeLinks.Caller(pool, unit, tls == null ? null : follow(tls));
-        var inverter = new SunSpecInverter(
-                new ModbusTcp(address("--inverter", server, MODBUS_PORT), modbusId, timeoutMillis),
-                clockMillis,
-                settleMillis,
-                !wsetWithoutSun,
-                commandGapMillis > 0);
+        SunSpecInverter inverter = inverter();
         try {
             new Startup(inverter, clockMillis, Thread::sleep).awaitBaseline(settleMillis);
         } catch (IOException unfit) {
@@ -140,12 +153,28 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
         return 0;
     }
 
+    private SunSpecInverter inverter() {
+        InetSocketAddress inverterAddress = address("--inverter", server, MODBUS_PORT);
+        var bus = new ModbusTcp(inverterAddress, modbusId, timeoutMillis);
+        InetSocketAddress meterAddress =
+                meterServer == null ? inverterAddress : address("--site-meter", meterServer, MODBUS_PORT);
+        Bus meterBus = null;
+        if (!meterAddress.equals(inverterAddress)) {
+            meterBus = new ModbusTcp(meterAddress, meterId == null ? 1 : meterId, timeoutMillis);
+        } else if (meterId != null) {
+            meterBus = bus.beside(meterId);
+        }
+        var options = new Options(settleMillis, !wsetWithoutSun, commandGapMillis > 0, !noOwnControl);
+        return new SunSpecInverter(bus, meterBus, options, clockMillis, this::complain);
+    }
+
     private void checkOptions() {
         Names.poolProblem(pool).or(() -> Names.problem(unit)).ifPresent(problem -> {
             throw new InputException(problem);
         });
         nodes.forEach(node -> address("--nodes", node, -1));
         checkRange("--modbus-id", modbusId, 0, 255);
+        checkRange("--site-meter-id", meterId == null ? 1 : meterId, 0, 255);
         checkRange("--timeout-ms", timeoutMillis, 10, 2_000);
         checkRange("--settle-ms", settleMillis, 0, 60_000);
         checkRange("--command-gap-ms", commandGapMillis, 0, FleetRow.MAX_COMMAND_GAP_MILLIS);

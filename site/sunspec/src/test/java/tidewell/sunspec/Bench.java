@@ -1,8 +1,12 @@
 package tidewell.sunspec;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidewell.agent.Agent;
 import tidewell.agent.DirectUnit;
 import tidewell.agent.MemoryJournal;
@@ -25,6 +29,7 @@ final class Bench {
     final MemoryJournal journal = new MemoryJournal(1_000);
     final DirectUnit unit;
     final List<String> complaints = new ArrayList<>();
+    final List<String> warnings = new ArrayList<>();
     private final List<Integer> batteryWattsByStep = new ArrayList<>();
     Report report = Report.getDefaultInstance();
     private long pollDueMillis;
@@ -39,8 +44,12 @@ final class Bench {
     }
 
     Bench(ModelledInverter device, boolean setpointHasSun, boolean hasCommandGap) {
+        this(device, null, new Options(5_000, setpointHasSun, hasCommandGap, true));
+    }
+
+    Bench(ModelledInverter device, @Nullable Bus meterBus, Options options) {
         this.device = device;
-        inverter = new SunSpecInverter(device, () -> device.nowMillis, 5_000, setpointHasSun, hasCommandGap);
+        inverter = new SunSpecInverter(device, meterBus, options, () -> device.nowMillis, warnings::add);
         unit = new DirectUnit("u0", inverter, journal, () -> device.nowMillis);
         unit.receive(Downlink.newBuilder()
                 .setWelcome(Welcome.newBuilder()
@@ -104,6 +113,25 @@ final class Bench {
         return journal.records().stream()
                 .map(DeliveryRecord::getCounters)
                 .mapToDouble(each -> each.getUpJ() + each.getFallUpJ() - each.getDownJ() - each.getFallDownJ())
+                .sum();
+    }
+
+    /** The truth lies within the records' doubt, but for the fifth of a second by which a reading of so much is late. */
+    void assertTruthWithinDoubt(int watts) {
+        keep(0, 6_000);
+        pass(6_000);
+        assertThat(countedJoules()).isCloseTo(device.trueJoules, within(doubtJoules() + 0.2 * Math.abs(watts)));
+    }
+
+    /** How far the last report is from the truth, beyond its doubt. */
+    int unstatedErrorWatts() {
+        return Math.abs(report.getDeliveredW() - (device.batteryWatts - device.ownWatts)) - report.getDoubtW();
+    }
+
+    double doubtJoules() {
+        return journal.records().stream()
+                .mapToDouble(
+                        record -> Integer.toUnsignedLong(record.getCounters().getDoubtJ()))
                 .sum();
     }
 

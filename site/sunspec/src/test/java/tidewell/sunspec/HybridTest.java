@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.testkit.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sun gives 2 kW from before the agent starts, and the battery 300 W for its house. */
 class HybridTest {
@@ -82,29 +83,61 @@ class HybridTest {
         assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules - beforeJoules, withinPercentage(1));
     }
 
-    /** A change of the sun as small as its losses would show the same. */
-    @Test
-    @ExpectedToFail("S5e")
-    void andIfItHasMadeOnlySmallSteps() {
-        device.lossShare = 0.06;
-        Bench bench = inTheSun(714, true);
-        bench.keep(200, 60_000);
-        bench.pass(12_000);
+    /** A change of the sun as small as its losses would show the same. Nothing else of this unit is in doubt. */
+    @ParameterizedTest
+    @CsvSource({"0.02, 200", "0.06, 200", "0.08, -200", "0.06, 2000"})
+    void whatItHasNotLearnedOfThemIsStatedAsDoubt(double lossShare, int watts) {
+        device.lossShare = lossShare;
+        device.ownWatts = device.batteryWatts = 0;
+        device.addPorts(1);
+        device.sunWatts = 2_000;
+        device.showsSun = device.setpointHasSun = true;
+        var bench = new Bench(device, null, new Options(5_000, true, false, false));
+        bench.pass(8_000);
+        bench.keep(watts, 120_000);
 
-        assertThat(bench.recordedJoules()).isCloseTo(device.trueJoules, withinPercentage(1));
+        bench.assertTruthWithinDoubt(0);
+        assertThat(bench.doubtJoules()).isLessThan(0.08 * Math.abs(device.trueJoules) + 2_000);
     }
 
-    /** Its DC power moves on, so the two together never stand still. */
-    @Test
-    @ExpectedToFail("S8")
-    void aFrozenAcRegisterIsFoundOut() {
+    /** The other moves on, so the two together never stand still. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFrozenAcOrDcRegisterIsFoundOut(boolean ac) {
         device.addPorts(1);
         var bench = Bench.ready(device);
         bench.keep(2_000, 4_000);
-        device.meter = _ -> 2_300;
-        bench.keep(4_000, 60_000);
+        if (ac) {
+            device.meter = _ -> 2_300;
+        } else {
+            var random = new Random(1);
+            device.meter = watts -> watts + random.nextInt(-3, 4);
+            device.dcMeter = _ -> 2_369;
+        }
+        bench.keep(ac ? 4_000 : 2_050, 60_000);
 
         assertThat(bench.report.hasDeliveredW()).isFalse();
+    }
+
+    /** Two such reports in a row would cost the unit its load for a minute. */
+    @Test
+    void aSuddenFallOfTheSunShowsInOneReportAtMost() {
+        for (int phaseMillis = 0; phaseMillis < 500; phaseMillis += 100) {
+            var hybrid = new ModelledInverter();
+            hybrid.addPorts(1);
+            hybrid.sunWatts = 2_000;
+            hybrid.setpointHasSun = true;
+            var bench = Bench.ready(hybrid);
+            bench.command(1_000, 10_000);
+            bench.pass(2_000 + phaseMillis);
+            hybrid.sunWatts = 500;
+            int unexplained = 0;
+            for (int report = 0; report < 6; report++) {
+                bench.pass(500);
+                unexplained += bench.report.getDeliveredW() > 1_500 ? 1 : 0;
+            }
+            assertThat(unexplained).isLessThanOrEqualTo(1);
+        }
     }
 
     private void assertPaidRightInAWeakSun(int model) {

@@ -49,6 +49,12 @@ final class ModelledInverter implements Bus {
     /** The battery's, less what it would have done for its owner. */
     double trueJoules;
 
+    /** Its counters show what has passed its AC terminals. */
+    boolean counts;
+
+    private double acJoules;
+    Runnable afterStep = () -> {};
+    IntUnaryOperator dcMeter = watts -> watts;
     IntUnaryOperator meter = watts -> watts;
     /** From the seconds that are written to those that the register keeps, and from those to the ones it counts. */
     IntUnaryOperator keptSeconds = seconds -> seconds;
@@ -120,6 +126,17 @@ final class ModelledInverter implements Bus {
         Arrays.fill(words, RATINGS + 27, RATINGS + 45, watts);
     }
 
+    /** Appends a model of this length to the map, and gives its address. */
+    int addModel(int model, int length) {
+        int at = METER;
+        while (words[at] != 0xFFFF) {
+            at += 2 + words[at + 1];
+        }
+        put(at, model, length);
+        put(at + 2 + length, 0xFFFF);
+        return at;
+    }
+
     int word(int address) {
         return words[address];
     }
@@ -159,7 +176,9 @@ final class ModelledInverter implements Bus {
         goalWatts = wanted;
         batteryWatts = nowMillis >= changedMillis + lagMillis ? goalWatts : batteryWatts;
         trueJoules += (batteryWatts - ownWatts) * (millis / 1_000.0);
+        acJoules += (batteryWatts + sunWatts) * (millis / 1_000.0);
         nowMillis += millis;
+        afterStep.run();
     }
 
     void put(int address, int... values) {
@@ -193,11 +212,14 @@ final class ModelledInverter implements Bus {
         if (address == METER && count > 2) {
             words[METER + 10] = meter.applyAsInt(batteryWatts + sunWatts) & 0xFFFF;
         }
+        if (counts) {
+            words[METER + (acJoules > 0 ? 22 : 26)] = (int) Math.abs(acJoules / 3_600);
+        }
         if (showsSun) {
             words[otherPortAt] = sunWatts & 0xFFFF;
         }
         int bankWatts = (int) Math.round((batteryWatts + lossShare * Math.abs(batteryWatts)) / batteriesAt.size());
-        batteriesAt.forEach(at -> words[at] = hidesBattery ? 0x8000 : bankWatts & 0xFFFF);
+        batteriesAt.forEach(at -> words[at] = hidesBattery ? 0x8000 : dcMeter.applyAsInt(bankWatts) & 0xFFFF);
         words[TIMER + 2] = steered() ? Math.clamp((revertsMillis - nowMillis) / 1_000, 0, 0xFFFF) : 0;
         return Arrays.copyOfRange(words, address, address + count);
     }

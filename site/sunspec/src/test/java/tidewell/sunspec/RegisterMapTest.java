@@ -90,6 +90,12 @@ class RegisterMapTest {
     }
 
     @Test
+    void aHybridThatShowsOnlyItsPvTrackersIsRefused() {
+        device.addModel(160, 48);
+        assertThatThrownBy(this::start).hasMessageContaining("has a PV port");
+    }
+
+    @Test
     void twoInvertersInOneMapAreRefused() {
         device.put(EXTRA, 701, 153);
         assertThatThrownBy(this::start).hasMessageContaining("once each");

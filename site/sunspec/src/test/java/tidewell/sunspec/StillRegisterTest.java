@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.testkit.ExpectedToFail;
 
 /** A power register that repeats itself may be quiet or frozen, and the records are made of it. */
 class StillRegisterTest {
@@ -130,14 +129,52 @@ class StillRegisterTest {
         assertThat(bench.report.hasDeliveredW()).isFalse();
     }
 
-    /** It looks like a battery that can move neither way for now, which must get its chance again. */
     @Test
-    @ExpectedToFail("S8b")
     void norOneThatFrozeNearZero() {
         device.meter = _ -> 0;
         Bench.ready(device).keep(40, 60_000);
 
         assertThat(device.batteryWatts).isBetween(300, 340);
+    }
+
+    @Test
+    void oneThatAnswersNoLargeLoadEitherWayIsFrozenUntilItMoves() {
+        device.meter = _ -> 0;
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 48_000);
+        assertThat(device.steered()).isFalse();
+        bench.keep(-2_000, 44_000);
+        assertThat(device.steered()).as("it might only be empty").isTrue();
+        assertThat(bench.unstatedErrorWatts()).isNotPositive();
+        bench.keep(-2_000, 4_000);
+        assertThat(bench.report.hasDeliveredW()).isFalse();
+        assertThat(device.steered()).isFalse();
+
+        device.meter = watts -> watts;
+        bench.keep(2_000, 12_000);
+        assertThat(bench.report.getDeliveredW()).isCloseTo(2_000, within(Bench.NUDGE_WATTS));
+    }
+
+    @Test
+    void aBatteryThatCouldNotMoveIsTriedAgainAfterAnHour() {
+        device.ownWatts = device.batteryWatts = device.mostWatts = 0;
+        var bench = Bench.ready(device);
+        bench.keep(2_000, 48_000);
+        device.mostWatts = 5_000;
+        bench.pass(3_600_000);
+        bench.keep(2_000, 2_000);
+
+        assertThat(device.batteryWatts).isEqualTo(2_000);
+    }
+
+    @Test
+    void oneThatFrozeAtRestOnAnInverterWithAGapIsLeftToItsHouse() {
+        device.meter = _ -> 1_000;
+        var bench = new Bench(device, true, true);
+        bench.pass(8_000);
+        bench.keep(500, 60_000);
+
+        assertThat(device.batteryWatts).isEqualTo(300);
     }
 
     /** The load is under the register's step, or the battery is at its limit. The pool waits for a change. */
@@ -220,11 +257,26 @@ class StillRegisterTest {
         assertThat(device.batteryWatts).isEqualTo(2_000);
     }
 
-    /** Until a nudge is overdue, a sound and quiet register shows just the same. */
-    @Test
-    @ExpectedToFail("S8")
-    void aFreezeIsNotPaidAtAll() {
-        assertThat(secondsPaidOfAFreeze()).isLessThan(0.5);
+    /** Until a nudge is overdue, a sound and quiet register shows just the same. Nothing else here is in doubt. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "8, true", "8, false"})
+    void whatIsPaidOfAFreezeIsStatedAsDoubt(int noiseWatts, boolean stops) {
+        var random = new Random(1);
+        device.ownWatts = device.batteryWatts = 0;
+        device.meter = watts -> watts + random.nextInt(-noiseWatts, noiseWatts + 1);
+        var bench = new Bench(device, null, new Options(5_000, true, false, false));
+        bench.pass(8_000);
+        bench.keep(2_000, 40_000);
+        assertThat(bench.doubtJoules()).as("of 80 kJ before the freeze").isLessThan(1_000);
+        int lastWatts = device.meter.applyAsInt(device.batteryWatts);
+        device.meter = _ -> lastWatts;
+        device.mostWatts = stops ? 0 : device.mostWatts;
+        bench.keep(2_000, 30_000);
+
+        bench.assertTruthWithinDoubt(0);
+        assertThat(bench.doubtJoules())
+                .as("12 s until it is known, and 6 s of its release")
+                .isLessThan(2_000 * 18);
     }
 
     /** The battery stops as its register freezes. */
@@ -252,10 +304,18 @@ class StillRegisterTest {
         assertThat(bench.countedJoules()).isCloseTo(device.trueJoules, within(3_000.0));
     }
 
+    /** A stated limit: its quiet register shows the same as a frozen one. */
     @Test
-    @ExpectedToFail("S8c")
-    void andKeepsASteadyLoad() {
-        assertThat(withAGap(2_000).latestBatteryWatts(60_000)).containsOnly(2_400);
+    void soItLosesASteadyLoadAndSaysSo() {
+        device.ownWatts = 400;
+        var bench = new Bench(device, true, true);
+        bench.pass(8_000);
+        bench.keep(2_000, 12_000);
+        assertThat(bench.latestBatteryWatts(11_000)).containsOnly(2_400);
+        bench.keep(2_000, 2_000);
+
+        assertThat(device.steered()).isFalse();
+        assertThat(bench.report.getWithdrawn()).isTrue();
     }
 
     private Bench withAGap(int watts) {

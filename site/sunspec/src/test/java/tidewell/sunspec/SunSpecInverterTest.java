@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.unit.Report;
 
@@ -20,6 +21,7 @@ import tidewell.protocol.unit.Report;
 @Timeout(60)
 class SunSpecInverterTest {
     private static final String PYTHON = "/usr/bin/python3";
+    private static final Options OPTIONS = new Options(5_000, true, false, true);
     private static final int METER = 40_070;
     private static final int CONTROLS = 40_296;
 
@@ -46,7 +48,7 @@ class SunSpecInverterTest {
     }
 
     private SunSpecInverter polled(Bus bus) throws IOException {
-        var inverter = new SunSpecInverter(bus, () -> nowMillis, 5_000, true, false);
+        var inverter = new SunSpecInverter(bus, null, OPTIONS, () -> nowMillis, _ -> {});
         inverter.poll();
         return inverter;
     }
@@ -79,6 +81,7 @@ class SunSpecInverterTest {
         assertThat(reading(inverter))
                 .isEqualTo(Report.newBuilder()
                         .setDeliveredW(0)
+                        .setDoubtW(0)
                         .setBaselineW(300)
                         .setChargePct(62)
                         .setDischargeLimitW(5_000)
@@ -91,6 +94,21 @@ class SunSpecInverterTest {
         inverter.steer(-9_000, 10_000);
         awaitDelivery(inverter, -4_300);
         assertThat(reading(inverter).getBaselineW()).isEqualTo(300);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "1, 5300"})
+    void aSiteMeterUnderAnotherIdTakesTheDoubtOffItsDelivery(int meterId, int doubtWatts) throws Exception {
+        var bus = serve("watts");
+        var inverter = new SunSpecInverter(bus, bus.beside(meterId), OPTIONS, () -> nowMillis, _ -> {});
+        inverter.poll();
+        settled(inverter).steer(2_000, 10_000);
+        awaitDelivery(inverter, 2_000);
+        for (int look = 0; look < 10; look++) {
+            nowMillis += 100;
+            inverter.poll();
+        }
+        assertThat(reading(inverter).getDoubtW()).isEqualTo(doubtWatts);
     }
 
     @Test

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.agent.Agent;
 import tidewell.protocol.unit.DeliveryRecord;
-import tidewell.testkit.ExpectedToFail;
 
 /** What is reported and recorded is what the battery did for the pool. */
 class TrueDeliveryTest {
@@ -280,6 +279,21 @@ class TrueDeliveryTest {
         assertThat(device.batteryWatts).isIn(2_500, 2_500 - Bench.NUDGE_WATTS);
     }
 
+    /** Its house then lacks what it was steered against, so a target of zero is not met. */
+    @Test
+    void andIsStatedAsDoubtAfterARelease() {
+        device.ownWatts = 1_500;
+        device.reversalMillis = 20_000;
+        var bench = Bench.ready(device);
+        bench.keep(-3_000, 34_000);
+        device.ownWatts = 2_500;
+        for (int command = 0; command < 15; command++) {
+            bench.keep(0, 2_000);
+            assertThat(bench.unstatedErrorWatts()).isNotPositive();
+        }
+        assertThat(bench.report.getDoubtW()).isZero();
+    }
+
     @Test
     void norIsItsStandbyDrawBesideASmallOne() {
         device.ownWatts = 500;
@@ -341,28 +355,5 @@ class TrueDeliveryTest {
         device.leaveRemoteControl();
         benches.getFirst().pass(Agent.LOOK_PERIOD_MILLIS);
         assertThat(benches.getFirst().inverter.meterWatts()).hasValue(0);
-    }
-
-    /** So the pool can call a target met that is not. */
-    @Test
-    @ExpectedToFail("S5")
-    void whatTheHouseWouldHaveDrawnMeanwhileIsNotReported() {
-        var bench = Bench.ready(device);
-        bench.keep(2_000, 6_000);
-        device.ownWatts = 2_300;
-        bench.keep(2_000, 2_000);
-
-        assertThat(bench.report.getDeliveredW()).isCloseTo(0, within(100));
-    }
-
-    @Test
-    @ExpectedToFail("S5")
-    void whatTheHouseWouldHaveDrawnMeanwhileIsNoDelivery() {
-        var bench = Bench.ready(device);
-        bench.keep(2_000, 6_000);
-        device.ownWatts = 2_300;
-        bench.keep(2_000, 54_000);
-
-        assertRecordsAreTrue(bench);
     }
 }
