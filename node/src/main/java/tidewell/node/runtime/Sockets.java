@@ -19,8 +19,9 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
@@ -43,6 +44,7 @@ public final class Sockets implements AutoCloseable {
 
     private final @Nullable Credentials credentials;
     private final Handshakes handshakes;
+    private final List<Channel> listeners = new CopyOnWriteArrayList<>();
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
     public Sockets(String name, int threadCount, @Nullable Credentials credentials) {
@@ -92,6 +94,7 @@ public final class Sockets implements AutoCloseable {
         if (!bound.isSuccess()) {
             throw new IOException(bound.cause().getMessage(), bound.cause());
         }
+        listeners.add(bound.channel());
         return bound.channel();
     }
 
@@ -153,8 +156,8 @@ public final class Sockets implements AutoCloseable {
 
     @Override
     public void close() {
-        listening.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Transport.stop(listeners, listening);
+        Transport.stop(List.of(), threads);
         handshakes.close();
     }
 }
