@@ -3,6 +3,7 @@ package tidewell.dashboard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.Condition;
+import tidewell.dispatch.Lack;
 import tidewell.planner.Figures;
 
 /**
@@ -33,8 +34,8 @@ public record PoolView(
         @Nullable NoticeView trouble,
         List<Sample> history) {
 
-    /** What is sold one way now, and whether the pool covers it. */
-    public record Cover(long soldWatts, boolean covered) {}
+    /** What is sold one way now, and what the pool lacks to cover it, if anything. */
+    public record Cover(long soldWatts, @Nullable Lack lack) {}
 
     /** Delivery is metered, and held power is what silent units are expected still to deliver. */
     public record Sample(long ageMs, long targetWatts, long bandWatts, long deliveredWatts, long heldWatts) {}
@@ -51,8 +52,8 @@ public record PoolView(
                 status.ready(),
                 status.epoch(),
                 status.conditions().iterator().next(),
-                new Cover(status.award().upWatts(), status.covered(1)),
-                new Cover(status.award().downWatts(), status.covered(-1)),
+                new Cover(status.award().upWatts(), status.lack(1).orElse(null)),
+                new Cover(status.award().downWatts(), status.lack(-1).orElse(null)),
                 status.settings().getSoldW(),
                 status.standingWatts(),
                 status.scheduledWatts(),

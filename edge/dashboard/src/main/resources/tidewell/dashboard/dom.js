@@ -63,12 +63,28 @@ export function facts(figures) {
 }
 
 /**
+ * Shows a view. Links change their places as lists are sorted anew, and the focus goes with the one that had it.
+ * @param {Element} page
+ * @param {Node[]} content
+ */
+export function show(page, content) {
+  const focused = document.activeElement;
+  const [href, isCard] = [focused?.getAttribute("href"), focused?.classList.contains("card")];
+  const inPage = page.contains(focused);
+  patch(page, content);
+  if (!inPage || !href || (focused?.isConnected && focused.getAttribute("href") === href)) return;
+  const same = [...page.querySelectorAll("a")].find((a) => a.getAttribute("href") === href && a.classList.contains("card") === isCard);
+  if (same) same.focus({ preventScroll: true });
+  else if (focused instanceof HTMLElement) focused.blur();
+}
+
+/**
  * Makes the parent's children equal to these while touching only what differs, so that a refresh keeps the focus,
  * the scroll position and a click that is under way.
  * @param {Node} parent
  * @param {Node[]} wanted
  */
-export function patch(parent, wanted) {
+function patch(parent, wanted) {
   while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();
   wanted.forEach((next, i) => {
     const shown = parent.childNodes[i];

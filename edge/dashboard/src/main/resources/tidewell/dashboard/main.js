@@ -1,6 +1,6 @@
 // Routes between the views, and says how old the data is.
 
-import { el, hash, link, patch } from "./dom.js";
+import { el, hash, link, show } from "./dom.js";
 import { Feed, STALE_MILLIS } from "./feed.js";
 import { age } from "./format.js";
 import { overviewPage } from "./overview.js";
@@ -13,6 +13,7 @@ const freshness = /** @type {HTMLElement} */ (document.getElementById("freshness
 const search = /** @type {HTMLFormElement} */ (document.getElementById("search"));
 const feed = new Feed();
 
+const FOCUS_MARGIN_PX = 8;
 const REREAD_MILLIS = 2_000;
 /** A page that is left open on a slow query keeps the node busy for only a small part of the time. */
 const REST_FOR_EACH_READ = 20;
@@ -29,7 +30,10 @@ function render() {
   const overview = feed.overview;
   if (!overview) return;
   const [view, name, number, unit] = route();
-  if (view === "unit") {
+  if (!name) {
+    record = undefined;
+    show(page, overviewPage(overview, feed));
+  } else if (view === "unit") {
     showRecord(() => unitPage(overview, name));
   } else if (view === "epoch") {
     showRecord(() => epochPage(overview, name, Number(number), unit));
@@ -37,7 +41,7 @@ function render() {
     showRecord(() => troublesPage(name, Number(number ?? 0)));
   } else {
     record = undefined;
-    patch(page, view === "pool" ? poolPage(overview, feed, name) : overviewPage(overview, feed));
+    show(page, view === "pool" ? poolPage(overview, feed, name) : overviewPage(overview, feed));
   }
 }
 
@@ -56,7 +60,7 @@ function route() {
 async function showRecord(load) {
   if (record?.address !== location.hash) {
     record = { address: location.hash, readAt: undefined, nextAt: 0 };
-    patch(page, [el("p.quiet", "Reading the record…")]);
+    show(page, [el("p.quiet", "Reading the record…")]);
   }
   const shown = record;
   const askedAt = performance.now();
@@ -66,14 +70,14 @@ async function showRecord(load) {
   shown.readAt = askedAt;
   const restMillis = Math.min(LONGEST_REST_MILLIS, REST_FOR_EACH_READ * (performance.now() - askedAt));
   shown.nextAt = Math.max(askedAt + REREAD_MILLIS, performance.now() + restMillis);
-  if (record === shown) patch(page, content);
+  if (record === shown) show(page, content);
 }
 
 /** Runs on a timer of its own, because a request that hangs brings no news. */
 function showFreshness() {
   const stale = feed.ageMillis > STALE_MILLIS;
   document.body.classList.toggle("stale", stale && (feed.overview !== undefined || feed.problem !== ""));
-  page.classList.toggle("outdated", stale && !record);
+  page.classList.toggle("outdated", stale);
   const why = feed.problem || "this node does not answer";
   if (!feed.overview) {
     if (feed.problem) freshness.textContent = `No data: ${why}`;
@@ -105,6 +109,10 @@ addEventListener("hashchange", () => {
   scrollTo(0, 0);
   render();
 });
+// The header stays on top, and wraps on a phone. A link that gets the focus must not be scrolled under it.
+new ResizeObserver(([header]) => {
+  document.documentElement.style.scrollPaddingTop = `${header.borderBoxSize[0].blockSize + FOCUS_MARGIN_PX}px`;
+}).observe(/** @type {Element} */ (document.querySelector("header")));
 setInterval(showFreshness, 500);
 feed.run(() => {
   render();

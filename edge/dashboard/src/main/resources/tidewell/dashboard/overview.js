@@ -3,7 +3,7 @@
 import { powerChart, rangeOf } from "./chart.js";
 import { el, facts, hash, link, panel, table } from "./dom.js";
 import { count, power, sum } from "./format.js";
-import { amountAndCause, badge, legend, level, liveView, makersPanel, noticesPanel } from "./panels.js";
+import { badge, legend, level, liveView, makersPanel, noticesPanel, reason } from "./panels.js";
 
 /** @import {Feed} from "./feed.js" */
 /** @import {ClusterNode, Overview, Point, Pool, PoolView} from "./types.js" */
@@ -75,7 +75,7 @@ function totals(views, pools) {
       ["Firm up", total((view) => view.figures.up.firm_watts)],
       ["Sold down", total((view) => view.down.sold_watts)],
       ["Firm down", total((view) => view.figures.down.firm_watts)],
-      [`Answering, of ${count(units)}`, count(answering)],
+      views.length ? [`Answering, of ${count(units)}`, count(answering)] : ["Answering", "–"],
     ]),
     views.length < pools ? el("span.badge.alarm", `These totals cover only ${views.length} of ${pools} pools`) : "",
   ]);
@@ -100,7 +100,7 @@ function card(pool, history) {
         ["Delivery", figure((seen) => seen.figures.delivered_watts)],
         ["Reserve", figure((seen) => (seen.target_watts < 0 ? seen.figures.down : seen.figures.up).reserve_watts)],
       ]),
-      live?.trouble && (condition === "short" || condition === "unconfirmed") ? amountAndCause(live.trouble) : "",
+      reason(pool),
     ],
     { href: hash("pool", name) },
   );

@@ -4,7 +4,7 @@ import { shareBar } from "./chart.js";
 import { el, link, panel, table } from "./dom.js";
 import { age, count, power, sum } from "./format.js";
 
-/** @import {Maker, Notice, Pool, PoolView} from "./types.js" */
+/** @import {Direction, Maker, Notice, Pool, PoolView} from "./types.js" */
 
 /** @type {Record<string, {words: string, level: "alarm" | "warning" | "calm"}>} */
 const CONDITIONS = {
@@ -17,6 +17,12 @@ const CONDITIONS = {
   spending_reserve: { words: "Reserve in use", level: "warning" },
   idle: { words: "Idle", level: "calm" },
   normal: { words: "Normal", level: "calm" },
+};
+/** @type {Record<string, {words: string, figure: keyof Direction}>} */
+const LACKS = {
+  POWER: { words: "Without its largest maker it has only", figure: "firm_watts" },
+  SPEED: { words: "By the deadline it reaches only", figure: "in_time_watts" },
+  CHARGE: { words: "For 45 minutes it can hold only", figure: "lasting_watts" },
 };
 const MAX_MAKERS = 30;
 
@@ -46,9 +52,25 @@ export function liveView({ view, condition }) {
   return view?.ready && condition !== "no_data" ? view : undefined;
 }
 
-/** @param {Notice} notice */
-export function amountAndCause(notice) {
-  return el("small", `${power(Math.abs(notice.watts))}: ${notice.cause}`);
+/**
+ * @param {Notice} notice
+ * @param {number} [scale]
+ */
+function amountAndCause(notice, scale) {
+  return el("small", `${power(Math.abs(notice.watts), scale)}: ${notice.cause}`);
+}
+
+/**
+ * What stands behind a pool's badge.
+ * @param {Pool} pool
+ */
+export function reason(pool) {
+  const view = liveView(pool);
+  if (view?.trouble && ["short", "unconfirmed"].includes(pool.condition)) return amountAndCause(view.trouble, view.sold_watts);
+  if (!view || pool.condition !== "uncovered") return "";
+  const way = view.up.lack ? "up" : "down";
+  const lack = LACKS[view[way].lack ?? ""];
+  return lack ? el("small", `${lack.words} ${power(view.figures[way][lack.figure], view.sold_watts)} ${way}ward`) : "";
 }
 
 export function legend() {
@@ -93,5 +115,5 @@ export function makersPanel(views) {
       ...[maker.answering, maker.set_aside, maker.silent].map(count),
     ]);
   const more = makers.length > MAX_MAKERS ? [el("p.quiet", `And ${makers.length - MAX_MAKERS} smaller makers.`)] : [];
-  return panel("Units by maker", table(["Maker", "", ">Answering", ">Set aside", ">Silent"], rows, "No units."), ...more);
+  return panel("Units by maker", table(["Maker", "", ">Answering", ">Set aside", ">Silent"], rows, views.length ? "No units." : "Not known."), ...more);
 }

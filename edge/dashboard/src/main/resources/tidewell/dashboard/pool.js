@@ -4,7 +4,7 @@ import { powerChart, rangeOf } from "./chart.js";
 import { el, facts, link, panel, table } from "./dom.js";
 import { HISTORY_MILLIS } from "./feed.js";
 import { age, count, power } from "./format.js";
-import { badge, legend, liveView, makersPanel, noticesPanel } from "./panels.js";
+import { badge, legend, liveView, makersPanel, noticesPanel, reason } from "./panels.js";
 import { troublesTable } from "./troubles.js";
 
 /** @import {Feed} from "./feed.js" */
@@ -21,7 +21,7 @@ const MAX_SUSPECTS = 5;
 export function poolPage(overview, feed, name) {
   const pool = overview.pools.find((each) => each.name === name);
   if (!pool) return [el("h1", `There is no pool ${name}`)];
-  const title = el("div.headline", [el("h1", `Pool ${name}`), el("p", badge(pool.condition))]);
+  const title = el("div.headline", [el("h1", `Pool ${name}`), el("p", [badge(pool.condition), reason(pool)])]);
   const view = pool.view;
   if (!view) return [title, el("p", "None of its replicas answers this node. Run: tidewell status")];
   const outdated = !liveView(pool);
@@ -74,7 +74,7 @@ function reserve(view) {
   const { figures: { up, down }, sold_watts } = view;
   /** @type {(label: string, watts: (side: Direction) => number, unit?: string) => string[]} */
   const row = (label, watts, unit = "") => [label, ...[up, down].map((side) => power(watts(side), sold_watts) + unit)];
-  const cover = [view.up, view.down].map((side) => (side.covered ? "Yes" : el("span.badge.warning", "No")));
+  const cover = [view.up, view.down].map((side) => (side.lack ? el("span.badge.warning", "No") : "Yes"));
   return panel(
     "Reserve",
     table(["", ">Upward", ">Downward"], [

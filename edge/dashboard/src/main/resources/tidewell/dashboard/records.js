@@ -26,6 +26,7 @@ const COMMAND_HEADINGS = [">Revision", ">Setpoint, W", ">Delivered, W", ">In for
  * @param {string} [unit] shows only this unit's commands
  */
 export async function epochPage(overview, pool, epoch, unit) {
+  if (!Number.isSafeInteger(epoch) || epoch < 1) return noSuchEpoch(pool, "Epochs are numbered from 1.");
   const query = new URLSearchParams({ limit: String(MAX_COMMANDS), ...(unit && { unit }) });
   const steps = [epoch - 1, epoch + 1].filter((other) => other > 0);
   const title = el("div.headline", [
@@ -36,10 +37,24 @@ export async function epochPage(overview, pool, epoch, unit) {
   const show = async (answer) => {
     /** @type {Epoch} */
     const record = await answer.json();
-    const ifEmpty = unit && record.commands.length === 0 ? await whyNoCommand(pool, unit) : "This epoch changed no setpoint.";
-    return epochRecord(record, ifEmpty);
+    const why = unit && record.commands.length === 0 ? await whyNoCommand(pool, unit) : "";
+    return [...(why ? [el("p", el("b", why))] : []), ...epochRecord(record, why ? "None." : "This epoch changed no setpoint.")];
   };
-  return [title, ...(await fromReplica(overview, pool, `epochs/${epoch}?${query}`, show))];
+  try {
+    return [title, ...(await fromReplica(overview, pool, `epochs/${epoch}?${query}`, show))];
+  } catch (error) {
+    if (!(error instanceof NotFound)) throw error;
+    const latest = overview.pools.find((each) => each.name === pool)?.view?.epoch;
+    return noSuchEpoch(pool, `Its record has no epoch ${epoch}.` + (latest ? ` The latest is ${latest}.` : ""));
+  }
+}
+
+/**
+ * @param {string} pool
+ * @param {string} why
+ */
+function noSuchEpoch(pool, why) {
+  return [el("h1", `${pool} has no such epoch`), el("p", why), link(`Pool ${pool}`, "pool", pool)];
 }
 
 /**
@@ -52,7 +67,7 @@ function epochRecord(record, ifNoCommands) {
     ...[revision.allocated_kw, revision.held_kw, revision.short_kw].map((kw) => power(kw * 1000, 0)),
     utc(revision.proposed),
   ]);
-  const notices = record.notices.map((notice) => [noticeKind(notice.kind), power(notice.kw * 1000), notice.cause, utc(notice.raised)]);
+  const notices = record.notices.map((notice) => [noticeKind(notice.kind), power(notice.kw * 1000), el("span.prose", notice.cause), utc(notice.raised)]);
   const commands = record.commands.map((command) => [link(command.unit, "unit", command.unit), ...commandCells(command)]);
   return [
     facts([

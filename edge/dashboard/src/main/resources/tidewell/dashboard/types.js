@@ -5,7 +5,7 @@
 /** @typedef {{unit: string, trouble: string}} Suspect */
 /** @typedef {{name: string, answering: number, silent: number, set_aside: number}} Maker */
 /** @typedef {{pool: string, epoch: number, kind: string, watts: number, cause: string, age_ms: number}} Notice */
-/** @typedef {{sold_watts: number, covered: boolean}} Cover */
+/** @typedef {{sold_watts: number, lack?: string}} Cover */
 /** @typedef {{name: string, condition: string, view?: PoolView}} Pool */
 /** @typedef {{served_by: number, pools: Pool[], nodes: ClusterNode[], notices: Notice[]}} Overview */
 

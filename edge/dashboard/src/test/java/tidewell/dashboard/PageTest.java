@@ -49,6 +49,9 @@ class PageTest {
         }
     };
 
+    private static final List<String> EPOCH_KEYS = List.of("limit", "unit");
+    private static final List<String> RECORD_KEYS = List.of("unit", "from");
+
     private final AtomicInteger pollsLeft = new AtomicInteger(Integer.MAX_VALUE);
     private final AtomicInteger epochReadings = new AtomicInteger();
     private final FakeCluster cluster = new FakeCluster(() -> {
@@ -67,17 +70,30 @@ class PageTest {
         cluster.notices.add(notice("a", Kind.SHORT, 7, 0));
         Router router = new Router()
                 .get("/v1/units/{unit}", Access.READ, request -> slotsOf(request.path("unit")))
-                .get("/v1/pools/a/troubles", Access.READ, _ -> Response.text("application/json", """
+                .get(
+                        "/v1/pools/a/troubles",
+                        Access.READ,
+                        List.of("offset", "limit"),
+                        _ -> Response.text("application/json", """
                         {"counts": {"silent": 1234}, "units": [{"unit": "<b>u1", "trouble": "silent"}], "next_offset": 100}
                         """))
-                .get("/v1/pools/a/epochs/7", Access.READ, _ -> epochInProgress())
-                .get("/v1/pools/b/settlement.csv", Access.READ, _ -> Response.text(Response.CSV, "epoch\n"))
-                .get("/v1/pools/a/settlement.csv", Access.READ, _ -> Response.text(Response.CSV, """
+                .get("/v1/pools/a/epochs/7", Access.READ, EPOCH_KEYS, _ -> epochInProgress())
+                .get(
+                        "/v1/pools/b/settlement.csv",
+                        Access.READ,
+                        RECORD_KEYS,
+                        _ -> Response.text(Response.CSV, "epoch\n"))
+                .get("/v1/pools/a/settlement.csv", Access.READ, RECORD_KEYS, _ -> Response.text(Response.CSV, """
                         epoch,revision,unit,setpoint_w,delivered_w,in_force_ms,outcome,hold_ms,proposed_us
                         7,0,"u,""1",4321,,,unheard,4000,1800000000000000
                         """))
-                .get("/v1/pools/b/epochs/7", Access.READ, _ -> Response.redirect(URI.create("/elsewhere")));
+                .get("/v1/pools/b/epochs/7", Access.READ, EPOCH_KEYS, _ -> Response.redirect(URI.create("/elsewhere")));
         router.get("/stalled", Access.ANYONE, _ -> pageWhoseFirstReadStalls());
+        router.get("/focused", Access.ANYONE, _ -> pageThatFocusesACard());
+        router.get("/resort", Access.ANYONE, _ -> {
+            cluster.replicas.set(0, seen("a", 0, 1, true, 0));
+            return Response.text("text/plain", "");
+        });
         dashboard.start(router);
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .serve(router);
@@ -85,17 +101,30 @@ class PageTest {
 
     /** The browser's virtual clock stands still for a slow server, so the stall is in the page. */
     private static Response pageWhoseFirstReadStalls() throws IOException {
-        String stall = """
+        return pageWith("""
                 <script>
                 const real = fetch;
                 let stalled = false;
                 fetch = (path, options) => stalled || !path.includes("troubles") ? real(path, options)
                     : new Promise((_, fail) => { stalled = true; setTimeout(fail, 8000); });
                 </script>
-                """;
+                """);
+    }
+
+    /** It then has the cards sorted anew, and later puts the focused link's address in the title. */
+    private static Response pageThatFocusesACard() throws IOException {
+        return pageWith("""
+                <script>
+                setTimeout(() => { document.querySelector("a.card").focus(); fetch("/resort"); }, 2500);
+                setTimeout(() => { document.title = document.activeElement.getAttribute("href"); }, 5500);
+                </script>
+                """);
+    }
+
+    private static Response pageWith(String script) throws IOException {
         try (var page = Dashboard.class.getResourceAsStream("index.html")) {
             return Response.text(
-                    "text/html", new String(page.readAllBytes(), UTF_8).replaceFirst("<script", stall + "<script"));
+                    "text/html", new String(page.readAllBytes(), UTF_8).replaceFirst("<script", script + "<script"));
         }
     }
 
@@ -266,7 +295,7 @@ class PageTest {
         for (int epoch = 0; epoch < 1_100; epoch++) {
             cluster.notices.addFirst(notice("b", Kind.UNCONFIRMED, epoch, -1));
         }
-        assertThat(page("/", 3)).containsSubsequence("<h3>a</h3>", "300 kW: units are silent", "Recent notices");
+        assertThat(page("/", 3)).containsSubsequence("<h3>a</h3>", "0.30 MW: units are silent", "Recent notices");
         assertThat(page("/#/pool/a", 3)).contains("a epoch 7");
     }
 
@@ -275,6 +304,43 @@ class PageTest {
         assertThat(page("/#/unit/changing", 3))
                 .contains("Present, and Future from 2027-06-01", "being moved to b")
                 .doesNotContain("retired");
+    }
+
+    @Test
+    void theFocusStaysOnAPoolAsTheCardsAreSortedAnew() throws Exception {
+        assertThat(page("/focused", 7)).containsSubsequence("<title>#/pool/a</title>", "<h3>b</h3>", "<h3>a</h3>");
+    }
+
+    @Test
+    void theBrowserIsToldToScrollAFocusedLinkClearOfTheHeader() throws Exception {
+        assertThat(page("/", 3)).containsPattern("<html [^>]*scroll-padding-top: [5-9]\\d");
+    }
+
+    @Test
+    void theReasonForABadgeStandsBesideIt() throws Exception {
+        cluster.replicas.add(seen("b", 0, 1, false, 0));
+        assertThat(page("/#/pool/a", 3)).contains(">Short</span><small>0.30 MW: units are silent");
+        assertThat(page("/", 3)).containsSubsequence("Reserve low", "For 45 minutes it can hold only 1.00 MW upward");
+    }
+
+    @Test
+    void aWrongSearchIsAnsweredAtTheTop() throws Exception {
+        assertThat(page("/#/epoch/a/7/mistyped", 3)).containsSubsequence("There is no unit mistyped", "Revisions");
+        assertThat(page("/#/epoch/a/999999", 3)).contains("<h1>a has no such epoch", "The latest is 7.");
+        assertThat(page("/#/epoch/a/0", 3)).contains("Epochs are numbered from 1");
+        assertThat(page("/#/pool", 3)).contains("Pools, last 2 minutes").doesNotContain("undefined");
+    }
+
+    @Test
+    void whatIsNotKnownIsNotShownAsNone() throws Exception {
+        cluster.replicas.clear();
+        assertThat(page("/", 3)).contains("Not known.").doesNotContain("No units", "Answering, of 0");
+    }
+
+    @Test
+    void aViewOfTheRecordTurnsGreyToo() throws Exception {
+        pollsLeft.set(2);
+        assertThat(page("/#/troubles/a", 10)).contains("id=\"page\" class=\"outdated\"");
     }
 
     private HttpResponse<String> get(String path) throws Exception {
