@@ -93,5 +93,6 @@ def _say_the_word(harm: Harm, node: int) -> None:
 
 
 def _vouch(harm: Harm, node: int, *more: object) -> int:
+    """After a restart of all, a node that waits trusts only its own identity."""
     return harm.run.tidewell.run("vouch", node, *more, "--node", harm.run.nodes.http[node],
-                                 "--tls", harm.run.pki / "admin")
+                                 "--tls", harm.run.pki / f"node-{node}")

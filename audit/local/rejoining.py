@@ -81,8 +81,10 @@ class Rejoining:
                 with self._damaged(forgetful, damage):
                     paused.enter_context(self.harm.paused([witness]))
             since = now()
-            await_true(lambda: all(self.run.nodes.view(self.pool, node) for node in (dead, forgetful)), START_S)
+            await_true(lambda: self._statuses("/v1/health", dead, forgetful) == [200, 200], START_S)
             time.sleep(SOON_S / 2)
+            self.probe("without that node, which may alone know what is revoked, an admin's reads get", [503, 503],
+                       self._statuses("/v1/status", dead, forgetful))
             self.probe(f"targets accepted without the only node that has the last ones ({_name(damage)})", [],
                        [each for each in accepted(self.run.history) if each.due > since])
 
@@ -114,6 +116,9 @@ class Rejoining:
             if damage:
                 damage(self.cluster.data(node), self.chance)
             yield
+
+    def _statuses(self, path: str, *nodes: int) -> list[int]:
+        return [self.run.nodes.admin.get(self.run.nodes.http[node], path).status for node in nodes]
 
     def _voters(self, asked: int) -> list[int]:
         return sorted(self.run.nodes.view(self.pool, asked).get("voters", self.cluster.founders))

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import tidewell.catalog.Catalog;
 import tidewell.input.InputException;
 import tidewell.node.api.TargetRoute;
@@ -15,6 +16,7 @@ import tidewell.node.clock.AgreedClock;
 import tidewell.node.iec104.ClusterPlant;
 import tidewell.node.iec104.StationPort;
 import tidewell.node.mqtt.MqttServer;
+import tidewell.node.mqtt.Uplink;
 import tidewell.node.peer.Calls;
 import tidewell.node.peer.SocketPeers;
 import tidewell.node.runtime.Machine;
@@ -23,6 +25,7 @@ import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.node.runtime.TaskFailures;
+import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.web.Router;
 import tidewell.web.WebServer;
@@ -100,11 +103,17 @@ public final class Node implements AutoCloseable {
         peers.serve();
         var watch = credentials.map(inUse ->
                 parts.own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets))));
-        watch.ifPresent(
-                own -> new RevocationPoll(own, calls, core::nodes).catchUp(core.loop("asking what is revoked")));
-        mqtt.serve(core.serveUnits());
+        var poll = watch.map(own -> new RevocationPoll(own, calls, new RevocationSources(catalog, core.pools())));
+        poll.ifPresent(own -> own.catchUp(core.loop("asking what is revoked")));
+        CompletableFuture<Boolean> informed =
+                poll.map(RevocationPoll::informed).orElse(CompletableFuture.completedFuture(true));
+        Uplink units = core.serveUnits();
         Targets targets = core.serveOperators(router);
-        station.serve(new ClusterPlant(catalog, core.pools(), targets, calls, clock));
+        var plant = new ClusterPlant(catalog, core.pools(), targets, calls, clock);
+        Background.watch("opening the ports of units and masters", informed.thenRun(() -> {
+            mqtt.serve(units);
+            station.serve(plant);
+        }));
         parts.own(new DashboardSite(core.pools(), core.notices(), catalog, calls, clock, config::httpAddress)
                 .mount(router));
         TargetRoute.rehearse();
@@ -113,7 +122,8 @@ public final class Node implements AutoCloseable {
                 "http_port", config.self().httpPort(), address -> WebServer.bind(address, credentials.orElse(null))));
         watch.ifPresent(own -> own.guard(web));
         new RevocationRoutes(watch, catalog, calls).mount(router);
-        web.serve(router);
+        web.serve(poll.map(own -> new RevocationGate(self, own, catalog).before(router))
+                .orElse(router));
     }
 
     static Optional<Credentials> credentials(NodeConfig config, RevokedSerials revoked) {

@@ -6,70 +6,104 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import tidewell.node.RevocationRoutes.Serials;
 import tidewell.node.peer.Calls;
 import tidewell.protocol.Loop;
 
-/** Learns from a few other nodes what is revoked, so that a node that was away, is new or lost its disk revives nobody. */
+/**
+ * Learns from a few other nodes what is revoked, so that a node that was away, is new or lost its disk revives nobody. A
+ * starting node is <i>informed</i> once it has the list of a peer that is, or those of all of one of its {@linkplain
+ * RevocationSources#circles circles}.
+ */
 final class RevocationPoll {
-    /** The question is a digest of what the asker has. The answer is empty if that is the same. */
-    private static final Calls.Kind<String, Serials> REVOKED = new Calls.Kind<>("revoked", String.class, Serials.class);
+    /** @param revoked empty if the asker has the same */
+    record Answer(Serials revoked, boolean informed) {}
 
-    private static final int WITNESSES = 4;
+    /** The question is a digest of what the asker has. */
+    private static final Calls.Kind<String, Answer> REVOKED = new Calls.Kind<>("revoked", String.class, Answer.class);
+
+    private static final int NEIGHBOURS = 4;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final long GAP_MILLIS = 1_000;
-    private static final long UNHEARD_GAP_MILLIS = 100;
+    private static final long UNINFORMED_GAP_MILLIS = 100;
 
     private record Digest(Set<BigInteger> of, String text) {}
 
     private final CredentialsWatch watch;
     private final Calls calls;
-    private final Supplier<List<Integer>> nodes;
+    private final RevocationSources sources;
     private final Set<Integer> heard = ConcurrentHashMap.newKeySet();
-    private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> informed = new CompletableFuture<>();
     private volatile Digest digest = new Digest(Set.of(), "");
 
-    /** {@code nodes} gives the cluster's nodes by rising number. */
-    RevocationPoll(CredentialsWatch watch, Calls calls, Supplier<List<Integer>> nodes) {
+    RevocationPoll(CredentialsWatch watch, Calls calls, RevocationSources sources) {
         this.watch = watch;
         this.calls = calls;
-        this.nodes = nodes;
-        calls.answer(
-                REVOKED,
-                theirs -> CompletableFuture.completedFuture(
-                        Serials.of(theirs.equals(digest()) ? Set.of() : watch.revoked())));
+        this.sources = sources;
+        heard.add(calls.self());
+        calls.answer(REVOKED, theirs -> {
+            // Read before the list, so that it speaks for no less than that.
+            boolean whole = informed.isDone();
+            Set<BigInteger> own = theirs.equals(digest()) ? Set.of() : watch.revoked();
+            return CompletableFuture.completedFuture(new Answer(Serials.of(own), whole));
+        });
     }
 
-    /** Returns once those that can be reached have answered, or have had their time. The asking goes on. */
+    CompletableFuture<Boolean> informed() {
+        return informed;
+    }
+
+    /** A person's word that this node's disk has lost nothing. */
+    void vouch() {
+        informed.complete(true);
+    }
+
+    /** Returns once the node is informed, or has had the time that this usually takes. The asking goes on. */
     void catchUp(Loop loop) {
         loop.execute(() -> keepAsking(loop));
-        var _ = caughtUp.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        var _ = informed.copy()
+                .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
 
     private void keepAsking(Loop loop) {
-        List<Integer> witnesses = calls.neighbours(nodes.get(), WITNESSES);
-        // Those that it knows of may all be gone, or be none, until the cluster finds it.
-        if (!heard.isEmpty() && witnesses.stream().allMatch(node -> heard.contains(node) || calls.absent(node))) {
-            caughtUp.complete(true);
+        var asked = new TreeSet<>(calls.neighbours(sources.nodes(), NEIGHBOURS));
+        if (!informed.isDone()) {
+            List<List<Integer>> circles = sources.circles();
+            if (circles.stream().anyMatch(heard::containsAll)) {
+                informed.complete(true);
+            }
+            asked.addAll(sources.members());
+            circles.stream()
+                    .flatMap(List::stream)
+                    .filter(node -> !heard.contains(node))
+                    .forEach(asked::add);
+            asked.remove(calls.self());
         }
-        boolean informed = caughtUp.isDone() && !heard.isEmpty();
-        loop.schedule(() -> keepAsking(loop), informed ? GAP_MILLIS : UNHEARD_GAP_MILLIS);
-        witnesses.forEach(this::ask);
+        loop.schedule(() -> keepAsking(loop), informed.isDone() ? GAP_MILLIS : UNINFORMED_GAP_MILLIS);
+        asked.forEach(this::ask);
     }
 
     private void ask(int node) {
-        var _ = calls.ask(node, REVOKED, digest(), PATIENCE)
-                .thenApply(Serials::numbers)
-                .thenCompose(theirs -> watch.revoked().containsAll(theirs)
-                        ? CompletableFuture.completedFuture(true)
-                        : watch.revoke(theirs))
-                .thenRun(() -> heard.add(node));
+        var _ = calls.ask(node, REVOKED, digest(), PATIENCE).thenCompose(answer -> {
+            Set<BigInteger> theirs = answer.revoked().numbers();
+            var taken = watch.revoked().containsAll(theirs)
+                    ? CompletableFuture.completedFuture(true)
+                    : watch.revoke(theirs);
+            return taken.thenRun(() -> {
+                if (watch.revoked().containsAll(theirs)) {
+                    heard.add(node);
+                    if (answer.informed()) {
+                        informed.complete(true);
+                    }
+                }
+            });
+        });
     }
 
     private String digest() {

@@ -3,6 +3,11 @@ package tidewell.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.InputStream;
+import java.net.SocketTimeoutException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateFactory;
@@ -10,20 +15,13 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.input.Folders;
-import tidewell.node.peer.Calls;
-import tidewell.node.peer.SocketPeers;
-import tidewell.node.runtime.ProcessClock;
-import tidewell.node.runtime.RealMachine;
-import tidewell.node.runtime.SerialLoop;
-import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.web.NodeClient;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Credentials;
@@ -36,17 +34,20 @@ import tools.jackson.databind.JsonNode;
 class SharedRevocationTest {
     private TestCluster cluster;
     private Credentials viewer;
+    private Credentials admin;
+    private Path pki;
 
     @BeforeEach
     void revoke(@TempDir Path folder) throws Exception {
-        Authority authority = Authority.create(folder.resolve("pki"));
+        pki = folder.resolve("pki");
+        Authority authority = Authority.create(pki);
         for (int node = 0; node < 3; node++) {
             authority.issue(Identity.node(node), List.of("127.0.0.1"));
         }
-        Credentials admin = Credentials.load(authority.issue(new Identity(Role.ADMIN, "bob", Set.of()), List.of()));
+        admin = Credentials.load(authority.issue(new Identity(Role.ADMIN, "bob", Set.of()), List.of()));
         Path ann = authority.issue(new Identity(Role.VIEWER, "ann", Set.of()), List.of());
         viewer = Credentials.load(ann);
-        cluster = new TestCluster(folder, 3, folder.resolve("pki"));
+        cluster = new TestCluster(folder, 3, pki);
         cluster.start(0, 1, 2);
         cluster.enrol(admin);
         try (var client = new NodeClient(cluster.address(0), admin);
@@ -85,27 +86,77 @@ class SharedRevocationTest {
 
     /** As the founder of a cluster that has grown since, whose config names no other node. */
     @Test
-    void aNodeThatKnowsOfNoPeerYetWaitsToBeFound(@TempDir Path data) throws Exception {
-        var loop = new SerialLoop("test");
-        try (var sockets = new Sockets("peer", 1, null);
-                var watch = new CredentialsWatch(viewer, new RevokedSerials(data), List.of())) {
-            var calls = new Calls(
-                    new SocketPeers("test", 0, sockets, new ProcessClock(), new Tally()),
-                    new RealMachine(new ProcessClock()));
+    void aNodeThatKnowsOfNoPeerYetWaitsToBeFound(@TempDir Path folder) throws Exception {
+        try (var alone = new TestCluster(folder, 1, pki);
+                var client = new NodeClient(alone.address(0), viewer)) {
             long startNanos = System.nanoTime();
-            new RevocationPoll(watch, calls, () -> List.of(0)).catchUp(loop);
+
+            alone.start(0);
+            client.get("/v1/status", JsonNode.class);
+
             assertThat(System.nanoTime() - startNanos).isGreaterThan(1_900_000_000L);
-        } finally {
-            loop.stop(() -> {});
         }
     }
 
     @Test
-    @ExpectedToFail("I13")
-    void andEvenBefore() {
+    void untilThenItServesOnlyWhatCannotWait() throws Exception {
         cluster.stop(0, 1);
         cluster.start(2);
+
+        assertThat(send(viewer, "GET", "/v1/status").statusCode()).isEqualTo(503);
+        assertThat(send(viewer, "GET", "/v1/pools?stale=true").statusCode()).isEqualTo(503);
+        assertThat(send(admin, "POST", "/v1/nodes/2/vouch").statusCode()).isEqualTo(503);
+        assertThat(send(viewer, "GET", "/v1/health").statusCode()).isEqualTo(200);
+        assertThat(send(viewer, "GET", "/v1/notices").statusCode()).isEqualTo(200);
+        assertThat(send(node(2), "GET", "/v1/status").statusCode()).isEqualTo(200);
+        try (var units =
+                (SSLSocket) viewer.sslContext().getSocketFactory().createSocket("127.0.0.1", cluster.mqttPort(2))) {
+            units.setSoTimeout(1_000);
+            assertThatThrownBy(units::startHandshake).isInstanceOf(SocketTimeoutException.class);
+        }
+    }
+
+    @Test
+    void aPeerThatHasLostItsDiskTooDoesNotEndThat() throws Exception {
+        cluster.stop(0, 1);
+        Folders.delete(NodeConfig.read(cluster.config(1)).data());
+        cluster.start(1, 2);
+
+        assertThat(send(viewer, "GET", "/v1/status").statusCode()).isEqualTo(503);
+
+        cluster.start(0);
+        Eventually.holds("it serves", () -> send(admin, "GET", "/v1/status").statusCode() == 200);
         assertTurnedAway();
+    }
+
+    @Test
+    void aWordUnderItsOwnIdentityDoes() throws Exception {
+        cluster.stop(0, 1);
+        cluster.start(2);
+        assertThat(send(node(1), "POST", "/v1/nodes/2/vouch").statusCode()).isEqualTo(503);
+
+        assertThat(send(node(2), "POST", "/v1/nodes/2/vouch").statusCode()).isEqualTo(200);
+
+        assertThat(send(admin, "GET", "/v1/status").statusCode()).isEqualTo(200);
+        assertThat(send(node(1), "POST", "/v1/nodes/2/vouch").statusCode()).isEqualTo(403);
+        assertThat(send(node(2), "POST", "/v1/nodes/1/vouch").statusCode()).isEqualTo(403);
+        assertThat(send(viewer, "POST", "/v1/nodes/2/vouch").statusCode()).isEqualTo(403);
+    }
+
+    private Credentials node(int id) {
+        return Credentials.load(pki.resolve("node-" + id));
+    }
+
+    /** To node 2. Only the head is waited for. */
+    private HttpResponse<InputStream> send(Credentials as, String method, String path) throws Exception {
+        HttpClient http = NodeClient.httpClient(as);
+        try {
+            var request = HttpRequest.newBuilder(cluster.address(2).resolve(path))
+                    .method(method, HttpRequest.BodyPublishers.noBody());
+            return http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        } finally {
+            http.shutdownNow();
+        }
     }
 
     private boolean isRevokedOnDisk() {

@@ -42,6 +42,8 @@ class StartTest {
             127.0.0.1    | 127.0.0.1:80                     | is not a host and a port
             node: 0      | node: 0;listen: 0.0.0.0          | line 2, listen: 0.0.0.0 is not a loopback address
             node: 0      | node: 0;replicas: 3              | line 2, replicas: 3 replicas need as many nodes
+            node: 0      | node: 0;replicas: 1              | line 2, replicas: a pool needs at least 2 replicas
+            node: 0      | node: 0;witness: data/w          | line 2, witness: this is inside the data folder
             node: 0      | node: 0;replicas: 9              | line 2, replicas: 9 is out of range
             node: 0      | node: 0;routes: {1: 127.0.0.1}   | is not a host and a port
             node: 0      | node: 0;joins: {host: 127.0.0.1} | node 0 is a founding node
@@ -60,6 +62,7 @@ class StartTest {
         assertThat(config.self().http()).isEqualTo("127.0.0.1:2");
         assertThat(config.founders()).hasSize(2);
         assertThat(config.data()).isEqualTo(folder.resolve("data"));
+        assertThat(config.witness()).isEqualTo(folder.resolve("data.witness"));
     }
 
     @Test

@@ -192,7 +192,7 @@ public final class Directory {
     }
 
     /** The members that the catalog's own group should have. */
-    List<Integer> seats() {
+    public List<Integer> seats() {
         return nodes.values().stream()
                 .filter(row -> row.getSeat() == NodeRow.Seat.MEMBER)
                 .map(NodeRow::getId)

@@ -26,6 +26,10 @@ public final class Router {
      */
     public record Route(
             String method, String path, Access access, List<String> keys, boolean takesBody, Handler handler) {
+        public Route with(Handler other) {
+            return new Route(method, path, access, keys, takesBody, other);
+        }
+
         private Optional<Map<String, String>> match(List<String> segments) {
             String[] pattern = path.split("/", -1);
             if (pattern.length != segments.size()) {
@@ -72,7 +76,7 @@ public final class Router {
         return add(new Route("PUT", path, access, List.of(), true, handler));
     }
 
-    private Router add(Route route) {
+    public Router add(Route route) {
         routes.add(route);
         return this;
     }

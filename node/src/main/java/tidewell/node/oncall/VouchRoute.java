@@ -27,6 +27,7 @@ import tidewell.web.HttpException;
 import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
+import tidewell.web.identity.Identity;
 
 /** A person's word for a node's disk, and for voters that are gone. */
 final class VouchRoute {
@@ -58,12 +59,17 @@ final class VouchRoute {
     }
 
     void mount(Router router) {
-        router.action("/v1/nodes/{node}/vouch", Access.ADMINISTER, List.of("gone"), this::vouch);
+        router.action("/v1/nodes/{node}/vouch", Access.READ, List.of("gone"), this::vouch);
     }
 
     private Response vouch(Request request) {
 
         int node = known(String.valueOf(request.pathLong("node")));
+        // A node that does not know yet what is revoked trusts no other identity.
+        if (!request.identity().mayAdminister() && !request.identity().equals(Identity.node(node))) {
+            return Response.error(
+                    403, request.identity() + " may not do this: it needs an admin identity, or that of node " + node);
+        }
         List<Integer> gone = request.query("gone").stream()
                 .flatMap(list -> Arrays.stream(list.split(",", -1)))
                 .map(this::known)

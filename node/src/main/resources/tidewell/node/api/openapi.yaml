@@ -182,10 +182,11 @@ paths:
     post:
       operationId: vouch
       tags: [on-call]
-      x-access: administer
+      x-access: read
       summary: Lets a restarted node take part without hearing from all other replicas
       description: >-
-        Only for a disk that was neither replaced nor restored. Otherwise accepted targets may be lost.
+        Only for a disk that was neither replaced nor restored. Otherwise accepted targets may be lost. It needs an admin
+        identity, or that node's own.
       parameters:
         - $ref: "#/components/parameters/node"
         - name: gone

@@ -1,0 +1,64 @@
+package tidewell.node;
+
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidewell.catalog.Catalog;
+import tidewell.web.HttpException;
+import tidewell.web.Request;
+import tidewell.web.Router;
+import tidewell.web.identity.Identity;
+
+/** Until a starting node knows what is revoked, any client may be, and gets only what cannot wait. */
+final class RevocationGate {
+    /** A node that is cut off must still warn its operator. It has no replica that runs, and so knows little to tell. */
+    private static final Set<String> OPEN = Set.of("/v1/health", "/v1/notices");
+
+    private static final String VOUCH = "/v1/nodes/{node}/vouch";
+
+    /** The first step of a restore, after which there may never be a peer that knows more. */
+    private static final String REFOUND = "/v1/nodes/refound";
+
+    private final int self;
+    private final RevocationPoll poll;
+    private final Catalog catalog;
+
+    RevocationGate(int self, RevocationPoll poll, Catalog catalog) {
+        this.self = self;
+        this.poll = poll;
+        this.catalog = catalog;
+    }
+
+    Router before(Router open) {
+        var gated = new Router();
+        for (Router.Route route : open.routes()) {
+            gated.add(route.with(request -> {
+                if (!poll.informed().isDone()) {
+                    admit(route.path(), request);
+                }
+                return route.handler().handle(request);
+            }));
+        }
+        return gated;
+    }
+
+    private void admit(String path, Request request) {
+        if (request.identity().equals(Identity.node(self))) {
+            if (path.equals(VOUCH) && request.pathLong("node") == self) {
+                poll.vouch();
+            }
+        } else if (!OPEN.contains(path)
+                && !(path.equals(REFOUND) && catalog.directory().version() == 0)) {
+            throw HttpException.unavailable(refusal());
+        }
+    }
+
+    private String refusal() {
+        return ("node %d has started, and serves nobody until its peers have told it which certificates are revoked."
+                                + " Ask another node, or start those that are down. On its machine, `tidewell status` and"
+                                + " `tidewell vouch %1$d` work with its own folder under --tls.")
+                        .formatted(self)
+                + catalog.waits().stream()
+                        .map(wait -> " Also, " + wait.problem() + ". " + wait.action())
+                        .collect(Collectors.joining());
+    }
+}
