@@ -52,6 +52,7 @@ def parse() -> argparse.Namespace:
     local.add_argument("--founders", type=int, choices=[5, 6], default=0, help="more nodes than a pool has replicas")
     for mode in moves, resize:
         mode.set_defaults(founders=5)
+    backups.set_defaults(founders=6)
     for mode in here:
         mode.add_argument("--replicas", type=int, choices=[3, 4, 5], default=3)
         mode.add_argument("--split", type=int, default=0, help="split the running pools into this many shards")

@@ -15,8 +15,10 @@ from . import disks
 from .harm import Harm, NodeFault
 
 LEAD_S = 10
-# It has one replica, so that one node can take it down, and one disk can lose it.
+# It has three nodes to itself, so that they can take it down, and their disks can lose it.
 LONE_POOL = "lone"
+LONE_NODES = [3, 4, 5]
+DRAIN_S = 120
 KILLS = 5
 # The docs give a silent node 20 s. The rest is for the command's own start.
 GIVING_UP_S = 25
@@ -38,7 +40,9 @@ class Backups:
         self.chance = random.Random(f"backups {seed}")
         self.folder = self.tidewell.out / "salvage"
         self.probe = partial(self.run.history.probe, "salvage")
-        self.operator = Web(self.run.add_pool(LONE_POOL, 100, replicas=1))
+        self._clear_nodes()
+        self.operator = Web(self.run.add_pool(LONE_POOL, 100))
+        self.probe("what the lone pool's nodes hold", [[LONE_POOL]] * len(LONE_NODES), self._held())
         for seq in 1, 2, 3:
             self.probe("a target of the lone pool", 200, self._send(seq))
         self.probe("the first backup exits with", 0, self._back_up()[0])
@@ -67,18 +71,23 @@ class Backups:
 
     def lose_a_pool(self) -> None:
         records = self.run.records
-        node = next(each["id"] for each in self.run.nodes.listing("nodes") if LONE_POOL in each["pools"])
-        other = next(each for each in self.harm.cluster.founders if each != node)
+        cluster = self.harm.cluster
+        other = next(each for each in cluster.founders if each not in LONE_NODES)
         self.probe("a backup of all exits with", 0, self._back_up()[0])
         saved = {each[:5] for each in records.revisions(LONE_POOL) if each.revision == 0}
         time.sleep(STEERING_S)
         kept = records.kept()
-        with self.harm.span("lost_pool", [[node]], lambda: None):
-            with self.harm.killed("empty_disk", [node]):
-                disks.empty_disk(self.harm.cluster.data(node), self.chance)
+        # They hold none of the pools that are judged, so they count as one node and excuse no more than that.
+        with self.harm.span("lost_pool", [LONE_NODES[:1]], lambda: None):
+            with self.harm.span("empty_disk", [LONE_NODES[:1]], partial(cluster.kill, LONE_NODES)):
+                for node in LONE_NODES:
+                    disks.empty_disk(cluster.data(node), self.chance)
                 time.sleep(STEERING_S / 2)
                 self._expect_all_but_one("down", other, kept)
-            await_true(lambda: self.run.nodes.view(self.run.fleet.pools[0], node).get("ready"), PATIENCE_S)
+            for node in LONE_NODES:
+                cluster.start(node)
+            await_true(lambda: all(self.run.nodes.view(LONE_POOL, node) for node in LONE_NODES), PATIENCE_S)
+            time.sleep(STEERING_S / 2)
             self.probe("a lost pool takes a target", False, self._send(4, 0) == 200)
             self._expect_all_but_one("lost", other, kept)
             code, said = self.tidewell.said("restore", self.folder, *records.through(other))
@@ -88,6 +97,17 @@ class Backups:
         self.probe("targets that the restored pool lacks", set(),
                    saved - {each[:5] for each in records.revisions(LONE_POOL)})
         self.probe("it takes a target", 200, self._send(5))
+
+    def _clear_nodes(self) -> None:
+        """A new pool is placed on the nodes that hold least."""
+        for node in LONE_NODES:
+            self.run.nodes.post(f"/v1/nodes/{node}/drain")
+        await_true(lambda: not any(self._held()) and not self.run.nodes.get("/v1/nodes").json()["moves"], DRAIN_S)
+        for node in LONE_NODES:
+            self.run.nodes.post(f"/v1/nodes/{node}/resume")
+
+    def _held(self) -> list[list[str]]:
+        return [each["pools"] for each in self.run.nodes.listing("nodes") if each["id"] in LONE_NODES]
 
     def _expect_all_but_one(self, how: str, node: int, kept: list[str]) -> None:
         code, said = self._back_up(node)

@@ -20,8 +20,9 @@ def play(seed: int, harm: Harm) -> None:
     chance = random.Random(f"resizing {seed}")
     time.sleep(LEAD_S)
     _lose_sites(harm)
-    for replicas in 5, 2, 1, 3:
+    for replicas in 5, 3, 4, 3:
         _resize(harm, chance, replicas)
+    _ask_for_too_few(harm)
     _lose_the_catalog(harm)
 
 
@@ -60,6 +61,15 @@ def _resize(harm: Harm, chance: random.Random, replicas: int) -> None:
         with fault(harm.coordinator_first()[:1]):
             time.sleep(chance.uniform(1, 4))
     run.await_ready()
+
+
+def _ask_for_too_few(harm: Harm) -> None:
+    run, pool = harm.run, harm.run.fleet.pools[0]
+    for replicas in 2, 1:
+        reply = run.nodes.insist(
+            lambda address: run.nodes.admin.post(address, "/v1/pools", f"pool,replicas\n{pool},{replicas}\n"))
+        run.history.probe("membership", f"replicas={replicas} on five nodes gets, and leaves", (400, 3),
+                          (reply.status, run.nodes.pool(pool)["replicas"]))
 
 
 def _lose_the_catalog(harm: Harm) -> None:
