@@ -40,7 +40,7 @@ def try_http(operator: Web, admin: Web, address: str, pool: str, history: Histor
     for size, status in (31 * KIB, 200), (33 * KIB, 400):
         expect(f"headers of {size} bytes", status,
                partial(admin.ask, address, "GET", "/v1/health", None, {"Padding": "x" * size}, 10))
-        expect(f"a request line of {size} bytes", status, partial(admin.get, address, "/v1/health?" + "x" * size))
+        expect(f"a request line of {size} bytes", status, partial(admin.get, address, "/v1/health?" + "&" * size))
     with ExitStack() as streams:
         opened = [_stream(admin.tls, address, streams).status for _ in range(NOTICE_STREAMS)]
         history.probe("limits", f"of {NOTICE_STREAMS} notice streams, those served", NOTICE_STREAMS, opened.count(200))

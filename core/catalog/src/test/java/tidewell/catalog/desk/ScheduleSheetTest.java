@@ -89,6 +89,7 @@ class ScheduleSheetTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             pool;from;up_kw/p;AT;18,000/q;AT;7,5                                      | 18000
+            pool,from,up_kw,down_kw,scheduled_kw/p,AT,10,10,-1                        | 10000
             pool,from,up_kw/p,AT,18.000                                               | 18000
             pool,from,up_kw,down_kw/p,AT,1200,5/q,AT,900,0                            | 1200000
             pool,from,up_kw,down_kw/p,AT,1200,5.0                                     | 1200000
