@@ -9,11 +9,16 @@ groups:
         annotations:
           summary: "{{ $labels.pool }} refuses targets, or is a shard with no leader. Run `tidewell status`, and bring its replicas back."
       - alert: PoolFallsShort
-        expr: max by (pool) (tidewell_pool_condition{condition="short"}) == 1
-        for: 10s
+        expr: max by (pool) (tidewell_pool_alarm{severity="critical"}) == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.pool }} is missing targets. Check silent units and charge."
+          summary: "{{ $labels.pool }} is missing targets, is dark, or refuses them all. Run `tidewell status`."
+      - alert: PoolIsAtRisk
+        expr: max by (pool) (tidewell_pool_alarm{severity="warning"}) == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pool }} is off track by its estimate. Check silent units and charge."
       - alert: NodeFindsItselfInTrouble
         expr: tidewell_findings{severity="critical"} > 0
         for: 15s

@@ -221,7 +221,7 @@ def streams_agree(history: History) -> Cases:
         return each.node, *each[3:7], *each[8:]
 
     notices = [each for each in history.notices if each.listener == "steady"]
-    warnings = [each for each in history.verdicts if each.kind not in ("met", "restored")]
+    warnings = [each for each in history.verdicts if each.kind not in ("met", "restored", "unproved")]
     for stream, other in (notices, {*map(said, warnings)}), (warnings, {*map(said, notices)}):
         for each in stream:
             near = faults(history, each.received - SPREAD_S, each.received + REDIAL_S)

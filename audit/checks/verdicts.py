@@ -10,8 +10,9 @@ from .power import CARRIED_ON, as_followed, outside_corridor, targets_by_pool
 
 # A target that was only touched may rightly be called short by meters that lag.
 HELD_S = 0.5
-# From the deadline to the last word on a target that awaits meters. The docs say 8 s, or 9 if the coordinator is lost.
-LAST_WORD_S = 9
+# From the deadline to the last word on a target that awaits meters. The docs say 30 s from its due time,
+# or 31 if the coordinator is lost.
+LAST_WORD_S = 27.5
 SIZE_FACTOR = 2
 # A notice that is older than this came from a stream that was catching up.
 FRESH_S = 1
@@ -87,7 +88,8 @@ def waiting_for_meters_ends(history: History) -> Cases:
     for target in targets(history):
         verdicts, end = heard.get((target.pool, target.seq), []), target.due + DEADLINE_S + LAST_WORD_S
         if any(each.awaiting_meters and not each.repeat for each in verdicts):
-            words = [each for each in verdicts if each.kind in {"met", *WARNINGS} and not each.awaiting_meters]
+            words = [each for each in verdicts if each.kind in {"met", "unproved", *WARNINGS}
+                     and not each.awaiting_meters]
             hit = {node for span in faults(history, target.due, end) if span.fault in KILLS | {"pause"}
                    for node in span.nodes}
             excused = 2 * len(hit) > replicas(history, target.due)

@@ -1,13 +1,19 @@
 package tidewell.node;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.NodeAddress;
+import tidewell.catalog.Placement;
 import tidewell.catalog.desk.CatalogApi;
 import tidewell.dispatch.StallWatch;
+import tidewell.dispatch.notices.Watchdog;
+import tidewell.dispatch.wire.Alarm;
+import tidewell.node.api.AlarmRoute;
 import tidewell.node.api.ConditionRoute;
 import tidewell.node.api.Description;
 import tidewell.node.api.EventStreams;
@@ -15,6 +21,7 @@ import tidewell.node.api.Lookout;
 import tidewell.node.api.NoticeRoute;
 import tidewell.node.api.TargetRoute;
 import tidewell.node.api.Targets;
+import tidewell.node.api.Timers;
 import tidewell.node.api.Whereabouts;
 import tidewell.node.clock.AgreedClock;
 import tidewell.node.clock.ClockPoll;
@@ -26,9 +33,11 @@ import tidewell.node.oncall.TroubleRoute;
 import tidewell.node.peer.Calls;
 import tidewell.node.peer.Peers;
 import tidewell.node.pool.HostedPools;
+import tidewell.node.pool.KeptWarnings;
 import tidewell.node.pool.NoticeBoard;
 import tidewell.node.pool.Premises;
 import tidewell.node.pool.Switchboard;
+import tidewell.node.pool.WarningCourier;
 import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.OwnedLoop;
 import tidewell.node.runtime.Tally;
@@ -125,6 +134,10 @@ public final class NodeCore implements AutoCloseable {
         var streams = new EventStreams();
         new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool), streams).mount(router);
         Lookout.of(premises, catalog, pools, calls).keepLooking(loop("looking for unwatched pools"));
+        new Timers(() -> watchdogs().values(), clock, parts.own(shell.machine().worker("timers"))).keepTicking();
+        new WarningCourier(KeptWarnings.of(premises), pools, calls, this::replicasOf)
+                .keepOffering(loop("handing warnings over"));
+        new AlarmRoute(this::alarms, clock, streams).mount(router);
         new ConditionRoute(pools, streams).mount(router);
         new OnCallRoutes(selfCheck, pools, catalog, calls, clock).mount(router);
         new TroubleRoute(catalog, whereabouts, pools, calls).mount(router);
@@ -162,6 +175,24 @@ public final class NodeCore implements AutoCloseable {
         OwnedLoop loop = shell.machine().loop(task);
         parts.own(() -> loop.stop(() -> {}));
         return loop;
+    }
+
+    private List<Integer> replicasOf(String pool) {
+        return catalog().directory().pool(pool).map(Placement::replicas).orElse(List.of());
+    }
+
+    private Map<String, Watchdog> watchdogs() {
+        var byPool = new LinkedHashMap<String, Watchdog>();
+        pools.all()
+                .forEach(pool -> pool.watchdog()
+                        .ifPresent(it -> byPool.put(pool.placement().pool(), it)));
+        return byPool;
+    }
+
+    private Map<String, Alarm> alarms() {
+        var byPool = new LinkedHashMap<String, Alarm>();
+        watchdogs().forEach((pool, watchdog) -> watchdog.episode().newest().ifPresent(it -> byPool.put(pool, it)));
+        return byPool;
     }
 
     private StallWatch watchForStalls() {

@@ -107,7 +107,8 @@ class OpenApiTest {
     @Test
     void everyReadAnswersAsDescribed() throws Exception {
         for (String path : description.path("paths").propertyNames()) {
-            if (description.path("paths").path(path).has("get") && !path.matches("/v1/(notices|verdicts|conditions)")) {
+            if (description.path("paths").path(path).has("get")
+                    && !path.matches("/v1/(notices|verdicts|conditions|alarms)")) {
                 String query =
                         keysOf(description.path("paths").path(path).path("get")).contains("seal") ? "seal=true" : "";
                 Eventually.holds(

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import tidewell.dispatch.notices.Repeats;
 import tidewell.dispatch.shares.ShardTable;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
@@ -53,19 +54,17 @@ final class Acceptance {
     private final PoolState state;
     private final ShardTable shards;
     private final Notices notices;
-    private final Watch watch;
     private final NavigableMap<Long, Open> openByEpoch = new TreeMap<>();
     /** Epochs that all their shards have stored, until the log says so. */
     private final NavigableSet<Long> unlogged = new TreeSet<>();
     /** The newest epoch that all its shards have stored. */
     private long storedEpoch;
 
-    Acceptance(Surroundings world, PoolState state, ShardTable shards, Notices notices, Watch watch) {
+    Acceptance(Surroundings world, PoolState state, ShardTable shards, Notices notices) {
         this.world = world;
         this.state = state;
         this.shards = shards;
         this.notices = notices;
-        this.watch = watch;
     }
 
     /** On every replica, so that a successor answers a retry by the same rule. */
@@ -174,18 +173,15 @@ final class Acceptance {
             restWatts -=
                     shards.allocatedAtStart(share.getShard(), first.getEpoch()).orElseThrow() - share.getAllocatedW();
         }
-        if (Math.abs(restWatts) >= Pools.bandWatts(state.settings(), first.getTargetW())) {
-            warn(
-                    first,
-                    watch.unallocatedWatts(first, restWatts, world.nowMillis()),
-                    "the setpoints of answering units do not sum to the target");
+        if (first.getKeptMs() == 0 && Math.abs(restWatts) >= Pools.bandWatts(state.settings(), first.getTargetW())) {
+            notices.raiseLater(notices.unallocated(first.getEpoch(), restWatts));
         }
     }
 
     private void warn(Allocation first, long watts, String cause) {
         if (first.getKeptMs() == 0) {
             notices.raise(notices.draft(first.getEpoch(), Notice.Kind.UNCONFIRMED, watts, cause)
-                    .setSeq(first.getSeq()));
+                    .setRepeat(Repeats.FINAL));
         }
     }
 

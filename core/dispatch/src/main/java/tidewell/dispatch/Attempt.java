@@ -86,6 +86,11 @@ final class Attempt {
         return List.of(withReply(either), withReply(either));
     }
 
+    /** The same attempt, whose answer is also shown to an observer. */
+    Attempt observedBy(Consumer<Answer> observer) {
+        return withReply(observer.andThen(this::answer));
+    }
+
     private Attempt withReply(Consumer<Answer> other) {
         return new Attempt(offer, arrivedMillis, transitMillis, other);
     }

@@ -8,16 +8,10 @@ final class Attention {
     private static final int FALTERING_MILLIS = 280;
 
     /**
-     * A shard's follower judges nothing, so it can wait for the election. On a full machine every leader falters, and
+     * A shard's follower will never judge, so it can wait for the election. On a full machine every leader falters, and
      * followers that then read all reports would keep it full.
      */
     private static final int SHARD_FALTERING_MILLIS = 1_500;
-
-    /** The leader's last tick has been heard of. */
-    private static final int PROMPT_MILLIS = 150;
-
-    /** With a longer round trip the coordinator's last verdict would come too late for a follower to wait for it. */
-    private static final int NEAR_MILLIS = 60;
 
     /** Longer than a deadline, so that the targets of a failover are judged in full. */
     static final int STEADY_MILLIS = 5_000;
@@ -41,26 +35,15 @@ final class Attention {
 
     private boolean isLeaderSteady() {
         int leader = parts.log().leader();
-        Peers peers = parts.peers();
         return leader != ReplicatedLog.NOBODY
                 && leader != parts.world().node()
-                && (parts.groups().isShard()
-                        ? peers.heardWithin(leader, SHARD_FALTERING_MILLIS)
-                        : peers.heardWithin(leader, FALTERING_MILLIS) && peers.roundTripMillis(leader) <= NEAR_MILLIS);
+                && parts.peers()
+                        .heardWithin(leader, parts.groups().isShard() ? SHARD_FALTERING_MILLIS : FALTERING_MILLIS);
     }
 
     /** For a question about single units, which is likely to be asked again. */
     void catchUpNow() {
         steadySinceMillis = parts.world().nowMillis();
         skimmer.catchUp();
-    }
-
-    Role role(boolean leading) {
-        if (!parts.peers().majorityInReach()) {
-            return Role.CUT_OFF;
-        }
-        boolean defers =
-                skimmer.isSkimming() && parts.peers().heardWithin(parts.log().leader(), PROMPT_MILLIS);
-        return leading ? Role.COORDINATOR : defers ? Role.SKIMMING : Role.FOLLOWER;
     }
 }

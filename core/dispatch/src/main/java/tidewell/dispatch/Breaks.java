@@ -18,12 +18,12 @@ final class Breaks {
         tickedMillis = nowMillis;
     }
 
-    /** True from when it wakes until its next tick. */
-    boolean hasStoodStill(long nowMillis) {
-        return nowMillis - tickedMillis >= STANDSTILL_MILLIS;
+    /** Some units were unheard until this time, for another reason. */
+    void missed(long untilMillis) {
+        lastMillis = Math.max(lastMillis, untilMillis);
     }
 
     long lastMillis(long nowMillis) {
-        return hasStoodStill(nowMillis) ? nowMillis : lastMillis;
+        return nowMillis - tickedMillis >= STANDSTILL_MILLIS ? nowMillis : lastMillis;
     }
 }

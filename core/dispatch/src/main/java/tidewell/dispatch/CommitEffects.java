@@ -29,9 +29,12 @@ final class CommitEffects {
     /** Says whether it had commands that could still be applied. */
     boolean of(Entry entry, Optional<Uncommitted.Arrival> arrival, @Nullable Running running) {
         if (entry.hasNotice()) {
-            notices.logged(
-                    entry.getNotice(),
-                    arrival.isPresent() && running != null && running.log().caughtUp());
+            notices.outlet()
+                    .logged(
+                            entry.getNotice(),
+                            arrival.isPresent()
+                                    && running != null
+                                    && running.log().caughtUp());
         }
         if (!entry.hasAllocation()) {
             return false;

@@ -2,14 +2,14 @@ package tidewell.dispatch;
 
 import java.util.EnumSet;
 import java.util.Set;
-import tidewell.protocol.log.Notice;
+import tidewell.dispatch.wire.Alarm;
 
 /** What there is to know about a pool, worst first. The status, the dashboard, the metrics and IEC 104 all show these. */
 public enum Condition {
     NO_COORDINATOR,
-    /** A target is not being met. */
+    /** The pool's alarm says that targets are not being met. */
     SHORT,
-    /** A target cannot be shown to be met. */
+    /** The pool's alarm says that they are at risk, or cannot be judged. */
     UNCONFIRMED,
     /** Power is sold, and the last target has run out. */
     OPERATOR_SILENT,
@@ -22,14 +22,16 @@ public enum Condition {
     /** None of the others. */
     NORMAL;
 
+    static boolean isShort(Alarm alarm) {
+        return alarm.getSeverity() == Alarm.Severity.CRITICAL && alarm.getCause() != Alarm.Cause.NO_COORDINATOR;
+    }
+
     static Set<Condition> of(PoolStatus pool) {
         Set<Condition> holding = EnumSet.noneOf(Condition.class);
         if (!pool.ready() || pool.coordinator() < 0) {
             holding.add(NO_COORDINATOR);
         }
-        pool.trouble()
-                .filter(notice -> !notice.getAwaitingMeters())
-                .ifPresent(notice -> holding.add(notice.getKind() == Notice.Kind.SHORT ? SHORT : UNCONFIRMED));
+        pool.alarm().ifPresent(alarm -> holding.add(isShort(alarm) ? SHORT : UNCONFIRMED));
         if (pool.operatorSilent()) {
             holding.add(pool.award().isNothing() ? IDLE : OPERATOR_SILENT);
         }

@@ -1,120 +1,100 @@
 package tidewell.dispatch;
 
-import tidewell.dispatch.shares.PoolPlanner;
-import tidewell.dispatch.wire.Summary;
-import tidewell.dispatch.wire.Verdicts;
-import tidewell.planner.Standing;
-import tidewell.protocol.log.Allocation;
+import java.util.Optional;
+import tidewell.dispatch.notices.Watchdog;
+import tidewell.dispatch.wire.Alarm;
+import tidewell.dispatch.wire.Assurance;
+import tidewell.planner.Outlook;
 
-/** All that a replica does so that no miss is silent: the verdict on each target, and the watch on the one in force. */
+/**
+ * The only place where a pool is judged, for one term of its coordinator: each open target, and the power that it keeps.
+ * It tells the other nodes for how long that assures the pool, and their {@link Watchdog}s speak if it falls silent.
+ */
 final class Judge {
     /** The last call comes this long before a deadline: a tick, and the notice's way to the operator. */
     private static final int LAST_CALL_LEAD_MILLIS = 350;
-
-    /** A skimming follower's comes with its first tick after the coordinator's, whose verdict it has heard by then. */
-    private static final int SKIMMING_LEAD_MILLIS = 270;
-
+    /** That leaves room for a round trip of this length before the other nodes' timers. */
+    private static final int NEAR_MILLIS = 40;
     /** By then the slowest unit has reported, a link that came back is trusted again, and every hold has run out. */
     private static final int RECOVERING_MILLIS = 15_000;
+    /** More than a resting replica's summary takes to come back as an echo, beside the round trip. */
+    private static final int IN_TOUCH_MILLIS = 1_400;
 
-    private final TargetInForce target;
-    private final PoolPlanner planner;
-    private final Dating dating;
-    private final Notices notices;
-    private final Watch watch;
-    private final CutWatch cuts;
-    private final LapseWatch lapses;
-    private final Tardiness tardiness = new Tardiness();
+    /**
+     * What both parts of a judgement go by.
+     *
+     * @param leadMillis how long before a deadline its notice must be raised
+     * @param recovering this replica, or a shard's leader, has lately missed reports, and may take sound units for lost
+     */
+    record Sitting(long nowMillis, long leadMillis, boolean recovering) {
+        Outlook temper(Outlook own) {
+            return recovering && own instanceof Outlook.Shortfall lack
+                    ? new Outlook.Unconfirmed(lack.size(), "as far as this node can tell, " + lack.cause(), false)
+                    : own;
+        }
+    }
+
+    private final Parts parts;
+    private final Watchdog watchdog;
+    private final OpenTargets open;
     private final Breaks breaks;
-    private long wokeMillis = Long.MIN_VALUE;
-    /** This replica's last break, or when its shards last did not know all units. */
-    private long breakMillis;
+    private final TargetVerdicts verdicts;
+    private final PowerVerdict power;
+    private final Refusals refusals = new Refusals();
 
-    Judge(
-            Surroundings world,
-            PoolState state,
-            PoolPlanner planner,
-            TargetInForce target,
-            Notices notices,
-            Dating dating,
-            Breaks breaks) {
+    Judge(Parts parts, Watchdog watchdog, OpenTargets open, ScheduleWatch schedule, Breaks breaks) {
+        this.parts = parts;
+        this.watchdog = watchdog;
+        this.open = open;
         this.breaks = breaks;
-        this.planner = planner;
-        this.dating = dating;
-        this.notices = notices;
-        this.target = target;
-        breakMillis = world.nowMillis();
-        watch = new Watch(state, planner, target, notices, dating);
-        cuts = new CutWatch(state, planner, target, notices);
-        lapses = new LapseWatch(world, state, planner, target, notices, watch);
+        open.takeOver();
+        power = new PowerVerdict(parts, open, schedule, watchdog.owedByMillis());
+        verdicts = new TargetVerdicts(parts, open, power, watchdog.wordMillis());
     }
 
-    /** See {@link LapseWatch#resumed}. */
-    void resumed() {
-        lapses.resumed();
+    OpenTargets openTargets() {
+        return open;
     }
 
-    /** See {@link LapseWatch#assuredUntilMillis}. */
-    long assuredUntilMillis() {
-        return lapses.assuredUntilMillis();
-    }
-
-    void appended(Allocation allocation, long nowMillis) {
-        watch.appended(allocation, nowMillis);
-        cuts.appended(allocation);
-    }
-
-    Watch watch() {
-        return watch;
+    /** Each answer that the coordinator gives. */
+    void answered(Answer answer) {
+        refusals.answered(answer, parts.world().nowMillis());
     }
 
     /**
-     * @param plannedMillis when this tick should have run
-     * @param current false while the newest target in this replica's log is not the one in force
+     * Gives no word if another may be coordinating by now.
+     *
+     * @param allowanceMillis for ticks that have been running late
      */
-    void tick(long nowMillis, long plannedMillis, Role place, boolean current) {
-        if (breaks.hasStoodStill(nowMillis)) {
-            wokeMillis = nowMillis;
-            notices.astray(true);
+    Optional<Assurance> tick(long nowMillis, long allowanceMillis) {
+        Peers peers = parts.peers();
+        if (!peers.majorityInReach()
+                || peers.majorityInTouchMillis() < nowMillis - IN_TOUCH_MILLIS - peers.roundTripMillis()) {
+            return Optional.empty();
         }
-        breaks.tick(nowMillis, place != Role.CUT_OFF && current);
-        breakMillis = Math.max(breakMillis, breaks.lastMillis(nowMillis));
-        breakMillis = Math.max(breakMillis, planner.shards().unaccountedMillis(nowMillis));
-        // Before a pool's first epoch there is nothing to miss.
-        boolean recovering = nowMillis < breakMillis + RECOVERING_MILLIS && target.anyDueBy(breakMillis);
-        Role role = place == Role.COORDINATOR && recovering ? Role.RECOVERING : place;
-        tardiness.ticked(nowMillis - plannedMillis);
-        long leadMillis =
-                (role == Role.SKIMMING ? SKIMMING_LEAD_MILLIS : LAST_CALL_LEAD_MILLIS) + tardiness.allowanceMillis();
-        watch.tick(nowMillis, leadMillis, role);
-        cuts.tick(nowMillis, leadMillis, role);
-        lapses.tick(nowMillis, leadMillis, role, current);
-    }
-
-    /** For the coordinator's summaries. */
-    Verdicts verdicts(long nowMillis) {
-        Verdicts.Builder verdicts =
-                watch.verdicts().setAtRest(lapses.isAtRest(nowMillis)).setAstray(notices.isAstray());
-        if (lapses.insideMillis() != Standing.NEVER) {
-            verdicts.setInsideAgeMs(nowMillis - lapses.insideMillis());
+        long breakMillis = breaks.lastMillis(nowMillis);
+        var sitting = new Sitting(
+                nowMillis,
+                // The word must reach the farthest timer, whose deadlines are early by the way there.
+                LAST_CALL_LEAD_MILLIS + allowanceMillis + Math.max(0, peers.longestRoundTripMillis() - NEAR_MILLIS),
+                // Before a pool's first epoch there is nothing to miss.
+                nowMillis < breakMillis + RECOVERING_MILLIS && parts.target().anyDueBy(breakMillis));
+        verdicts.judge(sitting);
+        power.judge(sitting);
+        refusals.reason(parts.state().settings(), nowMillis)
+                .ifPresent(reason -> parts.notices().alarm(Alarm.Cause.REFUSING, 0, reason));
+        if (power.isOnTrack()) {
+            watchdog.episode().calm();
         }
-        return verdicts.build();
-    }
-
-    void heard(Summary summary, long nowMillis) {
-        Verdicts verdicts = summary.getVerdicts();
-        if (summary.hasVerdicts()) {
-            lapses.coordinated(verdicts.getAtRest(), nowMillis);
-            // What waited while this replica stood still may be older than an alarm that it has yet to read.
-            boolean old = breaks.hasStoodStill(nowMillis) || nowMillis < wokeMillis + LapseWatch.CATCHING_UP_MILLIS;
-            notices.astray(verdicts.getAstray() || old);
-        }
-        watch.heard(verdicts);
-        if (verdicts.hasInsideAgeMs()) {
-            lapses.heard(
-                    verdicts.getLastEpoch(),
-                    dating.earliestMillis(summary.getClock()) - verdicts.getInsideAgeMs(),
-                    nowMillis);
-        }
+        var word = Assurance.newBuilder()
+                .setLastEpoch(parts.state().last().getEpoch())
+                .addAllOpenEpochs(open.epochs())
+                .addAllOnTrackEpochs(verdicts.onTrackEpochs())
+                .addAllNotices(parts.notices().lately())
+                .setAssuredMs(power.assuredUntilMillis() - nowMillis)
+                .setGivenUs(parts.world().clock().wallMicros());
+        watchdog.episode().newest().ifPresent(word::setAlarm);
+        watchdog.assuredHere(word.build());
+        return Optional.of(word.build());
     }
 }

@@ -15,6 +15,7 @@ import tidewell.dispatch.wire.PoolSnapshot;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.AllocationOrBuilder;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
@@ -127,11 +128,16 @@ final class PoolState {
         }
     }
 
+    /** Whether this revision was made after its target's time. */
+    boolean hasRunOutBy(AllocationOrBuilder revision) {
+        return revision.hasRunOut()
+                || (long) revision.getAgeMs() + revision.getKeptMs()
+                        > settings().getKeepTargetMs();
+    }
+
     /** The first revision past the target's time ends it for good, whichever release wrote that revision. */
     private Allocation markedIfRunOut(Allocation.Builder revision) {
-        if (!revision.hasRunOut()
-                && (long) revision.getAgeMs() + revision.getKeptMs()
-                        > settings().getKeepTargetMs()) {
+        if (!revision.hasRunOut() && hasRunOutBy(revision)) {
             revision.getRunOutBuilder()
                     .setKeepTargetMs(settings().getKeepTargetMs())
                     .setRampDownMs(settings().getRampDownMs());

@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
 import tidewell.protocol.Award;
 import tidewell.protocol.Pools;
@@ -18,7 +19,8 @@ import tidewell.protocol.log.PoolSettings;
  * @param scheduledWatts of the energy schedule, in force on top of the target
  * @param figures with that power counted as baseline
  * @param unstoredUnits units whose newest report holds records that are not yet in the log
- * @param trouble the shortfall or doubt that stands now, or that was told in the last few seconds
+ * @param alarm the one that stands now
+ * @param awaiting the newest notice that awaits meters, until they have come
  * @param operatorSilent the last target has run out, so the pool is ramping to zero or at rest
  * @param targetStands the pool is steering to all of it. A restart of all replicas drops it, however young
  * @param atRest it has wound down or never had an epoch, so it commands nothing. Only its coordinator hears the shards
@@ -41,7 +43,8 @@ public record PoolStatus(
         long targetAgeMillis,
         int unstoredUnits,
         Figures figures,
-        Optional<Notice> trouble,
+        Optional<Alarm> alarm,
+        Optional<Notice> awaiting,
         boolean operatorSilent,
         boolean targetStands,
         boolean atRest,
@@ -58,9 +61,19 @@ public record PoolStatus(
 
     /** What is missing while the pool is short, signed like a target. */
     public long shortWatts() {
-        return trouble.filter(notice -> notice.getKind() == Notice.Kind.SHORT)
-                .map(Notice::getWatts)
-                .orElse(0L);
+        return alarm.filter(Condition::isShort).map(Alarm::getWatts).orElse(0L);
+    }
+
+    /** The alarm in the form of a notice, or else the one that awaits meters. */
+    public Optional<Notice> trouble() {
+        return alarm.map(standing -> Notice.newBuilder()
+                        .setEpoch(epoch)
+                        .setKind(Condition.isShort(standing) ? Notice.Kind.SHORT : Notice.Kind.UNCONFIRMED)
+                        .setWatts(standing.getWatts())
+                        .setCause(standing.getDetail())
+                        .setRaisedUs(standing.getStartUs())
+                        .build())
+                .or(() -> awaiting);
     }
 
     /** Worst first, and never empty. */

@@ -1,6 +1,7 @@
 package tidewell.dispatch;
 
 import java.util.Optional;
+import tidewell.dispatch.notices.Repeats;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.log.Notice;
 

@@ -1,6 +1,7 @@
 package tidewell.dispatch;
 
 import java.util.Optional;
+import tidewell.dispatch.notices.Episode;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.BesideSchedule;
 import tidewell.protocol.ReplicatedLog;
@@ -11,8 +12,10 @@ final class StatusReader {
     private final Parts parts;
     private final ReportFeed feed;
     private final PoolFigures figures;
+    private final Episode episode;
 
-    StatusReader(Parts parts, ReportFeed feed, PoolFigures figures) {
+    StatusReader(Parts parts, ReportFeed feed, PoolFigures figures, Episode episode) {
+        this.episode = episode;
         this.parts = parts;
         this.feed = feed;
         this.figures = figures;
@@ -51,7 +54,8 @@ final class StatusReader {
                                 last.getScheduledW(),
                                 world.clock().wallSeconds())
                         .figures(figures.current(nowMillis)),
-                parts.notices().trouble(),
+                episode.open(),
+                parts.notices().outlet().restoration().markedSince(nowMillis - OpenTargets.METERS_AWAITED_MILLIS),
                 state.hasHadTarget() && target.hasRunOut(nowMillis),
                 state.hasHadTarget() && target.isFollowed(nowMillis),
                 last.getEpoch() == 0 || Rest.hasBegun(parts, last, epochAgeMillis, nowMillis),

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.notices.Repeats;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.planner.Outlook;
 import tidewell.protocol.log.Notice;
@@ -20,22 +20,21 @@ class AReplicaThatCannotJudgeSaysSoTest {
     @Test
     void itSaysByWhenItOwesItsNextWord() {
         var pool = new Bench(Bench.POOL.toBuilder().setKeepTargetMs(120_000).build());
-        var untilMillis = new AtomicLong();
-        pool.node(1).replica.whenAssured(untilMillis::set);
         pool.answer(0, 1, 50_000);
         pool.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(9_000, "derated"));
         for (int look = 0; look < 200; look++) {
             pool.run(100);
-            assertThat(untilMillis.get() - pool.node(1).nowMillis()).isBetween(200L, 4_000L);
+            assertThat(pool.node(1).replica.watchdog().assuredUntilMillis()
+                            - pool.node(1).nowMillis())
+                    .isBetween(200L, 4_000L);
         }
 
         pool.nodes.forEach(node -> node.cutOff = true);
         Bench.Node restarted = pool.restart(1);
         restarted.cutOff = true;
-        restarted.replica.whenAssured(untilMillis::set);
         restarted.caughtUp = false;
         pool.run(1_000);
-        assertThat(untilMillis.get()).isLessThan(restarted.nowMillis());
+        assertThat(restarted.replica.watchdog().assuredUntilMillis()).isLessThan(restarted.nowMillis());
     }
 
     @Test
@@ -111,8 +110,8 @@ class AReplicaThatCannotJudgeSaysSoTest {
         ByteString withTheMet = bench.node(2).received.stream()
                 .filter(bytes -> Messages.trusted(PeerMessage.parser(), bytes)
                                 .getSummary()
-                                .getVerdicts()
-                                .getMetCount()
+                                .getAssurance()
+                                .getNoticesCount()
                         > 0)
                 .findFirst()
                 .orElseThrow();

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
 import tidewell.protocol.Pools;
-import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
@@ -30,7 +30,7 @@ class ConditionTest {
     private long targetWatts;
     private long uncoveredWatts;
     private boolean silent;
-    private Optional<Notice> trouble = Optional.empty();
+    private Optional<Alarm> alarm = Optional.empty();
 
     @Test
     void coverIsJudgedAgainstWhatIsSoldAndNotOnlyTheTarget() {
@@ -54,7 +54,10 @@ class ConditionTest {
     @Test
     void aShortfallComesBeforeLostCover() {
         up = way(0, 0, 0);
-        trouble = Optional.of(Notice.newBuilder().setKind(Notice.Kind.SHORT).build());
+        alarm = Optional.of(Alarm.newBuilder()
+                .setCause(Alarm.Cause.SHORT)
+                .setSeverity(Alarm.Severity.CRITICAL)
+                .build());
         assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.SHORT, Condition.UNCOVERED);
     }
 
@@ -123,7 +126,8 @@ class ConditionTest {
                 0,
                 0,
                 figures,
-                trouble,
+                alarm,
+                Optional.empty(),
                 silent,
                 epoch > 0 && !silent,
                 false,

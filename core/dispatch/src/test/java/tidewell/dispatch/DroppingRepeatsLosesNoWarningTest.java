@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.notices.Repeats;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.planner.Outlook;
 import tidewell.protocol.ReplicatedLog;

@@ -10,6 +10,7 @@ import static tidewell.protocol.log.Notice.Kind.UNCONFIRMED;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Outlook;
+import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
 
 /** A target whose readings are late is unconfirmed at its last call, and gets its verdict when they have come. */
@@ -43,23 +44,68 @@ class LateVerdictTest {
     }
 
     @Test
-    void readingsThatNeverComeEndInAnAlarmWithAKeyOfItsOwn() {
+    void readingsThatNeverComeEndInUnprovedAndNoAlarm() {
         awaitMeters();
+        bench.run(25_500);
+        assertThat(bench.heard).hasSize(1);
 
-        bench.run(8_700);
+        bench.run(1_000);
+
+        assertThat(bench.heard).extracting(Notice::getKind).containsExactly(UNCONFIRMED, Notice.Kind.UNPROVED);
+        assertThat(bench.nodes).allMatch(node -> node.status().alarm().isEmpty());
+    }
+
+    @Test
+    void anEstimateThatTurnsAgainstItBringsAnAlarmWithAKeyOfItsOwn() {
+        awaitMeters();
+        say(new Outlook.Unconfirmed(9_000, "the counters show less"));
+        bench.run(600);
 
         assertThatTheAlarmFollowed();
         assertThat(bench.nodes).allMatch(node -> node.status().conditions().contains(Condition.UNCONFIRMED));
     }
 
     @Test
-    void aFollowerFinishesTheVerdictOfACoordinatorThatIsGone() {
+    void aFollowerRaisesTheAlarmAndGivesTheLastWordForACoordinatorThatIsGone() {
         awaitMeters();
         bench.node(0).paused = true;
+        bench.run(3_900);
+        assertThat(bench.heard.getLast()).matches(NoticeKinds::isAlarm);
 
-        bench.run(9_700);
+        bench.run(24_000);
 
-        assertThatTheAlarmFollowed();
+        assertThat(bench.heard).extracting(Notice::getKind).containsOnlyOnce(Notice.Kind.UNPROVED);
+    }
+
+    @Test
+    void aStandingTargetThatIsNeverProvedIsToldInEachDeadlineAndRaisesNoAlarm() {
+        bench.answer(0, 1, 50_000);
+        bench.run(10_000);
+        bench.nodes.forEach(node -> node.planner.lapse = AWAITING);
+
+        for (int deadline = 0; deadline < 10; deadline++) {
+            bench.heard.clear();
+            bench.run(4_000);
+            assertThat(bench.heard).isNotEmpty().allMatch(Notice::getAwaitingMeters);
+        }
+    }
+
+    @Test
+    void anAlarmIsNotDroppedAsTheCopyOfAFollowersMarkThatTheCoordinatorNeverHeardOf() {
+        say(AWAITING);
+        bench.answer(0, 1, 50_000);
+        bench.run(3_500);
+        bench.node(0).paused = true;
+        bench.node(1).mute = bench.node(2).mute = true;
+        bench.run(300);
+        assertThat(bench.heard).isNotEmpty().allMatch(Notice::getAwaitingMeters);
+        bench.node(1).paused = bench.node(2).paused = true;
+
+        say(new Outlook.Open());
+        bench.node(0).paused = false;
+        bench.run(100);
+
+        assertThat(bench.heard.getLast()).matches(NoticeKinds::isAlarm).returns(0, Notice::getNode);
     }
 
     @Test
@@ -94,20 +140,6 @@ class LateVerdictTest {
     }
 
     @Test
-    void aStandingTargetAwaitsItsMetersForOnlySoLong() {
-        bench.answer(0, 1, 50_000);
-        bench.run(10_000);
-        bench.heard.clear();
-        bench.nodes.forEach(node -> node.planner.lapse = AWAITING);
-
-        bench.run(11_000);
-        assertThat(bench.heard).isNotEmpty().allMatch(Notice::getAwaitingMeters);
-        bench.run(4_000);
-
-        assertThat(bench.heard.getLast().getAwaitingMeters()).isFalse();
-    }
-
-    @Test
     void aSuccessorThatNeverHeardOfTheMarkedNoticeFollowsItUp() {
         say(AWAITING);
         bench.answer(0, 1, 50_000);
@@ -120,26 +152,6 @@ class LateVerdictTest {
         bench.committing = true;
 
         bench.run(5_000);
-
-        assertThatTheAlarmFollowedAmongOthers();
-    }
-
-    @Test
-    void anAlarmThatWasDroppedAsACopyIsToldAgainWhenTheMarkedNoticeTurnsUp() {
-        aFollowerAwaitsMetersUnheard();
-        bench.node(1).cutOff = false;
-
-        bench.run(2_000);
-
-        assertThatTheAlarmFollowedAmongOthers();
-    }
-
-    @Test
-    void andWhenTheNodeThatMarkedItIsGone() {
-        aFollowerAwaitsMetersUnheard();
-        bench.node(1).paused = true;
-
-        bench.run(8_700);
 
         assertThatTheAlarmFollowedAmongOthers();
     }
@@ -182,20 +194,6 @@ class LateVerdictTest {
         bench.run(3_500);
         assertThat(bench.heard).isEmpty();
         bench.run(400);
-        assertThat(bench.heard).singleElement().matches(Notice::getAwaitingMeters);
-    }
-
-    /** It speaks just before the coordinator, whose alarm has the same key. */
-    private void aFollowerAwaitsMetersUnheard() {
-        say(new Outlook.Open());
-        bench.node(1).planner.outlook = AWAITING;
-        bench.answer(0, 1, 50_000);
-        bench.run(3_500);
-        bench.node(1).cutOff = true;
-        bench.node(0).paused = bench.node(2).paused = true;
-        bench.run(300);
-        bench.node(0).paused = bench.node(2).paused = false;
-        bench.run(100);
         assertThat(bench.heard).singleElement().matches(Notice::getAwaitingMeters);
     }
 

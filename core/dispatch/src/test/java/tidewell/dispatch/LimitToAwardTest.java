@@ -82,7 +82,22 @@ class LimitToAwardTest {
             bench.run(1_950);
         }
 
-        assertThat(bench.heard).extracting(Notice::getWatts).contains(5_000L, 40_000L);
+        assertThat(bench.heard).extracting(Notice::getWatts).contains(5_000L, 45_000L);
+    }
+
+    @Test
+    void doubtsOfTheFollowedPartAndTheCutAreBothToldInEachDeadline() {
+        Bench bench = awarded(true, 40_000, 40_000);
+        bench.answer(0, 1, 60_000);
+        bench.node(0).planner.lapse = new Outlook.Unconfirmed(10_000, "some units may have tripped");
+
+        for (int deadline = 0; deadline < 10; deadline++) {
+            bench.run(4_000);
+            assertThat(bench.heard)
+                    .extracting(Notice::getKind, Notice::getWatts)
+                    .contains(tuple(SHORT, 20_000L), tuple(Notice.Kind.UNCONFIRMED, 30_000L));
+            bench.heard.clear();
+        }
     }
 
     /** Power is inside the corridor throughout, since that reaches back to the target before. */
@@ -117,7 +132,9 @@ class LimitToAwardTest {
         bench.nodes.forEach(node -> node.planner.outlookByEpoch.put(1L, new Outlook.Shortfall(30_000, "derated")));
         bench.run(1_000);
 
-        assertThat(bench.heard.getLast()).returns(1L, Notice::getSeq).returns(40_000L, Notice::getWatts);
+        assertThat(bench.heard)
+                .extracting(Notice::getSeq, Notice::getKind, Notice::getWatts)
+                .contains(tuple(1L, SHORT, 40_000L));
     }
 
     /** The planner then judges by the whole target, so its lack has the cut in it. */

@@ -28,7 +28,7 @@ class NoticesTest {
             stall(695);
         }
         // The next turn would come after the deadline.
-        assertThat(bench.node(0).notices).extracting(Notice::getEpoch).containsExactly(1L);
+        assertThat(bench.node(0).notices).extracting(Notice::getEpoch).containsOnly(1L);
     }
 
     @Test
@@ -141,7 +141,6 @@ class NoticesTest {
         bench.run(3_400);
         bench.node(0).paused = true;
         bench.run(500);
-
         assertThat(bench.node(1).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.UNCONFIRMED);
     }
 

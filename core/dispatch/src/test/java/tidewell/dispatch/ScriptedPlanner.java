@@ -23,6 +23,8 @@ import tidewell.protocol.unit.Report;
 /** Gives each target to unit 0, and says of it whatever the test wants. */
 final class ScriptedPlanner implements Planner {
 
+    static final Outlook ON_TRACK = new Outlook.Unconfirmed(0, "the meters are late", true);
+
     final List<Report> heard = new ArrayList<>();
     final List<Integer> closed = new ArrayList<>();
     Outlook outlook = new Outlook.Met();
@@ -38,6 +40,7 @@ final class ScriptedPlanner implements Planner {
     @Nullable
     Long zeroSinceMillis;
 
+    boolean dark;
     long dueMillis;
 
     Figures figures = Figures.NONE;
@@ -128,7 +131,7 @@ final class ScriptedPlanner implements Planner {
     public Standing standing(long nowMillis) {
         boolean inside = lapse == null || (halfway && nowMillis < dueMillis + Bench.POOL.getDeadlineMs());
         return new Standing(
-                inside ? nowMillis - proofAgeMillis : Standing.NEVER, lapse == null ? outlook : lapse, false);
+                inside ? nowMillis - proofAgeMillis : Standing.NEVER, lapse == null ? ON_TRACK : lapse, false, dark);
     }
 
     @Override

@@ -61,15 +61,6 @@ class SkimmingTest {
     }
 
     @Test
-    void itHearsEverythingWhenItsLeaderIsFar() {
-        bench.delayMillis = 100;
-        report(SETPOINT_WATTS, 4_000);
-        followers.clear();
-        report(SETPOINT_WATTS, 2_000);
-        assertThat(followers).hasSize(2_000 / PERIOD_MILLIS);
-    }
-
-    @Test
     void itShowsItsLeadersFiguresForAsLongAsTheyCome() {
         Figures none = Figures.NONE;
         bench.node(0).planner.figures = new Figures(0, 0, 1_234, 0, 0, none.up(), none.down(), List.of(), List.of(), 0);

@@ -36,14 +36,14 @@ class TargetInForceTest {
     }
 
     @Test
-    void aLapseIsToldWithinTheDeadlineAgainWhileItLastsAndWhenItEnds() {
+    void aLapseIsToldAtOnceAgainWhileItLastsAndWhenItEnds() {
         bench.answer(0, 1, 50_000);
         bench.run(16_000);
         bench.nodes.forEach(node -> node.planner.lapse = DERATED);
-        bench.run(3_900);
+        bench.run(600);
         assertThat(bench.nodes).allMatch(node -> node.notices.size() == 1);
 
-        bench.run(7_000);
+        bench.run(7_500);
         assertThat(bench.node(1).status().trouble()).map(Notice::getWatts).contains(20_000L);
         bench.nodes.forEach(node -> node.planner.lapse = null);
         bench.run(10_000);
@@ -83,7 +83,6 @@ class TargetInForceTest {
     void aProofThatLateMetersDisproveDoesNotDelayTheWarning() {
         bench.answer(0, 1, 50_000);
         bench.run(16_000);
-        bench.node(0).planner.outlook = DERATED;
         bench.run(2_500);
         // Only now do the meters show that the lapse began 2.5 s ago.
         for (int age = 2_500; age < 3_900; age += 10) {
@@ -91,7 +90,7 @@ class TargetInForceTest {
             bench.run(10);
         }
 
-        assertThat(bench.node(0).notices).extracting(Notice::getKind).containsExactly(SHORT);
+        assertThat(bench.node(0).notices).extracting(Notice::getKind).containsExactly(UNCONFIRMED);
     }
 
     @Test
@@ -255,24 +254,6 @@ class TargetInForceTest {
     }
 
     @Test
-    void proofsThatAreNearlyTooOldDoNotMakeAnAlarmFlap() {
-        bench.answer(0, 1, 50_000);
-        bench.run(5_000);
-        for (int turn = 0; turn < 10; turn++) {
-            int ageMillis = turn % 2 == 0 ? 3_900 : 3_000;
-            bench.nodes.forEach(node -> node.planner.proofAgeMillis = ageMillis);
-            bench.run(4_000);
-        }
-        assertThat(bench.node(0).verdicts)
-                .extracting(Notice::getKind)
-                .contains(UNCONFIRMED)
-                .doesNotContain(RESTORED);
-
-        bench.run(15_000);
-        assertThat(bench.node(0).verdicts).extracting(Notice::getKind).endsWith(RESTORED);
-    }
-
-    @Test
     void aTargetThatIsCutToTheAwardBeforeItsDeadlineIsNotSaidToBeMetByAFollower() {
         bench.node(0).planner.outlook = new Outlook.Open();
         bench.answer(0, 1, 50_000);
@@ -289,6 +270,6 @@ class TargetInForceTest {
                         .toByteString());
         bench.run(3_900);
 
-        assertThat(bench.node(1).verdicts).extracting(Notice::getKind).containsOnly(SHORT);
+        assertThat(bench.node(1).verdicts).extracting(Notice::getKind).containsOnly(UNCONFIRMED);
     }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Notice;
@@ -89,12 +90,24 @@ final class FakeCluster implements Site {
                 0,
                 0,
                 figures,
-                trouble.map(kind -> notice(pool, kind, 7, 0).notice()),
+                trouble.map(kind -> alarm(notice(pool, kind, 7, 0).notice())),
+                Optional.empty(),
                 silent,
                 !silent,
                 false,
                 0);
         return new Seen(status, ageMillis);
+    }
+
+    private static Alarm alarm(Notice notice) {
+        boolean isShort = notice.getKind() == Notice.Kind.SHORT;
+        return Alarm.newBuilder()
+                .setCause(isShort ? Alarm.Cause.SHORT : Alarm.Cause.AT_RISK)
+                .setSeverity(isShort ? Alarm.Severity.CRITICAL : Alarm.Severity.WARNING)
+                .setWatts(notice.getWatts())
+                .setDetail(notice.getCause())
+                .setStartUs(notice.getRaisedUs())
+                .build();
     }
 
     static Heard notice(String pool, Notice.Kind kind, long epoch, long ageMillis) {

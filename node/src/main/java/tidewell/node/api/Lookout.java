@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Placement;
-import tidewell.dispatch.Repeats;
+import tidewell.dispatch.notices.Repeats;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
@@ -26,7 +26,7 @@ import tidewell.protocol.Loop;
 import tidewell.protocol.log.Notice;
 
 /**
- * Warns of each pool that no replica may be watching, since a stream with only heartbeats looks like good news. It counts
+ * Stands in for the timer of each pool that has no running replica here, since a stream with only heartbeats looks like good news. It counts
  * its own looks and not the time, so that a pause of this node makes nobody else seem silent.
  */
 public final class Lookout {
@@ -49,13 +49,10 @@ public final class Lookout {
 
     private static final long UNKNOWN = Long.MIN_VALUE;
 
-    /** A replica that runs is sighted every second. */
-    private static final int SIGHTING_GOOD_MILLIS = 2_000;
-
     /**
      * What a node knows of the pools.
      *
-     * @param runsHere whether this node's replica of a pool is at work
+     * @param runsHere whether this node has a replica of a pool, whose own timer then speaks
      * @param ping completes when a node answers
      * @param assuredHere see {@link Assurances}
      */
@@ -100,14 +97,11 @@ public final class Lookout {
 
     public static Lookout of(Premises premises, Catalog catalog, HostedPools pools, Calls calls) {
         Clock clock = premises.clock();
-        var assurances = new Assurances(pools, calls);
+        var assurances = new Assurances(pools, calls, clock);
         var view = new View(
                 premises.node(),
                 () -> catalog.directory().pools(),
-                pool -> pools.find(pool)
-                        .flatMap(HostedPool::sighting)
-                        .filter(seen -> clock.nowMillis() - seen.takenMillis() < SIGHTING_GOOD_MILLIS)
-                        .isPresent(),
+                pool -> pools.find(pool).flatMap(HostedPool::watchdog).isPresent(),
                 node -> ReplicaClocks.read(calls, node),
                 assurances::here,
                 assurances::ask);
@@ -137,17 +131,20 @@ public final class Lookout {
         var questions = new HashMap<Integer, List<String>>();
         for (Placement pool : pools) {
             Post post = posts.computeIfAbsent(pool.pool(), _ -> new Post());
-            boolean runs = view.runsHere().test(pool.pool());
+            if (view.runsHere().test(pool.pool())) {
+                count(pool, post, true);
+                continue;
+            }
             // Others take a node that answers to speak for its own replicas.
-            boolean own = runs || pool.replicas().contains(view.self());
+            boolean own = pool.replicas().contains(view.self());
             List<Integer> speakers = own ? List.of() : pool.replicas();
             relied.addAll(speakers);
-            count(pool, post, runs || speakers.stream().anyMatch(heard::contains));
+            count(pool, post, speakers.stream().anyMatch(heard::contains));
             if (post.silent >= SILENT_LOOKS || (post.isOverdue() && looks - wokeAtLook >= SILENT_LOOKS)) {
                 warnIfDue(pool, post, own ? "this node has no running replica" : "this node hears no replica");
             }
             boolean near = post.left >= 0 && post.left < NEAR_LOOKS;
-            if (near || (asking && (!runs || post.left < 0))) {
+            if (near || asking) {
                 pool.replicas().stream()
                         .filter(node -> node != view.self())
                         .forEach(node -> questions

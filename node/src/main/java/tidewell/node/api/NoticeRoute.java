@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +42,9 @@ public final class NoticeRoute {
             int repeat,
             boolean awaitingMeters,
             double kw,
+            @Nullable Double leastKw,
+            @Nullable Double mostKw,
+            @Nullable Instant asOf,
             String cause,
             int node,
             Instant raised) {}
@@ -117,6 +119,8 @@ public final class NoticeRoute {
                 .apply(posted.pool())
                 .map(placement -> OperatorSign.of(placement.settings()))
                 .orElse(OperatorSign.UPWARD_POSITIVE);
+        double oneKw = sign.toKilowatts(notice.getLeastW());
+        double otherKw = sign.toKilowatts(notice.getMostW());
         return new Event(
                 posted.pool(),
                 notice.getEpoch(),
@@ -125,8 +129,11 @@ public final class NoticeRoute {
                 notice.getRepeat(),
                 notice.getAwaitingMeters(),
                 sign.toKilowatts(notice.getWatts()),
+                notice.hasLeastW() ? Math.min(oneKw, otherKw) : null,
+                notice.hasMostW() ? Math.max(oneKw, otherKw) : null,
+                notice.hasAsOfUs() ? AlarmView.instant(notice.getAsOfUs()) : null,
                 notice.getCause(),
                 notice.getNode(),
-                Instant.EPOCH.plus(notice.getRaisedUs(), ChronoUnit.MICROS));
+                AlarmView.instant(notice.getRaisedUs()));
     }
 }

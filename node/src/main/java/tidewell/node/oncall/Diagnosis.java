@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -12,6 +13,8 @@ import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.Lack;
+import tidewell.dispatch.wire.Alarm;
+import tidewell.node.api.AlarmView;
 import tidewell.planner.Figures;
 import tidewell.protocol.Shards;
 
@@ -121,17 +124,8 @@ final class Diagnosis {
     }
 
     private void checkDelivery(PoolView view) {
-        if (view.is(Condition.SHORT)) {
-            found.add(Finding.critical(
-                    "a target is not being met",
-                    "The operator gets notices, which give the cause. Bring silent units back, or have the target lowered.",
-                    view.pool()));
-        }
-        if (view.is(Condition.UNCONFIRMED)) {
-            found.add(Finding.warning(
-                    "a target cannot be shown to be met",
-                    "If it lasts, look for silent units and bad meters with `tidewell troubles`.",
-                    view.pool()));
+        if (view.alarm() != null) {
+            found.add(finding(view.alarm()));
         }
         if (view.is(Condition.OPERATOR_SILENT)) {
             found.add(Finding.warning(
@@ -150,6 +144,32 @@ final class Diagnosis {
                     "It is rebuilt when the target falls or units come back. If it lasts, enrol quick units or sell less.",
                     view.pool()));
         }
+    }
+
+    private static Finding finding(AlarmView alarm) {
+        List<String> words = switch (Alarm.Cause.valueOf(alarm.cause().toUpperCase(Locale.ROOT))) {
+            case DARK ->
+                List.of(
+                        "the units that answer cannot give half of the target",
+                        "Find out why they are silent or empty with `tidewell troubles`, and tell the operator.");
+            case REFUSING ->
+                List.of(
+                        "every target is refused",
+                        "The alarm in /v1/status has the reason. Have the operator correct what it sends.");
+            case SHORT ->
+                List.of(
+                        "a target is not being met",
+                        "The operator gets notices, which give the cause. Bring silent units back, or have the target lowered.");
+            case AT_RISK ->
+                List.of(
+                        "a target is at risk",
+                        "If it lasts, look for silent units and bad meters with `tidewell troubles`.");
+            case NO_COORDINATOR, UNRECOGNIZED ->
+                List.of(
+                        "for a while no coordinator judged the pool",
+                        "A failover can do that. If it lasts, check the nodes' load and the network between them.");
+        };
+        return new Finding(alarm.severity(), words.getFirst(), words.getLast(), List.of(alarm.pool()));
     }
 
     private static Finding lackOfCover(Lack lack, String pool) {

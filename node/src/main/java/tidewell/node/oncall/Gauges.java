@@ -73,6 +73,10 @@ final class Gauges {
     }
 
     private void ofFigures(Labels pool, PoolView view) {
+        for (String severity : new String[] {Finding.CRITICAL, Finding.WARNING}) {
+            boolean stands = view.alarm() != null && view.alarm().severity().equals(severity);
+            add("pool_alarm", "1 while the pool's alarm stands", pool.add("severity", severity), one(stands));
+        }
         add("pool_target_watts", "The last accepted target, positive upward", pool, view.targetKw() * 1_000);
         add("pool_scheduled_watts", "The energy schedule in force, positive upward", pool, view.scheduledKw() * 1_000);
         add("pool_target_age_seconds", "Since it was due", pool, view.targetAgeMs() / 1_000.0);

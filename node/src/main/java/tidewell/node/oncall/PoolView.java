@@ -11,6 +11,7 @@ import tidewell.dispatch.Condition;
 import tidewell.dispatch.Lack;
 import tidewell.dispatch.PoolStatus;
 import tidewell.input.Words;
+import tidewell.node.api.AlarmView;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.Sighting;
 import tidewell.planner.Figures;
@@ -26,6 +27,7 @@ import tidewell.replication.ReplicaStatus;
  *
  * @param coordinator a node, or -1
  * @param conditions each {@link Condition} that holds, worst first
+ * @param alarm the one that stands
  * @param phase starting, asking (the restart rule), catching_up or current
  * @param waitingFor the nodes whose answer the restart rule still needs
  * @param voters a dead replica is none until it is back. A node of 0.3.0 does not say.
@@ -39,6 +41,7 @@ public record PoolView(
         int coordinator,
         boolean ready,
         List<String> conditions,
+        @Nullable AlarmView alarm,
         String phase,
         List<Integer> waitingFor,
         @Nullable List<Integer> voters,
@@ -139,6 +142,10 @@ public record PoolView(
                         .stream()
                         .map(Words::of)
                         .toList(),
+                hosted.watchdog()
+                        .flatMap(watchdog -> watchdog.episode().open())
+                        .map(alarm -> AlarmView.of(settings.getName(), alarm))
+                        .orElse(null),
                 log.map(it -> Words.of(it.phase())).orElse("starting"),
                 log.map(ReplicaStatus::waitingFor).orElse(List.of()),
                 log.map(ReplicaStatus::voters).orElse(List.of()),

@@ -74,10 +74,24 @@ paths:
       x-access: listen
       summary: Follows the notices and the good news, so that every target gets a verdict
       description: >-
-        The same as /v1/notices, with the kinds `met` and `restored` too. A client raises its own alarm for a target
+        The same as /v1/notices, with the kinds `met`, `unproved` and `restored` too. A client raises its own alarm for a target
         that has no verdict by its deadline.
       parameters:
         - $ref: "#/components/parameters/lastEventId"
+      responses:
+        "200":
+          description: Server-sent events, without end.
+          content: {text/event-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alarms:
+    get:
+      operationId: followAlarms
+      tags: [operator]
+      x-access: listen
+      summary: Follows the alarms of the pools that this node replicates, one for each pool and episode
+      description: >-
+        The data of each event is an Alarm (see the schemas). Each pool's newest comes at once, and again when it
+        begins, changes its cause or severity, or ends. Listen to every node, and merge events by pool and id.
       responses:
         "200":
           description: Server-sent events, without end.
@@ -1129,13 +1143,28 @@ components:
         pool: {type: string}
         epoch: {type: integer, format: int64}
         seq: {type: integer, format: int64, description: "Absent for epoch 0, in a notice about the schedule while no target is in force, and if the node no longer knows it."}
-        kind: {enum: [short, unconfirmed, operator_silent, met, restored], description: "The last two only as verdicts."}
+        kind: {enum: [short, unconfirmed, operator_silent, met, unproved, restored], description: "The last three only as verdicts."}
         repeat: {type: integer, description: "0 in a target's first verdict. It tells the epoch's later notices apart, and has gaps."}
-        awaiting_meters: {type: boolean, description: "An unconfirmed that only waits for late readings. It is no alarm."}
-        kw: {type: number, description: "The power that is missing or in doubt, signed like the pool's targets."}
+        awaiting_meters: {type: boolean, description: "An unconfirmed that is on track by the estimate. It is no alarm."}
+        kw: {type: number, description: "The power that is missing by the estimate, signed like the pool's targets."}
+        least_kw: {type: number, description: "With most_kw, what was possible. Both are absent where no estimate gave kw."}
+        most_kw: {type: number}
+        as_of: {type: string, format: date-time, description: "The time of the sizes, or of a restored's proof."}
         cause: {type: string}
         node: {type: integer, description: "The node that raised it."}
         raised: {type: string, format: date-time}
+    Alarm:
+      type: object
+      required: [pool, id, severity, cause, detail, kw, start]
+      properties:
+        pool: {type: string}
+        id: {type: integer, format: int64, description: "The same throughout an episode."}
+        severity: {enum: [warning, critical]}
+        cause: {enum: [no_coordinator, at_risk, short, refusing, dark]}
+        detail: {type: string}
+        kw: {type: number, description: "What is missing by the estimate, positive for upward regulation."}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time, description: "Absent while it stands."}
     Finding:
       type: object
       required: [severity, problem, action, pools]
@@ -1179,6 +1208,7 @@ components:
         replicas: {type: array, items: {type: integer}}
         coordinator: {type: integer, description: "A node, or -1."}
         ready: {type: boolean, description: "This replica has caught up, and hears a coordinator."}
+        alarm: {$ref: "#/components/schemas/Alarm"}
         conditions:
           type: array
           description: Each that holds, worst first.

@@ -125,8 +125,14 @@ class DiagnosisTest {
         view.put("conditions", List.of("spending_reserve"));
         assertThat(screen(0, 1, 2)).contains("WARNING   the reserve is being spent");
 
-        view.put("conditions", List.of("short"));
+        view.put("alarm", alarm("critical", "short"));
         assertThat(screen(0, 1, 2)).contains("CRITICAL  a target is not being met");
+        view.put("alarm", alarm("critical", "dark"));
+        assertThat(screen(0, 1, 2)).contains("CRITICAL  the units that answer cannot give half");
+        view.put("alarm", alarm("critical", "refusing"));
+        assertThat(screen(0, 1, 2)).contains("CRITICAL  every target is refused");
+        view.put("alarm", alarm("warning", "at_risk"));
+        assertThat(screen(0, 1, 2)).contains("WARNING   a target is at risk");
         view.put("conditions", List.of("operator_silent"));
         assertThat(screen(0, 1, 2)).contains("the operator has fallen silent").doesNotContain("CRITICAL");
     }
@@ -138,6 +144,10 @@ class DiagnosisTest {
         assertThat(screen(0))
                 .contains("no coordinator", "and 192 more", "188 more pools")
                 .satisfies(text -> assertThat(text.lines()).hasSizeLessThan(36));
+    }
+
+    private static Map<String, Object> alarm(String severity, String cause) {
+        return Map.of("pool", "p1", "severity", severity, "cause", cause);
     }
 
     private static Map<String, Object> lacking(String what) {

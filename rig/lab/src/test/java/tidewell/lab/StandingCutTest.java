@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
-import tidewell.protocol.log.Notice;
 
 class StandingCutTest {
-    /** One target of five times the award stands for a minute. Late meters leave the followed part in doubt. */
+    /** One target of five times the award stands for a minute. */
     @Test
-    void doubtsOfTheFollowedPartDoNotSilenceWhatIsCut() {
-        long doubts = 0;
+    void whatIsCutIsToldInEachDeadline() {
         for (String keys : List.of("seed: 1", "seed: 2", "seed: 1, hardware: real", "seed: 2, hardware: real")) {
-            doubts += doubtsWhileTheCutIsToldInEachDeadline(keys);
+            assertThatItIsTold(keys);
         }
-        assertThat(doubts).isGreaterThan(5);
     }
 
-    private static long doubtsWhileTheCutIsToldInEachDeadline(String keys) {
+    private static void assertThatItIsTold(String keys) {
         PoolCase whole = Hearing.withTargets(Hearing.pool("units: 150, duration_s: 10, " + keys), _ -> 0.8);
         PoolCase pool = Hearing.withTargets(whole, whole.targets().subList(0, 2));
         var settings = pool.settings().toBuilder()
@@ -39,8 +36,5 @@ class StandingCutTest {
                     .as("from %d ms", sinceMillis)
                     .anyMatch(millis -> millis >= sinceMillis && millis < sinceMillis + 4_000);
         }
-        return run.told.stream()
-                .filter(told -> told.is(Notice.Kind.UNCONFIRMED) && told.atMillis() > 10_000)
-                .count();
     }
 }

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import tidewell.protocol.Award;
 import tidewell.protocol.EnergySchedule;
+import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
@@ -107,7 +108,7 @@ final class NoticeChecker {
 
     /** A target that was not reached has an alarm, and a notice that awaits meters is never the last word. */
     private void checkVerdict(Allocation first) {
-        List<Notice> said = truth.told(MET, SHORT, UNCONFIRMED).stream()
+        List<Notice> said = truth.told(MET, SHORT, UNCONFIRMED, Notice.Kind.UNPROVED).stream()
                 .map(Told::notice)
                 .filter(notice -> notice.getEpoch() == first.getEpoch() && notice.getSeq() == first.getSeq())
                 .toList();
@@ -121,6 +122,19 @@ final class NoticeChecker {
                 first.getEpoch(),
                 first.getSeq(),
                 said.size());
+        if (said.stream().noneMatch(notice -> notice.getKind() == MET || NoticeKinds.isAlarm(notice))) {
+            scene.audit.count("targets left unproved");
+            long dueMicros = dueMicros(first);
+            timeline.require(
+                    band(first).meets(powerInTime(first))
+                            || truth.warnings().stream()
+                                    .anyMatch(told -> NoticeKinds.isAlarm(told.notice())
+                                            && Math.abs(told.atMicros() - dueMicros) <= 2 * deadlineMicros),
+                    Check.NEVER_SILENT,
+                    "epoch %d was only called unproved, with no alarm near it, and power was %s",
+                    first.getEpoch(),
+                    powerInTime(first));
+        }
     }
 
     private void checkMet(Told met) {

@@ -1,4 +1,4 @@
-package tidewell.dispatch;
+package tidewell.dispatch.notices;
 
 import java.util.OptionalLong;
 import tidewell.protocol.Clock;
@@ -11,10 +11,10 @@ import tidewell.protocol.log.Notice;
  */
 public final class Repeats {
     /** A target's verdict. */
-    static final int FIRST = 0;
+    public static final int FIRST = 0;
 
-    /** The alarm that follows a verdict which awaited meters. */
-    static final int FINAL = 1;
+    /** An alarm that may follow a verdict which awaited meters. */
+    public static final int FINAL = 1;
 
     /** Less than the lead of a last call, so that a warning which is dropped as a copy leaves no deadline without one. */
     private static final int STEP_MILLIS = 250;
@@ -30,23 +30,15 @@ public final class Repeats {
     }
 
     /** @param dueMillis the epoch's. Empty if it is not known, or if the epoch may yet go to another target */
-    static int at(Clock clock, OptionalLong dueMillis, boolean awaitingMeters) {
+    public static int at(Clock clock, OptionalLong dueMillis, boolean awaitingMeters) {
         long step = dueMillis.isPresent()
                 ? Math.floorMod((clock.nowMillis() - dueMillis.getAsLong()) / STEP_MILLIS, STEPS)
                 : STEPS + Math.floorMod(clock.wallMicros() / 1_000 / STEP_MILLIS, STEPS);
         return Math.toIntExact(FINAL + 1 + 2 * step + (awaitingMeters ? 1 : 0));
     }
 
-    /** The latest that a notice of an epoch with this due time can have been raised, if its number says so. */
-    static OptionalLong raisedByMillis(Notice notice, OptionalLong dueMillis) {
-        long step = Math.floorDiv(notice.getRepeat() - FINAL - 1, 2);
-        return dueMillis.isPresent() && step >= 0 && step < STEPS
-                ? OptionalLong.of(dueMillis.getAsLong() + (step + 1) * STEP_MILLIS)
-                : OptionalLong.empty();
-    }
-
     /** Whether it says if a target was reached in time, and not if it is kept. */
-    static boolean isVerdict(Notice notice) {
+    public static boolean isVerdict(Notice notice) {
         return notice.getRepeat() <= FINAL;
     }
 }

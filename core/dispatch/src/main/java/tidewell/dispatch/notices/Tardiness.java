@@ -1,9 +1,9 @@
-package tidewell.dispatch;
+package tidewell.dispatch.notices;
 
 import java.util.Arrays;
 
-/** How late this replica's ticks have been running. A process that is starved will be as late with its notices. */
-final class Tardiness {
+/** How late a timer's ticks have been running. A process that is starved will be as late with its notices. */
+public final class Tardiness {
     private static final int TICKS_REMEMBERED = 30;
 
     /** The last call has room for this much. */
@@ -15,7 +15,7 @@ final class Tardiness {
     private final long[] lateMillis = new long[TICKS_REMEMBERED];
     private int next;
 
-    void ticked(long late) {
+    public void ticked(long late) {
         lateMillis[next] = late;
         next = (next + 1) % TICKS_REMEMBERED;
     }
@@ -24,7 +24,7 @@ final class Tardiness {
      * How much earlier than usual a notice must be raised. One pause says nothing of the next tick, so the worst is
      * left out.
      */
-    long allowanceMillis() {
+    public long allowanceMillis() {
         long[] sorted = lateMillis.clone();
         Arrays.sort(sorted);
         return WAITS_PER_NOTICE * Math.max(0, sorted[TICKS_REMEMBERED - 2] - USUAL_MILLIS);

@@ -1,0 +1,239 @@
+package tidewell.dispatch;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import tidewell.dispatch.notices.Outlet;
+import tidewell.dispatch.notices.Watchdog;
+import tidewell.dispatch.wire.Assurance;
+import tidewell.protocol.Aim;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
+
+/**
+ * The targets that await their last word. Every replica lists each from the moment it reaches its log: for its node's
+ * timer, and in case it comes to coordinate.
+ */
+final class OpenTargets {
+    /** How long after its due time a target's verdict waits for readings. */
+    private static final int OPEN_MILLIS = 30_000;
+    /** The slowest meters have spoken this long after a deadline. */
+    static final int METERS_AWAITED_MILLIS = 8_000;
+    /** Twice the targets that the settings allow within one deadline. */
+    private static final int MAX_OPEN = 4_096;
+
+    private static final int MAX_LOGGED = 64;
+    /** A process that has just started has this long to learn the clock that dates an entry. */
+    private static final int DATING_MILLIS = 250;
+
+    /** One target, by the log. */
+    static final class Open {
+        final Allocation first;
+        final long arrivedMillis;
+        Due due;
+        /** How much older than it said the target may have been when it reached the first node. */
+        long doubtMillis;
+        /** The first revision that cut it to the award, if one has. The planner can then only prove the cut value. */
+        Allocation cut;
+
+        Allocation newest;
+        /** The pool has left it, as in a ramp down, and the planner's aim in this epoch is no part of the target any more. */
+        boolean left;
+
+        Open(Allocation first, long arrivedMillis, Due due) {
+            this.first = cut = newest = first.toBuilder().clearSetpoints().build();
+            this.arrivedMillis = arrivedMillis;
+            this.due = due;
+            doubtMillis = first.getOffBeatMs();
+        }
+
+        long epoch() {
+            return first.getEpoch();
+        }
+
+        boolean wasCut() {
+            return cut.getBeyondAwardW() != 0;
+        }
+
+        long earliestDeadlineMillis(long nowMillis) {
+            boolean dated = due.isDated() || nowMillis >= arrivedMillis + DATING_MILLIS;
+            return (dated ? due.earliestMillis() : due.latestMillis()) - doubtMillis + first.getDeadlineMs();
+        }
+
+        long latestDeadlineMillis() {
+            return due.latestMillis() + first.getDeadlineMs();
+        }
+
+        long closesMillis() {
+            return Math.max(due.latestMillis() + OPEN_MILLIS, latestDeadlineMillis() + METERS_AWAITED_MILLIS);
+        }
+
+        void revised(Allocation revision, boolean ramps, long nowMillis) {
+            newest = revision.toBuilder().clearSetpoints().build();
+            // A cut after the deadline says nothing of whether it was reached.
+            boolean late = nowMillis >= latestDeadlineMillis();
+            left |= ramps || (late && !wasCut() && revision.getBeyondAwardW() != 0);
+            cut = wasCut() || left ? cut : newest;
+        }
+    }
+
+    private final PoolState state;
+    private final TargetInForce inForce;
+    private final Dating dating;
+    private final Outlet outlet;
+    private final Watchdog watchdog;
+    private final NavigableMap<Long, Open> byEpoch = new TreeMap<>();
+    /** The newest epochs that have reached this process as entries, and not from its disk or in a snapshot. */
+    private final NavigableSet<Long> seen = new TreeSet<>();
+    /** Epochs that the log leaves open, and of which this process knows no more. */
+    private final NavigableSet<Long> orphans = new TreeSet<>();
+
+    private Assurance lastHeard = Assurance.getDefaultInstance();
+
+    OpenTargets(PoolState state, TargetInForce inForce, Dating dating, Outlet outlet, Watchdog watchdog) {
+        this.state = state;
+        this.inForce = inForce;
+        this.dating = dating;
+        this.outlet = outlet;
+        this.watchdog = watchdog;
+    }
+
+    void appended(Allocation allocation, long nowMillis) {
+        long epoch = allocation.getEpoch();
+        // A replica that catches up gets targets near their deadline or past it. Later entries say which are settled.
+        if (allocation.getOpenEpochsCount() < MAX_LOGGED) {
+            byEpoch.headMap(epoch, allocation.getRevision() > 0).keySet().retainAll(allocation.getOpenEpochsList());
+        }
+        if (allocation.getRevision() > 0) {
+            revised(allocation, state.hasRunOutBy(allocation), nowMillis);
+        } else {
+            seen.add(epoch);
+            // An entry that was overwritten may have had this epoch, and later ones.
+            byEpoch.tailMap(epoch, true).clear();
+            if (allocation.getKeptMs() == 0) {
+                var target = new Open(allocation, nowMillis, dating.of(allocation, nowMillis));
+                doubtTheOneBefore(target);
+                byEpoch.put(epoch, target);
+            }
+        }
+        if (byEpoch.size() > MAX_OPEN) {
+            orphans.add(byEpoch.pollFirstEntry().getKey());
+        }
+        if (seen.size() > MAX_OPEN) {
+            seen.pollFirst();
+        }
+        brief(nowMillis);
+    }
+
+    /** A coordinator calls this before it aims its planner, since its revision may never reach the log. */
+    void revised(Allocation revision, boolean ramps, long nowMillis) {
+        Open open = byEpoch.get(revision.getEpoch());
+        if (open != null) {
+            open.revised(revision, ramps, nowMillis);
+        }
+    }
+
+    /** One that came behind the beat was due a period before the next at the latest, however long it was held up. */
+    private void doubtTheOneBefore(Open next) {
+        Open before = byEpoch.get(next.epoch() - 1);
+        if (before != null && before.doubtMillis > 0 && next.due.isDated()) {
+            long beatMillis = next.due.earliestMillis() - state.settings().getPeriodMs();
+            before.doubtMillis = Math.max(before.doubtMillis, before.due.earliestMillis() - beatMillis);
+        }
+    }
+
+    /** Tells the timer what is owed, by all that is known now of the log and of the peers' clocks. */
+    void brief(long nowMillis) {
+        Allocation last = state.last();
+        var owed = new ArrayList<Watchdog.Owed>(byEpoch.size());
+        for (Open open : byEpoch.values()) {
+            if (nowMillis <= open.latestDeadlineMillis()) {
+                open.due = open.due.narrowedBy(dating.of(open.first, open.arrivedMillis));
+            }
+            owed.add(new Watchdog.Owed(
+                    subject(open.first, OptionalLong.of(open.first.getSeq())),
+                    open.epoch() <= last.getEpoch(),
+                    open.earliestDeadlineMillis(nowMillis),
+                    open.latestDeadlineMillis(),
+                    open.closesMillis()));
+        }
+        watchdog.expect(subject(last, state.seqOf(last.getEpoch())), owed, deadlineMillis());
+    }
+
+    /** The usual one, for a replica that has not learned its pool's settings yet. */
+    int deadlineMillis() {
+        return (state.roster().defined() ? state.settings() : Pools.defaults("", 0)).getDeadlineMs();
+    }
+
+    private Watchdog.Subject subject(Allocation revision, OptionalLong seq) {
+        return new Watchdog.Subject(
+                revision.getEpoch(), seq, Aim.of(revision).watts(), inForce.dueMillis(revision.getEpoch()));
+    }
+
+    /** Oldest first. */
+    Collection<Open> committed() {
+        return byEpoch.headMap(state.last().getEpoch(), true).values();
+    }
+
+    boolean has(long epoch) {
+        return byEpoch.containsKey(epoch);
+    }
+
+    void close(long epoch) {
+        byEpoch.remove(epoch);
+    }
+
+    /** A new coordinator answers for the targets that the log leaves open, unless it knows what became of them. */
+    void takeOver() {
+        Allocation last = state.last();
+        Stream<Long> newest = last.getRevision() == 0 && last.getKeptMs() == 0 && last.getEpoch() > 0
+                ? Stream.of(last.getEpoch())
+                : Stream.of();
+        Stream.concat(last.getOpenEpochsList().stream(), newest)
+                .filter(epoch -> !seen.contains(epoch) && !isSettled(epoch))
+                .forEach(orphans::add);
+    }
+
+    /** Those that are committed. One that is removed from this is closed. */
+    Collection<Long> orphans() {
+        return orphans.headSet(state.last().getEpoch(), true);
+    }
+
+    /** A target counts as open until the log has its warnings. */
+    List<Long> epochs() {
+        return Stream.of(
+                        byEpoch.keySet().stream(),
+                        orphans.stream(),
+                        outlet.unlogged().stream().map(Notice::getEpoch))
+                .flatMap(epochs -> epochs)
+                .distinct()
+                .toList();
+    }
+
+    /** For the log, so that they outlive every process that has seen them. */
+    List<Long> newestEpochs() {
+        return epochs().stream()
+                .sorted(Comparator.reverseOrder())
+                .limit(MAX_LOGGED)
+                .toList();
+    }
+
+    void heard(Assurance word) {
+        lastHeard = word;
+        byEpoch.keySet().removeIf(this::isSettled);
+        orphans.removeIf(this::isSettled);
+    }
+
+    private boolean isSettled(long epoch) {
+        return epoch <= lastHeard.getLastEpoch()
+                && !lastHeard.getOpenEpochsList().contains(epoch);
+    }
+}

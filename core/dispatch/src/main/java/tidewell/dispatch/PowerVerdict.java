@@ -1,0 +1,200 @@
+package tidewell.dispatch;
+
+import java.util.Optional;
+import tidewell.dispatch.Judge.Sitting;
+import tidewell.dispatch.OpenTargets.Open;
+import tidewell.dispatch.notices.Restoration;
+import tidewell.dispatch.wire.Alarm;
+import tidewell.planner.Outlook;
+import tidewell.planner.Standing;
+import tidewell.protocol.Aim;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
+
+/**
+ * Whether power keeps to the corridor. No deadline passes without a proof of that or a
+ * warning. While the estimate is off track there is an alarm: at once, and again in each deadline.
+ */
+final class PowerVerdict {
+    /** Each proof may take back the last, so none can wait long. */
+    private static final int LOOK_EVERY_MILLIS = 500;
+    /** Deadlines are not in step with the ticks, so an alarm is repeated a tick before the other nodes' timers would. */
+    private static final int HEAD_START_MILLIS = 100;
+
+    private final Parts parts;
+    private final PoolState state;
+    private final TargetInForce target;
+    private final Notices notices;
+    private final Restoration restoration;
+    private final OpenTargets open;
+    private final ScheduleWatch schedule;
+    /** What was assured before this term, or by the pool's rest. */
+    private long givenUntilMillis;
+
+    private long provedMillis = -PeerClock.UNBOUNDED_MILLIS;
+    private long lookMillis = Long.MIN_VALUE;
+
+    private boolean onTrack = true;
+    /** There are signs that power is outside the corridor now. They are newer than any proof. */
+    private boolean astray;
+
+    private boolean dark;
+    private boolean wasAtRest;
+
+    PowerVerdict(Parts parts, OpenTargets open, ScheduleWatch schedule, long assuredUntilMillis) {
+        this.parts = parts;
+        this.open = open;
+        this.schedule = schedule;
+        state = parts.state();
+        target = parts.target();
+        notices = parts.notices();
+        restoration = notices.outlet().restoration();
+        givenUntilMillis = assuredUntilMillis;
+    }
+
+    /** By the last look. */
+    boolean isOnTrack() {
+        return onTrack;
+    }
+
+    /** When the next proof or warning is owed at the latest. */
+    long assuredUntilMillis() {
+        long sinceMillis = Math.max(Math.min(provedMillis, schedule.takenUpMillis()), notices.warnedMillis());
+        return Math.max(givenUntilMillis, sinceMillis + state.settings().getDeadlineMs());
+    }
+
+    void judge(Sitting sitting) {
+        long nowMillis = sitting.nowMillis();
+        int deadlineMillis = open.deadlineMillis();
+        boolean atRest = isAtRest(nowMillis);
+        // A target that ends the rest has its own verdict to come. The schedule's step may be as old as the last tick.
+        if (atRest || (wasAtRest && target.isFollowed(nowMillis))) {
+            givenUntilMillis = nowMillis + deadlineMillis;
+        }
+        wasAtRest = atRest;
+        if (atRest) {
+            onTrack = true;
+            restoration.end();
+            return;
+        }
+        // However starved a replica is, it says no more than two things in a deadline.
+        long leadMillis = Math.min(sitting.leadMillis() + (onTrack ? 0 : HEAD_START_MILLIS), deadlineMillis / 2);
+        if (nowMillis < lookMillis && nowMillis + leadMillis < assuredUntilMillis()) {
+            return;
+        }
+        lookMillis = nowMillis + LOOK_EVERY_MILLIS;
+        Outlook own = look(sitting);
+        Optional<Unfollowed> cut = unfollowed(nowMillis);
+        Outlook whole = cut.map(part -> part.with(own)).orElse(own);
+        onTrack = TargetVerdicts.isOnTrack(whole);
+        if (!onTrack) {
+            // The notices of a cut say nothing of a doubt about the rest.
+            cut.flatMap(part -> part.withDoubt(own, Aim.of(state.last()).bandWatts(state.settings())))
+                    .ifPresent(doubt -> alarm(doubt, nowMillis, leadMillis));
+            alarm(whole, nowMillis, leadMillis);
+        }
+        if (nowMillis + leadMillis >= assuredUntilMillis()) {
+            notices.raiseLater(notices.warning(named(whole), whole));
+        } else if (onTrack
+                && isSteadySince(provedMillis, nowMillis)
+                && restoration.isOwedByProof(provedMillis, deadlineMillis, nowMillis)) {
+            restored(state.last().getEpoch(), provedMillis);
+        }
+    }
+
+    /** It is told unless as much has been said within a deadline. */
+    private void alarm(Outlook outlook, long nowMillis, long leadMillis) {
+        Notice.Builder notice = notices.warning(named(outlook), outlook);
+        if (nowMillis + leadMillis >= notices.toldMillis(notice.getKind()) + open.deadlineMillis()) {
+            notices.raiseLater(notice);
+        }
+        lookMillis = Math.min(lookMillis, notices.toldMillis(notice.getKind()) + open.deadlineMillis() - leadMillis);
+        notices.alarm(
+                dark ? Alarm.Cause.DARK : Notices.causeOf(notice.getKind()), notice.getWatts(), notice.getCause());
+    }
+
+    private Optional<Unfollowed> unfollowed(long nowMillis) {
+        if (target.dueMillis().isEmpty() || target.hasRunOut(nowMillis)) {
+            return Optional.empty();
+        }
+        return target.leastAgeMillis(nowMillis) < state.last().getDeadlineMs()
+                ? Unfollowed.inTime(state.settings(), state.last())
+                : Unfollowed.of(state.settings(), state.last());
+    }
+
+    /** A doubt is about the time that has passed, and the newest target may yet be proved. */
+    private Allocation named(Outlook outlook) {
+        return open.committed().stream()
+                .filter(each -> outlook instanceof Outlook.Unconfirmed
+                        && state.isRecent(each.epoch())
+                        && !notices.outlet().hasSpokenOf(each.epoch()))
+                .map(each -> each.first)
+                .findFirst()
+                .orElse(state.last());
+    }
+
+    /** Neither a target nor the schedule asks anything of the pool. */
+    private boolean isAtRest(long nowMillis) {
+        Allocation last = state.last();
+        boolean woundDown = last.getEpoch() == 0 || target.hasRunOut(nowMillis);
+        return woundDown && last.getScheduledW() == 0 && schedule.isTakenUp();
+    }
+
+    /** How the part that is followed stands. */
+    Outlook own(Sitting sitting) {
+        return sitting.temper(parts.planner().standing(sitting.nowMillis()).otherwise());
+    }
+
+    private Outlook look(Sitting sitting) {
+        dark = false;
+        Allocation last = state.last();
+        if (last.getEpoch() == 0 || schedule.isOverdue(sitting.nowMillis())) {
+            return new Outlook.Unconfirmed(
+                    schedule.untakenWatts(),
+                    "the schedule's step has not been taken up",
+                    !schedule.isOverdue(sitting.nowMillis()));
+        }
+        if (target.dueMillis().isEmpty()) {
+            // Units may hold their setpoints for a while yet. None does once a coordinator has recovered.
+            Aim aim = Aim.of(last);
+            return !sitting.recovering() && Math.abs(aim.watts()) > aim.bandWatts(state.settings())
+                    ? new Outlook.Shortfall(aim.watts(), Unfollowed.AGE_UNKNOWN)
+                    : new Outlook.Unconfirmed(aim.watts(), Unfollowed.AGE_UNKNOWN);
+        }
+        Standing standing = parts.planner().standing(sitting.nowMillis());
+        astray = standing.astray();
+        dark = standing.dark();
+        if (standing.insideMillis() != Standing.NEVER && !target.wasCorridorTooWide(standing.insideMillis())) {
+            provedMillis = standing.insideMillis();
+        }
+        return sitting.temper(standing.otherwise());
+    }
+
+    /** Until a target's deadline, the corridor reaches back to the one before it. So it does after a ramp down. */
+    private boolean isSteadySince(long atMillis, long nowMillis) {
+        return target.steadyForMillis(nowMillis) - (nowMillis - atMillis)
+                        >= state.settings().getDeadlineMs()
+                && (!target.hasRunOut(nowMillis) || state.last().getScheduledW() != 0);
+    }
+
+    /** Readings have just proved this target. */
+    void met(Open proved) {
+        long dueMillis = proved.due.earliestMillis();
+        if (onTrack && restoration.isOwedByMet(proved.epoch(), dueMillis + proved.first.getDeadlineMs())) {
+            restored(proved.epoch(), dueMillis);
+        }
+    }
+
+    /** Late meters say nothing of the present, so it says how old its proof may be. */
+    private void restored(long epoch, long sinceMillis) {
+        if (astray) {
+            return;
+        }
+        long ageMillis = parts.world().nowMillis() - sinceMillis;
+        String what = epoch == state.last().getEpoch() && state.hasOutlivedTarget() ? "schedule" : "target";
+        String cause = "the meters show that the pool was back on its %s within the last %d s"
+                .formatted(what, Math.ceilDiv(ageMillis, 1_000));
+        Notice.Builder notice = notices.draft(epoch, Notice.Kind.RESTORED, 0, cause);
+        notices.raiseLater(notice.setAsOfUs(notice.getRaisedUs() - ageMillis * 1_000));
+    }
+}

@@ -1,0 +1,36 @@
+package tidewell.dispatch;
+
+import java.util.Optional;
+import tidewell.protocol.log.PoolSettings;
+
+/** Whether targets keep coming to a coordinator, and it refuses them all. */
+final class Refusals {
+    /** Two may be one mistake and its retry. */
+    private static final int IN_A_ROW = 3;
+
+    private int count;
+    private long firstMillis;
+    private long lastMillis;
+    private String lastReason = "";
+
+    void answered(Answer answer, long nowMillis) {
+        if (answer instanceof Answer.Refused refused) {
+            firstMillis = count == 0 ? nowMillis : firstMillis;
+            count = Math.min(count + 1, IN_A_ROW);
+            lastMillis = nowMillis;
+            lastReason = refused.reason();
+        } else if (answer instanceof Answer.Accepted accepted && !accepted.outdated()) {
+            count = 0;
+        }
+    }
+
+    /** Present once that has gone on for over a period, until one is accepted or the operator stops. */
+    Optional<String> reason(PoolSettings pool, long nowMillis) {
+        if (nowMillis - lastMillis > 2L * pool.getPeriodMs()) {
+            count = 0;
+        }
+        return count == IN_A_ROW && lastMillis - firstMillis > pool.getPeriodMs() * 3L / 2
+                ? Optional.of("every target is refused: " + lastReason)
+                : Optional.empty();
+    }
+}

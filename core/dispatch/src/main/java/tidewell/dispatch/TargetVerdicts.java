@@ -1,0 +1,202 @@
+package tidewell.dispatch;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tidewell.dispatch.Judge.Sitting;
+import tidewell.dispatch.OpenTargets.Open;
+import tidewell.dispatch.notices.Outlet;
+import tidewell.dispatch.notices.Repeats;
+import tidewell.planner.Outlook;
+import tidewell.protocol.Aim;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
+
+/** Whether each target was reached in time: a notice by its last call, and a last word once the meters have had their time. */
+final class TargetVerdicts {
+    /** Each look at a target that is past its deadline reads every unit. */
+    private static final int LOOK_EVERY_MILLIS = 450;
+
+    /** What this term has done about a target. */
+    private static final class Progress {
+        boolean begun;
+        boolean called;
+        boolean onTrack;
+    }
+
+    private final Parts parts;
+    private final Notices notices;
+    private final Outlet outlet;
+    private final OpenTargets open;
+    private final PowerVerdict power;
+    private final Map<Long, Progress> progressByEpoch = new HashMap<>();
+    /** An earlier coordinator may have spoken of the epochs up to this, unheard. */
+    private final long inheritedEpoch;
+    /** When that one last spoke. It knew more of the time before. */
+    private final long inheritedMillis;
+
+    private long lookMillis = Long.MIN_VALUE;
+
+    TargetVerdicts(Parts parts, OpenTargets open, PowerVerdict power, long inheritedMillis) {
+        this.parts = parts;
+        this.open = open;
+        this.power = power;
+        this.inheritedMillis = inheritedMillis;
+        notices = parts.notices();
+        outlet = notices.outlet();
+        inheritedEpoch = parts.state().last().getEpoch();
+    }
+
+    void judge(Sitting sitting) {
+        open.orphans().forEach(this::ownUp);
+        open.orphans().clear();
+        boolean looks = sitting.nowMillis() >= lookMillis;
+        lookMillis = looks ? sitting.nowMillis() + LOOK_EVERY_MILLIS : lookMillis;
+        // Newest first: readings that prove an old target may refute a newer one, and then end no alarm.
+        for (Open target : List.copyOf(open.committed()).reversed()) {
+            if (isFinal(target, progressByEpoch.computeIfAbsent(target.epoch(), _ -> new Progress()), looks, sitting)) {
+                open.close(target.epoch());
+                progressByEpoch.remove(target.epoch());
+            }
+        }
+        progressByEpoch.keySet().removeIf(epoch -> !open.has(epoch));
+    }
+
+    /** Those whose last call is to come, and that the estimate has reaching their bands in time. */
+    List<Long> onTrackEpochs() {
+        return progressByEpoch.entrySet().stream()
+                .filter(each -> each.getValue().onTrack && !each.getValue().called)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
+    private boolean isFinal(Open target, Progress progress, boolean looks, Sitting sitting) {
+        Allocation first = target.first;
+        long nowMillis = sitting.nowMillis();
+        if (first.getOutdated()) {
+            long watts = first.getTargetW() - parts.target().aimedWatts();
+            warn(target, new Outlook.Unconfirmed(watts, "a newer target came before this one's turn"));
+            return true;
+        }
+        if (target.wasCut() && !outlet.hasFinished(target.epoch())) {
+            Unfollowed.inTime(parts.state().settings(), target.cut)
+                    .ifPresent(cut -> warn(target, cut.with(power.own(sitting))));
+        }
+        if (target.left || (!target.wasCut() && outlet.hasClosed(target.epoch()))) {
+            ownUp(target.epoch());
+            return true;
+        }
+        boolean lastCall = nowMillis + sitting.leadMillis() >= target.earliestDeadlineMillis(nowMillis)
+                || (target.epoch() == parts.state().last().getEpoch()
+                        && parts.target().hasRunOut(nowMillis + sitting.leadMillis()));
+        boolean closes = nowMillis >= target.closesMillis();
+        boolean looksAgain = closes || (looks && nowMillis > target.latestDeadlineMillis());
+        if (progress.called ? !looksAgain : target.wasCut() && !lastCall) {
+            return false;
+        }
+        progress.called |= lastCall;
+        Outlook outlook = outlook(target, sitting, progress.called);
+        progress.onTrack = isOnTrack(outlook);
+        if (target.wasCut()) {
+            tellOfFollowedPart(target, outlook, nowMillis);
+        } else {
+            tell(target, progress, outlook, sitting);
+        }
+        if (closes) {
+            ownUp(target.epoch());
+        }
+        return closes || outlook instanceof Outlook.Met || outlook instanceof Outlook.Shortfall;
+    }
+
+    /** The planner counts from the latest that the target can have been due, so its deadline may be after the true one. */
+    private Outlook outlook(Open target, Sitting sitting, boolean lastCall) {
+        Outlook outlook = parts.planner().outlook(target.epoch(), sitting.nowMillis(), lastCall);
+        long deadlineMillis = target.due.earliestMillis() + target.first.getDeadlineMs();
+        return outlook instanceof Outlook.Met
+                        && !parts.planner().wasMetBy(target.epoch(), deadlineMillis, sitting.nowMillis())
+                ? new Outlook.Unconfirmed(0, "the meters show the target, but not that it was reached in time")
+                : sitting.temper(outlook);
+    }
+
+    static boolean isOnTrack(Outlook outlook) {
+        return outlook instanceof Outlook.Met || (outlook instanceof Outlook.Unconfirmed doubt && doubt.onTrack());
+    }
+
+    private void tell(Open target, Progress progress, Outlook outlook, Sitting sitting) {
+        long nowMillis = sitting.nowMillis();
+        Allocation first = target.first;
+        long epoch = target.epoch();
+        boolean alarm = !isOnTrack(outlook) && (progress.called || !(outlook instanceof Outlook.Open));
+        long gapWatts = Aim.of(first).watts() - first.getAllocatedW();
+        if (!progress.begun
+                && !alarm
+                && Math.abs(gapWatts) >= Pools.bandWatts(parts.state().settings(), first.getTargetW())) {
+            tellOfGap(target, gapWatts, power.own(sitting));
+        }
+        progress.begun = true;
+        if (outlook instanceof Outlook.Met) {
+            notices.raise(notices.draft(epoch, Notice.Kind.MET, 0, "the meters show the target to be met")
+                    .setSeq(first.getSeq()));
+            power.met(target);
+        } else if (outlook instanceof Outlook.Shortfall
+                || (progress.called && !outlet.hasSpokenOf(epoch))
+                || (alarm && !outlet.hasFinished(epoch) && mayDoubt(target, nowMillis))) {
+            warn(target, outlook);
+        }
+    }
+
+    /** In a pool that is off track the setpoints may not be followed, so its own lack counts if that is more. */
+    private void tellOfGap(Open target, long gapWatts, Outlook pool) {
+        if (isOnTrack(pool)) {
+            notices.raise(notices.unallocated(target.epoch(), gapWatts));
+        } else {
+            long lackWatts = notices.warning(target.first, pool).getWatts();
+            warn(
+                    target,
+                    new Outlook.Unconfirmed(
+                            Math.abs(lackWatts) > Math.abs(gapWatts) ? lackWatts : gapWatts, Notices.UNALLOCATED));
+        }
+    }
+
+    /** A target that is cut to its award has had its alarm, with the size of the cut. This tells the whole lack. */
+    private void tellOfFollowedPart(Open target, Outlook own, long nowMillis) {
+        PoolSettings pool = parts.state().settings();
+        Optional<Unfollowed> cut = Unfollowed.of(pool, target.newest);
+        Optional<Outlook> whole = own instanceof Outlook.Shortfall
+                ? Optional.of(cut.map(part -> part.with(own)).orElse(own))
+                : cut.orElse(new Unfollowed(0, "the target was cut at first", false))
+                        .withDoubt(own, Pools.bandWatts(pool, target.first.getTargetW()))
+                        .filter(_ -> mayDoubt(target, nowMillis));
+        whole.ifPresent(
+                lack -> notices.raise(notices.warning(target.first, lack).setRepeat(Repeats.FINAL)));
+    }
+
+    /** Otherwise only readings can still change what was said of it. */
+    private boolean mayDoubt(Open target, long nowMillis) {
+        return target.earliestDeadlineMillis(nowMillis) > inheritedMillis
+                && nowMillis <= target.latestDeadlineMillis() + OpenTargets.METERS_AWAITED_MILLIS;
+    }
+
+    private void warn(Open target, Outlook outlook) {
+        Notice.Builder notice = notices.warning(target.first, outlook);
+        // An alarm must not be dropped as the copy of a notice that awaits meters.
+        boolean mayFollowAMark = target.epoch() <= inheritedEpoch || outlet.hasSpokenOf(target.epoch());
+        boolean doubtAlarm = notice.getKind() == Notice.Kind.UNCONFIRMED && !notice.getAwaitingMeters();
+        notices.raise(notice.setRepeat(doubtAlarm && mayFollowAMark ? Repeats.FINAL : Repeats.FIRST));
+    }
+
+    /** The last word on a target of which no more will be known. */
+    private void ownUp(long epoch) {
+        if (!outlet.hasSpokenOf(epoch)) {
+            notices.raise(
+                    notices.draft(epoch, Notice.Kind.UNCONFIRMED, 0, "no node was able to judge this target in time")
+                            .setRepeat(Repeats.FINAL));
+        } else if (!outlet.hasFinished(epoch)) {
+            notices.raise(notices.draft(epoch, Notice.Kind.UNPROVED, 0, "no readings have proved the target"));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package tidewell.dispatch;
+
+import java.util.Optional;
+import tidewell.planner.Outlook;
+import tidewell.planner.Size;
+import tidewell.protocol.Award;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.PoolSettings;
+
+/**
+ * The part of a target that the pool itself gives up. The planner knows only the rest, so it cannot judge the whole.
+ *
+ * @param sure it is too large for power to be on the target all the same
+ */
+record Unfollowed(long watts, String cause, boolean sure) {
+    static final String AGE_UNKNOWN =
+            "after a restart the target's age is unknown, so it is not followed: send a new one";
+
+    /** Power may be a band off the part that is followed, and so within a band of a target that is cut by less. */
+    private static final int SURE_BANDS = 2;
+
+    static Unfollowed of(PoolSettings pool, Allocation revision, long watts, String cause) {
+        return new Unfollowed(
+                watts, cause, Math.abs(watts) > SURE_BANDS * Pools.bandWatts(pool, revision.getTargetW()));
+    }
+
+    static Optional<Unfollowed> of(PoolSettings pool, Allocation revision) {
+        if (TargetInForce.isDropped(revision)) {
+            return Optional.of(of(pool, revision, revision.getTargetW(), AGE_UNKNOWN));
+        }
+        return Optional.of(of(pool, revision, revision.getBeyondAwardW(), "the pool is limited to its award"))
+                .filter(cut -> cut.watts != 0);
+    }
+
+    /** The same before the target's deadline. An award that begins by then may yet let it be reached. */
+    static Optional<Unfollowed> inTime(PoolSettings pool, Allocation revision) {
+        long deadlineMicros = revision.getDueUs() + revision.getDeadlineMs() * 1_000L;
+        boolean grows =
+                awardedWatts(pool, revision, deadlineMicros) > awardedWatts(pool, revision, revision.getProposedUs());
+        return of(pool, revision).map(cut -> new Unfollowed(cut.watts, cut.cause, cut.sure && !grows));
+    }
+
+    private static long awardedWatts(PoolSettings pool, Allocation revision, long wallMicros) {
+        return Math.abs(Award.at(pool, Math.floorDiv(wallMicros, 1_000_000)).limit(revision.getTargetW()));
+    }
+
+    Outlook alone() {
+        return sure ? new Outlook.Shortfall(watts, cause) : new Outlook.Unconfirmed(watts, cause);
+    }
+
+    /** With what the pool is short of the part that it follows. */
+    Outlook with(Outlook own) {
+        if (!(own instanceof Outlook.Shortfall(Size lack, String ownCause))) {
+            return alone();
+        }
+        // Power that is beyond the award is nearer to the target than the cut says, and may be on it.
+        return Long.signum(lack.watts()) == -Long.signum(watts)
+                ? new Outlook.Unconfirmed(added(lack), cause + ", and " + ownCause, false)
+                : new Outlook.Shortfall(sure ? added(lack) : lack, cause + ", and " + ownCause);
+    }
+
+    /** A doubt about the part that is followed is news only if it adds over a band to this. */
+    Optional<Outlook> withDoubt(Outlook own, double bandWatts) {
+        return own instanceof Outlook.Unconfirmed(Size lack, String ownCause, boolean onTrack)
+                        && !onTrack
+                        && Math.abs(watts + lack.watts()) - Math.abs(watts) > bandWatts
+                ? Optional.of(new Outlook.Unconfirmed(added(lack), cause + ", and " + ownCause, false))
+                : Optional.empty();
+    }
+
+    private Size added(Size lack) {
+        return new Size(lack.watts() + watts, lack.leastWatts() + watts, lack.mostWatts() + watts, lack.asOfMillis());
+    }
+}

@@ -1,0 +1,253 @@
+package tidewell.dispatch.notices;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import tidewell.dispatch.wire.Alarm;
+import tidewell.dispatch.wire.Assurance;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Commanding;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Notice;
+
+/**
+ * One node's timer for one pool. It judges nothing: it says {@code unconfirmed} when a target's deadline, or the time
+ * until which the coordinator has assured the pool, is about to pass in silence. Any thread may use it, so it speaks in
+ * time however long the pool's own thread is held up.
+ */
+public final class Watchdog {
+    /** It speaks this long before a deadline: after the coordinator, and in time to reach the operator. */
+    private static final int LEAD_MILLIS = 270;
+    /** A proof's time is not in step with the ticks, so without this the timer could come first. */
+    private static final int DEFERRED_MILLIS = 20;
+    /** The coordinator's word that the pool is on track holds for this long, which is enough to elect a successor. */
+    private static final int TRUSTED_MILLIS = 1_200;
+    /** After standing still past a deadline, a node first reads what its peers have sent meanwhile. */
+    private static final int CATCHING_UP_MILLIS = 500;
+    /** A lapse may be older than this process, which therefore has only this long to find a coordinator. */
+    private static final int LOOKING_MILLIS = 2_000;
+    /** It leaves a target's last word to the coordinator for this much longer. */
+    private static final int PATIENCE_MILLIS = 1_000;
+    /** Several failovers' time. */
+    private static final int CRITICAL_AFTER_MILLIS = 10_000;
+
+    private static final long NEVER = Long.MIN_VALUE / 8;
+    private static final String UNHEARD = "this node is behind or hears no coordinator, and cannot judge the pool";
+    private static final String LATE =
+            "the coordinator's verdict is late, and its last word was that the pool is on track";
+
+    /**
+     * An epoch, as a notice names it.
+     *
+     * @param dueMillis empty if it is not known, or if the epoch may yet go to another target
+     */
+    public record Subject(long epoch, OptionalLong seq, long watts, OptionalLong dueMillis) {}
+
+    /**
+     * A target that awaits its verdict.
+     *
+     * @param firstMillis the earliest that its deadline can be
+     * @param lastMillis the latest
+     * @param closesMillis when readings are awaited no longer
+     */
+    public record Owed(Subject target, boolean committed, long firstMillis, long lastMillis, long closesMillis) {}
+
+    private final Clock clock;
+    private final Outlet outlet;
+    private final Episode episode;
+    /** For each target that this timer has spoken of: whether that was an alarm. */
+    private final Map<List<Object>, Boolean> spoken = new HashMap<>();
+
+    private final long startedMillis;
+    private Subject newest = new Subject(0, OptionalLong.empty(), 0, OptionalLong.empty());
+    private List<Owed> owed = List.of();
+    private int deadlineMillis = Pools.defaults("", 0).getDeadlineMs();
+    private Assurance word = Assurance.getDefaultInstance();
+    private long untakenWatts;
+    private long wordMillis = NEVER;
+    private long alarmedMillis = NEVER;
+    private long markedMillis = NEVER;
+    /** Until then a process that has just started, or a pool that is not in service yet, owes nothing. */
+    private long graceMillis;
+
+    private long tickedMillis;
+    private long quietUntilMillis = NEVER;
+
+    public Watchdog(Clock clock, Outlet outlet) {
+        this.clock = clock;
+        this.outlet = outlet;
+        episode = new Episode(clock);
+        startedMillis = tickedMillis = clock.nowMillis();
+        graceMillis = startedMillis + deadlineMillis;
+    }
+
+    public Episode episode() {
+        return episode;
+    }
+
+    /** The warnings that this node has streamed, and has not seen in the log. */
+    public List<Notice> unlogged() {
+        return outlet.unlogged();
+    }
+
+    /** The log has a past. */
+    public synchronized void resumed() {
+        graceMillis = startedMillis + LOOKING_MILLIS;
+    }
+
+    /** The pool has never had an epoch, and nothing asks for one. */
+    public synchronized void notInService() {
+        graceMillis = clock.nowMillis() + deadlineMillis;
+    }
+
+    /** The energy schedule asks this much more than the log has taken up. */
+    public synchronized void untaken(long watts) {
+        untakenWatts = watts;
+    }
+
+    /** What this node's log holds now. */
+    public synchronized void expect(Subject inForce, List<Owed> targets, int poolsDeadlineMillis) {
+        newest = inForce;
+        owed = targets;
+        deadlineMillis = poolsDeadlineMillis;
+        if (!spoken.isEmpty()) {
+            spoken.keySet().retainAll(targets.stream().map(Watchdog::key).collect(Collectors.toSet()));
+        }
+    }
+
+    /** An epoch can go to another target. */
+    private static List<Object> key(Owed each) {
+        return List.of(each.target().epoch(), each.target().seq());
+    }
+
+    /** @param givenMillis the earliest that the coordinator, on this node or another, can have given it */
+    public synchronized void assured(Assurance given, long givenMillis) {
+        if (givenMillis > NEVER) {
+            word = given;
+            wordMillis = givenMillis;
+            graceMillis = NEVER;
+        }
+        given.getNoticesList().forEach(outlet::echo);
+        episode.adopt(Optional.of(given.getAlarm()).filter(_ -> given.hasAlarm()));
+    }
+
+    /** The same for the coordinator's own node, which has told its notices and keeps its alarm. */
+    public synchronized void assuredHere(Assurance given) {
+        word = given;
+        wordMillis = clock.nowMillis();
+        graceMillis = NEVER;
+    }
+
+    /** When a coordinator last spoke. */
+    public synchronized long wordMillis() {
+        return wordMillis;
+    }
+
+    /** When the operator is owed the next proof or warning at the latest. A new process's grace is not counted. */
+    public synchronized long assuredUntilMillis() {
+        long idleMillis = graceMillis > startedMillis + deadlineMillis ? graceMillis : NEVER;
+        return Math.max(Math.max(idleMillis, unalarmedUntilMillis()), markedMillis + deadlineMillis);
+    }
+
+    /** The same for a new coordinator, which has the grace too. */
+    public synchronized long owedByMillis() {
+        return Math.max(graceMillis, assuredUntilMillis());
+    }
+
+    private long unalarmedUntilMillis() {
+        return Math.max(wordMillis + Math.min(word.getAssuredMs(), deadlineMillis), alarmedMillis + deadlineMillis);
+    }
+
+    /** @param allowanceMillis see {@link Tardiness} */
+    public synchronized void tick(long allowanceMillis) {
+        long nowMillis = clock.nowMillis();
+        long leadMillis = LEAD_MILLIS + allowanceMillis;
+        boolean trusted =
+                nowMillis - wordMillis < TRUSTED_MILLIS && episode.open().isEmpty();
+        owed.forEach(target -> watch(target, trusted, nowMillis, leadMillis));
+
+        long untilMillis = Math.max(graceMillis, unalarmedUntilMillis());
+        if (tickedMillis <= untilMillis && untilMillis < nowMillis && markedMillis + deadlineMillis < nowMillis) {
+            quietUntilMillis = nowMillis + CATCHING_UP_MILLIS;
+        }
+        tickedMillis = nowMillis;
+        // However starved a node is, it says no more than two things in a deadline.
+        long lastCallMillis = nowMillis + Math.min(leadMillis - DEFERRED_MILLIS, deadlineMillis / 2);
+        if (lastCallMillis >= untilMillis
+                && nowMillis >= quietUntilMillis
+                && !(trusted && lastCallMillis < markedMillis + deadlineMillis)) {
+            Subject named = owed.stream()
+                    .filter(each -> each.committed() && !hasSpokenOf(each) && nowMillis <= each.lastMillis())
+                    .map(Owed::target)
+                    .findFirst()
+                    .orElse(newest);
+            markedMillis = trusted ? nowMillis : markedMillis;
+            warn(named, trusted, Repeats.at(clock, named.dueMillis(), trusted));
+        }
+    }
+
+    private boolean hasSpokenOf(Owed each) {
+        return spoken.containsKey(key(each))
+                || (each.committed() && outlet.hasSpokenOf(each.target().epoch()));
+    }
+
+    /** A target whose deadline passed while this node stood still is left to the coordinator. */
+    private void watch(Owed each, boolean trusted, long nowMillis, long leadMillis) {
+        Subject target = each.target();
+        if (nowMillis + leadMillis < each.firstMillis()) {
+            return;
+        }
+        if (!hasSpokenOf(each)) {
+            if (nowMillis <= each.lastMillis()) {
+                boolean onTrack = trusted
+                        && each.committed()
+                        && word.getOnTrackEpochsList().contains(target.epoch());
+                spoken.put(key(each), !onTrack);
+                // The first number is the coordinator's, whose alarm must not be dropped as the copy of a mark.
+                boolean numbered = onTrack || !each.committed();
+                warn(target, onTrack, numbered ? Repeats.at(clock, target.dueMillis(), onTrack) : Repeats.FINAL);
+            }
+        } else if (nowMillis > each.closesMillis() + PATIENCE_MILLIS
+                && nowMillis > Math.max(quietUntilMillis, tickedMillis)
+                && nowMillis - tickedMillis < CATCHING_UP_MILLIS
+                && !spoken.getOrDefault(key(each), false)
+                && !outlet.hasFinished(target.epoch())) {
+            outlet.tell(draft(target, Notice.Kind.UNPROVED, 0, "no coordinator has said that readings prove the target")
+                    .build());
+        }
+    }
+
+    private void warn(Subject subject, boolean onTrack, int repeat) {
+        long unheardMillis = clock.nowMillis() - Math.max(wordMillis, startedMillis);
+        // What was last known to be missing holds for as long as the units' setpoints can.
+        long watts = clock.nowMillis() - wordMillis > Commanding.LONGEST_HOLD_MILLIS
+                ? subject.watts() + untakenWatts
+                : untakenWatts != 0
+                        ? untakenWatts
+                        : episode.open().map(Alarm::getWatts).orElse(0L);
+        if (!onTrack) {
+            alarmedMillis = clock.nowMillis();
+            // Nodes that heard the same last word give their alarms the same id.
+            episode.raise(Alarm.newBuilder()
+                    .setId((wordMillis > NEVER ? word.getGivenUs() : clock.wallMicros()) / 1_000)
+                    .setCause(Alarm.Cause.NO_COORDINATOR)
+                    .setSeverity(
+                            unheardMillis > CRITICAL_AFTER_MILLIS ? Alarm.Severity.CRITICAL : Alarm.Severity.WARNING)
+                    .setWatts(watts)
+                    .setDetail(UNHEARD));
+        }
+        outlet.tell(draft(subject, Notice.Kind.UNCONFIRMED, watts, onTrack ? LATE : UNHEARD)
+                .setAwaitingMeters(onTrack)
+                .setRepeat(repeat)
+                .build());
+    }
+
+    private Notice.Builder draft(Subject subject, Notice.Kind kind, long watts, String cause) {
+        Notice.Builder draft = outlet.draft(subject.epoch(), kind, watts, cause);
+        subject.seq().ifPresent(draft::setSeq);
+        return draft;
+    }
+}

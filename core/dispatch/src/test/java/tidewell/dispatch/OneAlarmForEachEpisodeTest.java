@@ -1,0 +1,169 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import tidewell.dispatch.wire.Alarm;
+import tidewell.planner.Outlook;
+import tidewell.protocol.NoticeKinds;
+
+class OneAlarmForEachEpisodeTest {
+    private static final Outlook OFF_TRACK = new Outlook.Unconfirmed(9_000, "some units may have tripped");
+
+    private final Bench bench =
+            new Bench(Bench.POOL.toBuilder().setKeepTargetMs(300_000).build());
+
+    OneAlarmForEachEpisodeTest() {
+        bench.run(16_000);
+        bench.answer(0, 1, 50_000);
+        bench.run(2_000);
+    }
+
+    @Test
+    void troubleThatComesAndGoesIsOneAlarmOnEveryNodeAndTheEstimateEndsItWithoutAProof() {
+        lapse(OFF_TRACK, 1_000);
+        Alarm first = alarm(0).orElseThrow();
+        assertThat(first.getSeverity()).isEqualTo(Alarm.Severity.WARNING);
+        for (int turn = 0; turn < 5; turn++) {
+            lapse(ScriptedPlanner.ON_TRACK, 3_000);
+            lapse(OFF_TRACK, 1_000);
+            assertThat(List.of(0, 1, 2))
+                    .allMatch(node -> alarm(node).orElseThrow().getId() == first.getId());
+        }
+
+        lapse(ScriptedPlanner.ON_TRACK, 7_000);
+
+        Alarm ended = bench.node(0).replica.watchdog().episode().newest().orElseThrow();
+        assertThat(ended.getEndUs()).isGreaterThan(first.getStartUs());
+        assertThat(bench.nodes).allSatisfy(node -> {
+            assertThat(node.replica.watchdog().episode().newest()).contains(ended);
+            assertThat(node.status().conditions()).doesNotContain(Condition.UNCONFIRMED);
+        });
+        lapse(OFF_TRACK, 1_000);
+        assertThat(alarm(1).orElseThrow().getId()).isGreaterThan(first.getId());
+    }
+
+    @Test
+    void aPoolThatGoesDarkIsCriticalAtOnceThoughNothingProvesItShort() {
+        bench.nodes.forEach(node -> node.planner.dark = true);
+        lapse(new Outlook.Unconfirmed(50_000, "no unit answers"), 700);
+
+        assertThat(alarm(2).orElseThrow())
+                .returns(Alarm.Cause.DARK, Alarm::getCause)
+                .returns(Alarm.Severity.CRITICAL, Alarm::getSeverity);
+        assertThat(bench.node(2).status().shortWatts()).isEqualTo(50_000);
+    }
+
+    @Test
+    void aSuccessorGoesOnWithTheSameAlarm() {
+        lapse(OFF_TRACK, 1_000);
+        long id = alarm(0).orElseThrow().getId();
+
+        bench.node(0).paused = true;
+        bench.run(500);
+        bench.elect(1);
+        bench.run(20_000);
+
+        assertThat(alarm(2).orElseThrow().getId()).isEqualTo(id);
+    }
+
+    @Test
+    void aPoolWhoseTargetsAreAllRefusedIsCriticalUntilOneIsAccepted() {
+        for (int seq = 2; seq <= 4; seq++) {
+            assertThat(alarm(0)).isEmpty();
+            assertThat(bench.answer(1, seq, 50_000_000)).isInstanceOf(Answer.Refused.class);
+            bench.run(2_000);
+        }
+        assertThat(alarm(1).orElseThrow())
+                .returns(Alarm.Cause.REFUSING, Alarm::getCause)
+                .returns(Alarm.Severity.CRITICAL, Alarm::getSeverity);
+
+        bench.answer(1, 5, 50_000);
+        bench.run(7_000);
+
+        assertThat(alarm(1)).isEmpty();
+    }
+
+    @Test
+    void refusalsAmongAcceptedTargetsRaiseNone() {
+        for (int seq = 2; seq < 10; seq++) {
+            bench.answer(0, seq, 50_000);
+            for (int rival = 0; rival < 4; rival++) {
+                assertThat(bench.answer(0, 0, 1_000)).isInstanceOf(Answer.Refused.class);
+                bench.run(495);
+            }
+        }
+
+        assertThat(bench.node(0).replica.watchdog().episode().newest()).isEmpty();
+    }
+
+    @Test
+    void nodesThatLoseTheirCoordinatorRaiseTheSameAlarmWhichTurnsCritical() {
+        bench.node(0).paused = true;
+        bench.run(4_000);
+        Alarm first = alarm(1).orElseThrow();
+        assertThat(first)
+                .returns(Alarm.Cause.NO_COORDINATOR, Alarm::getCause)
+                .returns(Alarm.Severity.WARNING, Alarm::getSeverity)
+                .returns(0L, Alarm::getWatts);
+
+        bench.run(10_000);
+
+        assertThat(alarm(2).orElseThrow())
+                .returns(first.getId(), Alarm::getId)
+                .returns(Alarm.Severity.CRITICAL, Alarm::getSeverity);
+    }
+
+    @Test
+    void aFailoverAtTheLastCallOfATargetThatIsOnTrackRaisesNone() {
+        bench.nodes.forEach(node -> node.planner.outlook = ScriptedPlanner.ON_TRACK);
+        bench.answer(0, 2, 60_000);
+        bench.run(3_300);
+        bench.node(0).paused = true;
+        bench.run(700);
+        assertThat(bench.heard).anyMatch(notice -> notice.getEpoch() == 2 && notice.getNode() != 0);
+
+        bench.elect(1);
+        bench.run(10_000);
+
+        assertThat(bench.heard).noneMatch(NoticeKinds::isAlarm);
+    }
+
+    @Test
+    void theLateWarningsOfANodeThatWasCutOffRaiseNoneInASoundPool() {
+        bench.node(2).cutOff = true;
+        bench.run(10_000);
+        assertThat(alarm(2)).isPresent();
+
+        bench.node(2).cutOff = false;
+        bench.run(2_000);
+
+        assertThat(alarm(2)).isEmpty();
+        assertThat(bench.node(0).replica.watchdog().episode().newest()).isEmpty();
+    }
+
+    @Test
+    void theTimerSpeaksInTimeWhileEveryReplicaIsHeldUp() {
+        bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());
+        bench.answer(0, 2, 60_000);
+        bench.nodes.forEach(node -> node.paused = true);
+
+        for (int millis = 0; millis < 3_900; millis += 50) {
+            bench.run(50);
+            bench.node(0).replica.watchdog().tick(0);
+        }
+
+        assertThat(bench.heard).anyMatch(notice -> notice.getSeq() == 2 && NoticeKinds.isAlarm(notice));
+    }
+
+    private void lapse(Outlook outlook, long millis) {
+        bench.nodes.forEach(node -> node.planner.lapse = outlook);
+        bench.run(millis);
+    }
+
+    private Optional<Alarm> alarm(int node) {
+        return bench.node(node).status().alarm();
+    }
+}

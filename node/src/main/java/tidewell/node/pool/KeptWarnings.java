@@ -1,0 +1,65 @@
+package tidewell.node.pool;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidewell.input.Durable;
+import tidewell.input.Folders;
+import tidewell.protocol.log.Notice;
+
+/** The warnings that a replica had streamed, and not seen in its log, when it stopped. A file has one replica's. */
+public record KeptWarnings(Path folder) {
+    private static final int FORMAT = 1;
+    private static final String ENDING = ".notices";
+    private static final Logger LOG = LoggerFactory.getLogger(KeptWarnings.class);
+
+    public static KeptWarnings of(Premises premises) {
+        return new KeptWarnings(premises.logs().resolveSibling("notices"));
+    }
+
+    void keep(String pool, List<Notice> warnings, long wallMicros) {
+        if (warnings.isEmpty()) {
+            return;
+        }
+        try {
+            var bytes = new ByteArrayOutputStream();
+            bytes.write(FORMAT);
+            for (Notice warning : warnings) {
+                warning.writeDelimitedTo(bytes);
+            }
+            String name = wallMicros + "-" + pool;
+            Durable.write(
+                    Durable.createFolder(folder).resolve(name + ".new"),
+                    bytes.toByteArray(),
+                    folder.resolve(name + ENDING));
+        } catch (IOException problem) {
+            LOG.warn("{} notices of {} will be missing from its record: {}", warnings.size(), pool, problem.toString());
+        }
+    }
+
+    List<Path> files() {
+        return Folders.list(folder, ENDING);
+    }
+
+    static String poolOf(Path file) {
+        String name = file.getFileName().toString();
+        return name.substring(name.indexOf('-') + 1, name.length() - ENDING.length());
+    }
+
+    static List<Notice> parse(byte[] file) throws IOException {
+        var in = new ByteArrayInputStream(file);
+        if (in.read() != FORMAT) {
+            throw new IOException("it is damaged, or of a newer release");
+        }
+        var warnings = new ArrayList<Notice>();
+        while (in.available() > 0) {
+            warnings.add(Notice.parseDelimitedFrom(in));
+        }
+        return warnings;
+    }
+}
