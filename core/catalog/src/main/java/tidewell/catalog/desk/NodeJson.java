@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Directory;
+import tidewell.catalog.Lineups;
 import tidewell.catalog.Loads;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Sites;
@@ -120,6 +121,9 @@ record NodeJson(
                             pools.computeIfAbsent(node, _ -> new ArrayList<>()).add(pool));
             if (pool.hasMove()) {
                 moves.add(name(pool) + ": " + describe(pool.getMove()));
+            } else if (Lineups.counted(pool).size() != pool.getWantedReplicas()) {
+                moves.add("%s: has %d of %d replicas"
+                        .formatted(name(pool), Lineups.counted(pool).size(), pool.getWantedReplicas()));
             }
         }
         var nodes = reports.stream()
