@@ -7,7 +7,9 @@ import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.export.Edition;
 import tidewell.settlement.export.EpochJson;
 import tidewell.settlement.export.ParquetExport;
+import tidewell.settlement.query.GroundsTable;
 import tidewell.settlement.query.Scanner;
+import tidewell.settlement.query.Selection;
 import tidewell.settlement.statement.OwnerStatement;
 import tidewell.settlement.statement.PoolStatement;
 import tidewell.web.HttpException;
@@ -25,7 +27,8 @@ public enum Document {
     AVAILABILITY("availability.csv", Response.CSV, "from to day zone unit"),
     STATEMENT("statement.csv", Response.CSV, "day zone"),
     OWNERS("owners.csv", Response.CSV, "day zone owner"),
-    EPOCH("epochs/{epoch}", Response.JSON, "epoch unit limit");
+    GROUNDS("grounds.csv", Response.CSV, "day zone"),
+    EPOCH("epochs/{epoch}", Response.JSON, Question.OF_ROWS + " limit");
 
     private final String path;
     private final String contentType;
@@ -70,6 +73,11 @@ public enum Document {
             case AVAILABILITY -> CsvExport.availability(scanner.scan(question.selection()), out);
             case STATEMENT -> PoolStatement.write(scanner, question.day(), out);
             case OWNERS -> OwnerStatement.write(scanner, question.day(), question.text("owner"), out);
+            case GROUNDS ->
+                GroundsTable.write(
+                        scanner.scan(Selection.period(
+                                question.day().fromMicros(), question.day().toMicros())),
+                        out);
             case EPOCH -> epoch(scanner, question, out);
         }
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Pools;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** A restore or a vouch has put another chain in the place of the one that a statement was issued from. */
 class CorrectionAfterARestoreTest {
@@ -60,13 +59,42 @@ class CorrectionAfterARestoreTest {
         assertThat(issue(withRecordsOf("Birch", 1, 2)).text()).contains("stands");
     }
 
-    /** An issue has only counts. */
     @Test
-    @ExpectedToFail("R22b")
     void norThoseOfTheSameOwner() throws IOException {
         issue(withRecordsOf("Ash", 0, 1));
 
         assertThat(issue(withRecordsOf("Ash", 1, 2)).text()).contains("stands");
+    }
+
+    @Test
+    void norAsManyOtherCommands() throws IOException {
+        issue(record(2, 2, false));
+        Books restored = record(1, 1, false);
+        restored.command(1_001, 4_000, 4_000, -1_000);
+        restored.report(0, 1_001, -1_000, 2_000);
+
+        assertThat(issue(restored).text()).contains("stands");
+    }
+
+    /** A unit's later record shows the command before as refused, and not as unreported. */
+    @Test
+    void norALateRecordForTheLostOneBeforeIt() throws IOException {
+        issue(record(2, 1, false));
+        Books restored = record(2, 0, false);
+        restored.report(0, 2, 500, 2_000);
+
+        assertThat(issue(restored).text()).contains("stands");
+    }
+
+    @Test
+    void anIssueOfAnEarlierReleaseIsCorrectedByItsOwnChainAlone() throws IOException {
+        Books books = record(3, 2, true);
+        issue(books);
+        Files.delete(root.resolve("out/p01/2027-01-15_UTC/statement/grounds.csv.gz"));
+
+        assertThat(issue(record(3, 3, false)).text()).contains("stands");
+        books.report(0, 3, 1_000, 2_000);
+        assertThat(issue(books).text()).contains("correction-1");
     }
 
     @Test

@@ -507,6 +507,10 @@ paths:
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
         - $ref: "#/components/parameters/epochQuery"
@@ -708,6 +712,24 @@ paths:
       responses:
         "200":
           description: By quarter-hour.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/grounds.csv:
+    get:
+      operationId: grounds
+      tags: [record]
+      x-access: read
+      summary: What one day's statements rest on, for `tidewell statement`
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/dayRequired"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: A digest of each revision's commands, and the commands that have no record.
           content: {text/csv: {}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         default: {$ref: "#/components/responses/Error"}

@@ -39,17 +39,10 @@ final class Grounds {
         return now.cover(earlier, same) && earlier.cover(now, same);
     }
 
-    /**
-     * Whether a table of another chain has all that the issued one had. More commands do not make up for lost ones, since
-     * they may be those that followed the restore.
-     */
-    static boolean areKept(Path issued, Path fresh) throws IOException {
+    /** Whether each owner has, in each quarter-hour, all the availability that the issued table had. */
+    static boolean availabilityIsKept(Path issued, Path fresh) throws IOException {
         Function<IssuedRow, String> key = row -> row.quarter() + "," + row.owner();
-        return of(fresh, key)
-                .cover(
-                        of(issued, key),
-                        (now, earlier) -> (earlier.commands == 0 || now.commands == earlier.commands)
-                                && now.records >= earlier.records);
+        return of(fresh, key).cover(of(issued, key), (_, _) -> true);
     }
 
     private static Grounds of(Path table, Function<IssuedRow, String> key) throws IOException {

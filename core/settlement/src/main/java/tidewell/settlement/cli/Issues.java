@@ -64,6 +64,9 @@ record Issues(Path folder) {
                 Outputs.file(file, out -> tables.write(table, asOf, out));
                 changed = changed || !sameFigures(latest.resolve(table.path()), file);
             }
+            if (ofADay && changed) {
+                new IssuedGrounds(next).write(tables, asOf);
+            }
             Outputs.file(next.resolve(BASIS), out -> out.write((asOf + "\n").getBytes(UTF_8)));
             if (unfinished.isPresent()) {
                 Outputs.file(next.resolve(UNFINISHED), out -> out.write((unfinished.get() + "\n").getBytes(UTF_8)));
@@ -74,11 +77,16 @@ record Issues(Path folder) {
         return issued ? Result.ISSUED : lacking.get() ? Result.LACKING : Result.UNCHANGED;
     }
 
+    /** An issue of 0.5.0 or before has only counts, which can hide a loss. So only its own chain corrects it. */
     private static boolean hasAllOf(Path issued, Path fresh, long asOf, Tables tables) throws IOException {
+        var grounds = new IssuedGrounds(issued);
+        if (grounds.exist() && !grounds.areAllIn(new IssuedGrounds(fresh))) {
+            return false;
+        }
         String owners = Document.OWNERS.path();
         long basis = basis(issued);
-        return (basis <= asOf && canBeMadeAgain(issued.resolve(owners), basis, fresh.resolve("again.csv"), tables))
-                || Grounds.areKept(issued.resolve(owners), fresh.resolve(owners));
+        return (grounds.exist() && Grounds.availabilityIsKept(issued.resolve(owners), fresh.resolve(owners)))
+                || (basis <= asOf && canBeMadeAgain(issued.resolve(owners), basis, fresh.resolve("again.csv"), tables));
     }
 
     /** If so, the chain that it was issued from has only grown. */
