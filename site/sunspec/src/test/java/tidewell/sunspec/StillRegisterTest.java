@@ -279,6 +279,22 @@ class StillRegisterTest {
                 .isLessThan(2_000 * 18);
     }
 
+    @Test
+    void soAreTheFirstSecondsOfOneThatSoonEnds() {
+        device.ownWatts = device.batteryWatts = 0;
+        var bench = new Bench(device, null, new Options(5_000, true, false, false));
+        bench.pass(8_000);
+        bench.keep(2_000, 2_000);
+        device.meter = _ -> 2_000;
+        device.mostWatts = 0;
+        bench.keep(2_000, 4_000);
+        device.meter = watts -> watts;
+        device.mostWatts = 5_000;
+        bench.keep(2_000, 2_000);
+
+        bench.assertTruthWithinDoubt(0);
+    }
+
     /** The battery stops as its register freezes. */
     private double secondsPaidOfAFreeze() {
         var random = new Random(1);
