@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import tidewell.input.Words;
@@ -22,10 +23,14 @@ record Gate(List<Pair> pairs) {
 
     private static final double OVERALL_ERRORS = 3;
 
-    /** One wild run widens the error as much as it moves the mean, so a family's worst overshoot has a ceiling too. */
-    private static final double WILD_TIMES = 2;
+    /**
+     * A wild run widens the error as much as it moves the mean, so those are counted too. One in some hundreds
+     * overshoots by this much by luck alone, on any planner so far.
+     */
+    private static final double WILD_OVERSHOOT_PCT = 10;
 
-    private static final double WILD_POINTS = 10;
+    private static final int MORE_WILD_IN_A_FAMILY = 3;
+    private static final int MORE_WILD_OVERALL = 5;
 
     record Pair(GateRun before, GateRun now) {}
 
@@ -45,16 +50,15 @@ record Gate(List<Pair> pairs) {
                     failures.add(family + ": " + gate.change(measure));
                 }
             }
-            double before = gate.worstOvershoot(Pair::before);
-            double now = gate.worstOvershoot(Pair::now);
-            if (now > WILD_TIMES * before + WILD_POINTS) {
-                failures.add(family + ": the worst " + change(Measure.OVERSHOOT_PCT, before, now));
-            }
+            gate.wilder(MORE_WILD_IN_A_FAMILY).ifPresent(change -> failures.add(family + ": " + change));
         });
         for (Measure measure : Measure.values()) {
             if (byFamily.size() > 1 && isWorse(measure, measure.overallFloor, OVERALL_ERRORS)) {
                 failures.add("all: " + change(measure));
             }
+        }
+        if (byFamily.size() > 1) {
+            wilder(MORE_WILD_OVERALL).ifPresent(change -> failures.add("all: " + change));
         }
         return failures;
     }
@@ -75,19 +79,27 @@ record Gate(List<Pair> pairs) {
         return mean > floor && mean > errors * error;
     }
 
-    private double worstOvershoot(Function<Pair, GateRun> side) {
-        return values(side, Measure.OVERSHOOT_PCT).max().orElse(0);
+    private Optional<String> wilder(int more) {
+        long before = wildRuns(Pair::before);
+        long now = wildRuns(Pair::now);
+        return now >= before + more
+                ? Optional.of("runs with a wild overshoot were " + before + ", and are " + now)
+                : Optional.empty();
+    }
+
+    private long wildRuns(Function<Pair, GateRun> side) {
+        return values(side, Measure.OVERSHOOT_PCT)
+                .filter(pct -> pct > WILD_OVERSHOOT_PCT)
+                .count();
     }
 
     private String change(Measure measure) {
-        return change(
-                measure,
+        return String.format(
+                Locale.ROOT,
+                "%s was %.3f, and is %.3f",
+                Words.of(measure),
                 values(Pair::before, measure).average().orElse(0),
                 values(Pair::now, measure).average().orElse(0));
-    }
-
-    private static String change(Measure measure, double before, double now) {
-        return String.format(Locale.ROOT, "%s was %.3f, and is %.3f", Words.of(measure), before, now);
     }
 
     private DoubleStream values(Function<Pair, GateRun> side, Measure measure) {

@@ -56,9 +56,18 @@ class GateTest {
     }
 
     @Test
-    void oneWildOvershootFails() {
-        assertThat(new Gate(pairs("sharp", Measure.OVERSHOOT_PCT, 2, seed -> seed == 7 ? 44 : 2)).failures())
-                .containsExactly("sharp: the worst overshoot_pct was 2.000, and is 44.000");
+    void threeMoreWildOvershootsInAFamilyFail() {
+        assertThat(new Gate(pairs("sharp", Measure.OVERSHOOT_PCT, 2, seed -> seed > 7 ? 44 : 2)).failures())
+                .containsExactly("sharp: runs with a wild overshoot were 0, and are 3");
+    }
+
+    @Test
+    void soDoFiveMoreOverAll() {
+        var gate = new Gate(Stream.of("a", "b", "c", "d", "e")
+                .flatMap(family -> pairs(family, Measure.OVERSHOOT_PCT, 2, seed -> seed == 7 ? 44 : 2).stream())
+                .toList());
+
+        assertThat(gate.failures()).containsExactly("all: runs with a wild overshoot were 0, and are 5");
     }
 
     @Test
