@@ -44,9 +44,21 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
-      <artifactId>tidewell-catalog</artifactId>
+      <artifactId>tidewell-node</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The node world schedules virtual threads itself, and lets go of those of a process that it kills. -->
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
@@ -32,8 +33,13 @@ record Mutant(String type, String from, String to) {
             "tidewell.verification.world.Run");
 
     ClassLoader load(Path folder) throws IOException {
+        compileInto(folder);
+        return new Loader(folder);
+    }
+
+    void compileInto(Path folder) throws IOException {
         String module = type.substring(0, type.indexOf('.'));
-        String group = module.equals("agent") ? "site" : "core";
+        String group = Map.of("agent", "site", "node", "").getOrDefault(module, "core");
         Path original = Path.of("../..", group, module, "src/main/java/tidewell", type.replace('.', '/') + ".java");
         String source = Files.readString(original);
         var place = Pattern.compile(Pattern.quote(from).replace(" ", "\\E\\s*\\Q"));
@@ -48,7 +54,6 @@ record Mutant(String type, String from, String to) {
         int status = ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, "-proc:none", "-d", folder.toString(), changed.toString());
         assertThat(status).as("the compiler's status").isZero();
-        return new Loader(folder);
     }
 
     private static final class Loader extends ClassLoader {

@@ -10,8 +10,8 @@ import tidewell.protocol.unit.Report;
 import tidewell.verification.world.Timeline;
 
 /** A battery with a dead time and a meter, and no other physics: the promises do not rest on any. */
-final class Battery implements Inverter {
-    static final int RATED_WATTS = 10_000;
+public final class Battery implements Inverter {
+    public static final int RATED_WATTS = 10_000;
 
     static final long DEAD_MILLIS = 200;
 
@@ -27,14 +27,14 @@ final class Battery implements Inverter {
     private int readings;
 
     /** @param flickers its last digit does, as a real meter's. A unit whose meter stands still gets no keep-alives. */
-    Battery(Timeline timeline, Meter meter, boolean flickers, LongConsumer powerChanged) {
+    public Battery(Timeline timeline, Meter meter, boolean flickers, LongConsumer powerChanged) {
         this.meter = meter;
         this.flickers = flickers;
         this.timeline = timeline;
         this.powerChanged = powerChanged;
     }
 
-    void trip() {
+    public void trip() {
         trips++;
         deliver(0);
     }

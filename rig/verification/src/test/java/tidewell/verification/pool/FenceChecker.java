@@ -14,7 +14,7 @@ import tidewell.verification.world.Check;
 import tidewell.verification.world.Timeline;
 
 /** Promise 2. A token is fenced out from the moment any unit handles a higher one. */
-final class FenceChecker {
+public final class FenceChecker {
     /** A unit's last command. The times are on its own clock. */
     private record InForce(long token, long stamp, long holdEndsMillis, long leaseEndsMillis) {}
 
@@ -25,13 +25,13 @@ final class FenceChecker {
     private final Map<Integer, Long> seenTokens = new HashMap<>();
     private long highestToken;
 
-    FenceChecker(Timeline timeline, Consumer<String> count) {
+    public FenceChecker(Timeline timeline, Consumer<String> count) {
         this.timeline = timeline;
         this.count = count;
     }
 
     /** @param clockSound the unit's clock has kept within the drift bound, without which only the token protects it */
-    void handled(int slot, long token, long stamp, Outcome outcome, boolean clockSound) {
+    public void handled(int slot, long token, long stamp, Outcome outcome, boolean clockSound) {
         count.accept("commands " + outcome.name().toLowerCase(Locale.ROOT));
         highestToken = Math.max(highestToken, token);
         long seenToken = seenTokens.merge(slot, token, Math::max);
@@ -55,7 +55,7 @@ final class FenceChecker {
     }
 
     /** A keep-alive is fenced like a command, above. It must also keep only what its own token began, and still runs. */
-    void applied(int slot, Commands commands, Command command, long nowMillis, long endsMillis) {
+    public void applied(int slot, Commands commands, Command command, long nowMillis, long endsMillis) {
         if (!Commanding.isKeepAlive(command)) {
             long stamp = Stamp.of(commands.getEpoch(), commands.getRevision());
             inForce.put(slot, new InForce(commands.getToken(), stamp, nowMillis + command.getHoldMs(), endsMillis));

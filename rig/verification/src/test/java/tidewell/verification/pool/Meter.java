@@ -3,8 +3,8 @@ package tidewell.verification.pool;
 import java.util.NavigableMap;
 
 /** A meter that is renewed once in a while, with the power of some time before, to the nearest step. */
-record Meter(int lagMillis, int refreshMillis, int phaseMillis, int stepWatts) {
-    static final Meter EXACT = new Meter(0, 1, 0, 1);
+public record Meter(int lagMillis, int refreshMillis, int phaseMillis, int stepWatts) {
+    public static final Meter EXACT = new Meter(0, 1, 0, 1);
 
     int shows(NavigableMap<Long, Integer> wattsFromMillis, long nowMillis) {
         long renewedMillis = nowMillis - Math.floorMod(nowMillis - phaseMillis, refreshMillis);

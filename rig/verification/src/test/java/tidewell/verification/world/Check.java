@@ -18,6 +18,10 @@ public enum Check {
     RECORDED,
     /** Promise 5: a node that is cut off accepts and dispatches nothing. */
     MINORITY_REFUSES,
+    /** A confirmed change of the fleet lasts, shows on every node, and is in force. */
+    FLEET,
+    /** A backup verifies, and a restore brings it back. */
+    BACKED_UP,
     /** A term has one leader. */
     ONE_LEADER,
     /** Once the faults end, everything works again. */

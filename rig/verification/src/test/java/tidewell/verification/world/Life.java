@@ -21,7 +21,7 @@ public final class Life implements Clock, Loop {
     private long pauseMillis;
     private boolean alive = true;
 
-    Life(Timeline timeline) {
+    public Life(Timeline timeline) {
         this.timeline = timeline;
         crystal = Crystal.draw(timeline, timeline.random().nextLong(-MAX_ORIGIN_MILLIS, MAX_ORIGIN_MILLIS));
     }
@@ -31,7 +31,7 @@ public final class Life implements Clock, Loop {
     }
 
     /** Pauses at the given clock reading or send, counting from now. */
-    void pauseAtStep(int steps, long millis) {
+    public void pauseAtStep(int steps, long millis) {
         stepsToPause = steps;
         pauseMillis = millis;
     }
@@ -57,7 +57,7 @@ public final class Life implements Clock, Loop {
         return alive() && pausedUntilMicros <= trueMicros;
     }
 
-    void die() {
+    public void die() {
         alive = false;
         tasks.clear();
     }
@@ -83,7 +83,12 @@ public final class Life implements Clock, Loop {
 
     @Override
     public void schedule(Runnable task, long delayMillis) {
-        timeline.at(trueMicros() + crystal.trueMicrosFor(delayMillis), () -> execute(task));
+        after(delayMillis, () -> execute(task));
+    }
+
+    /** When its clock has moved on so far, whether or not the process is running then. */
+    public void after(long delayMillis, Runnable action) {
+        timeline.at(trueMicros() + crystal.trueMicrosFor(delayMillis), action);
     }
 
     private void wake() {

@@ -7,13 +7,17 @@ import org.slf4j.Marker;
 import org.slf4j.event.Level;
 import org.slf4j.helpers.BasicMarkerFactory;
 import org.slf4j.helpers.LegacyAbstractLogger;
+import org.slf4j.helpers.MessageFormatter;
 import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
 /** MicroRaft logs the exceptions that it catches, failed assertions too, and carries on. Here they fail the run. */
 public final class SwallowedErrors implements SLF4JServiceProvider {
-    private static final ThreadLocal<Timeline> RUN = new ThreadLocal<>();
+    private static final ThreadLocal<Timeline> RUN = new InheritableThreadLocal<>();
+
+    /** {@code -Dlogs=true} puts what the nodes log into the story. */
+    private static final boolean LOGS = Boolean.getBoolean("logs");
 
     static void reportTo(Timeline timeline) {
         RUN.set(timeline);
@@ -21,7 +25,7 @@ public final class SwallowedErrors implements SLF4JServiceProvider {
 
     @Override
     public ILoggerFactory getLoggerFactory() {
-        return _ -> new ErrorsOnly();
+        return name -> new Listener(LOGS && name.startsWith("tidewell"));
     }
 
     @Override
@@ -42,20 +46,29 @@ public final class SwallowedErrors implements SLF4JServiceProvider {
     @Override
     public void initialize() {}
 
-    private static final class ErrorsOnly extends LegacyAbstractLogger {
+    private static final class Listener extends LegacyAbstractLogger {
         private static final long serialVersionUID = 1;
+
+        private final boolean told;
+
+        Listener(boolean told) {
+            this.told = told;
+        }
 
         @Override
         protected void handleNormalizedLoggingCall(
                 Level level, Marker marker, String message, Object[] arguments, @Nullable Throwable thrown) {
-            if (thrown != null) {
+            if (told) {
+                RUN.get().logged(MessageFormatter.basicArrayFormat(message, arguments));
+            }
+            if (thrown != null && level == Level.ERROR) {
                 RUN.get().threw(thrown);
             }
         }
 
         @Override
         protected String getFullyQualifiedCallerName() {
-            return ErrorsOnly.class.getName();
+            return Listener.class.getName();
         }
 
         @Override
@@ -65,12 +78,12 @@ public final class SwallowedErrors implements SLF4JServiceProvider {
 
         @Override
         public boolean isWarnEnabled() {
-            return false;
+            return told;
         }
 
         @Override
         public boolean isInfoEnabled() {
-            return false;
+            return told;
         }
 
         @Override

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** True time, which no process can read, and all the chance in a run. The same seed gives the same run. */
 public final class Timeline {
@@ -28,6 +29,8 @@ public final class Timeline {
     private long nowMicros;
     private long scheduled;
     private long fingerprint;
+    private String speaker = "";
+    private Predicate<Throwable> expected = _ -> false;
 
     public Timeline(long seed) {
         random = new SplittableRandom(seed);
@@ -106,7 +109,27 @@ public final class Timeline {
     }
 
     public void threw(Throwable thrown) {
-        require(false, Check.NO_EXCEPTION, "%s at %s", thrown, List.of(thrown.getStackTrace()));
+        Throwable cause = thrown;
+        while (cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        require(expected.test(cause), Check.NO_EXCEPTION, "%s at %s", cause, List.of(cause.getStackTrace()));
+    }
+
+    /** What the product logs of a fault that the run has caused is no finding. */
+    public void expect(Predicate<Throwable> cause) {
+        expected = expected.or(cause);
+    }
+
+    /** Names whose log is being written, and returns whose it was. */
+    public String speaker(String name) {
+        String before = speaker;
+        speaker = name;
+        return before;
+    }
+
+    void logged(String line) {
+        tell("  " + speaker + " logs: " + line);
     }
 
     /** Adds a line to the story that is printed with a failure. */

@@ -1,0 +1,38 @@
+package tidewell.verification.machine;
+
+import java.nio.file.Path;
+
+/** What outlives a process: the disk, the wall clock and the CPU. */
+public final class Computer {
+    /** Of the tasks on a starved computer, after which it waits for its CPU. */
+    private static final double SHARE_THAT_WAIT = 0.03;
+
+    public final int id;
+    public final String name;
+    public final Drive drive;
+    final Network network;
+    long clockErrorMicros;
+    private long longestWaitMillis;
+
+    public Computer(Network network, int id, String name, Path data) {
+        this.network = network;
+        this.id = id;
+        this.name = name;
+        drive = new Drive(network.timeline, data);
+    }
+
+    public void setClockError(long millis) {
+        clockErrorMicros = millis * 1_000;
+    }
+
+    /** Zero restores the usual speed. */
+    public void starve(long longestWaitMillis) {
+        this.longestWaitMillis = longestWaitMillis;
+    }
+
+    long drawWaitForCpu() {
+        return longestWaitMillis > 0 && network.timeline.chance(SHARE_THAT_WAIT)
+                ? network.timeline.spread(1, longestWaitMillis)
+                : 0;
+    }
+}

@@ -1,0 +1,110 @@
+package tidewell.verification.machine;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.OwnedLoop;
+
+/** One loop or worker of a {@link Program}. */
+final class TaskQueue implements OwnedLoop, Machine.Worker {
+    private final Program program;
+    private final String name;
+    private final Consumer<Throwable> onFailure;
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private boolean hasTurn;
+    private boolean ended;
+    private long stalledUntilMicros;
+
+    TaskQueue(Program program, String name, Consumer<Throwable> onFailure) {
+        this.program = program;
+        this.name = name;
+        this.onFailure = onFailure;
+    }
+
+    boolean ended() {
+        return ended;
+    }
+
+    void stall(long millis) {
+        stalledUntilMicros = program.life.trueMicros() + millis * 1_000;
+    }
+
+    /** The running task sleeps. It sees nothing change meanwhile, and the next is so much later. */
+    void holdUp(long micros) {
+        stalledUntilMicros = Math.max(stalledUntilMicros, program.life.trueMicros()) + micros;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (!ended) {
+            tasks.add(task);
+            askForTurn();
+        }
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayMillis) {
+        if (delayMillis <= 0) {
+            execute(task);
+        } else {
+            program.life.after(delayMillis, () -> execute(task));
+        }
+    }
+
+    @Override
+    public boolean offer(int bytes, Runnable task) {
+        execute(task);
+        return true;
+    }
+
+    /** The caller would wait for just this. */
+    @Override
+    public void stop(Runnable last) {
+        execute(() -> {
+            last.run();
+            ended = true;
+        });
+        while (!ended) {
+            runOne();
+        }
+    }
+
+    @Override
+    public void close() {
+        stop(() -> {});
+    }
+
+    private void askForTurn() {
+        if (!hasTurn && !tasks.isEmpty()) {
+            hasTurn = true;
+            program.execute(this::takeTurn);
+        }
+    }
+
+    private void takeTurn() {
+        if (stalledUntilMicros > program.life.trueMicros()) {
+            program.world().timeline.at(stalledUntilMicros, () -> program.execute(this::takeTurn));
+        } else if (!ended) {
+            program.atWork = this;
+            runOne();
+            program.atWork = null;
+            hasTurn = false;
+            askForTurn();
+        }
+    }
+
+    private void runOne() {
+        try {
+            tasks.remove().run();
+        } catch (RuntimeException | Error failure) {
+            ended = true;
+            onFailure.accept(failure);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

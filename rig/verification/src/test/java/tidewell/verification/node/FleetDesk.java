@@ -1,0 +1,381 @@
+package tidewell.verification.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import tidewell.verification.world.Check;
+import tidewell.verification.world.Timeline;
+import tools.jackson.databind.JsonNode;
+
+/** Changes pools, units and schedules, one at a time, and holds every listing against what was confirmed. */
+final class FleetDesk {
+    private static final int MOST_POOLS = 3;
+    private static final int LONG_KEEP_MILLIS = 300_000;
+    private static final int MOST_HOMES = 26;
+    private static final String NAMEPLATE = "link=direct discharge_kw=10 charge_kw=10 capacity_kwh=20";
+
+    private final Town town;
+    private final Timeline timeline;
+    private final HomeFaults homeFaults;
+    private final Consumer<Books> onNewPool;
+    private final List<Consumer<Person>> menu = new ArrayList<>();
+    /** By the name of a pool or unit, and then by column. */
+    private final Map<String, Map<String, String>> confirmed = new TreeMap<>();
+    /** When the desk was last at work on each. */
+    private final Map<String, Long> touchedMicros = new TreeMap<>();
+
+    FleetDesk(Town town, HomeFaults homeFaults, Consumer<Books> onNewPool) {
+        this.homeFaults = homeFaults;
+        this.town = town;
+        this.onNewPool = onNewPool;
+        timeline = town.timeline;
+        List<Consumer<Person>> all = List.of(
+                this::enrol,
+                this::move,
+                this::suspend,
+                this::retire,
+                this::sell,
+                this::changeRow,
+                this::split,
+                this::resize,
+                this::changeSettings,
+                this::changeKeep,
+                this::changeSign,
+                this::award,
+                this::trade,
+                this::addPool);
+        all.stream().filter(_ -> timeline.chance(0.4)).forEach(menu::add);
+        menu.add(timeline.anyOf(all));
+    }
+
+    void found(Person person) {
+        for (int pools = timeline.random().nextInt(1, MOST_POOLS); pools > 0; pools--) {
+            Books books = create(person);
+            if (timeline.chance(0.4)) {
+                keep(person, books, LONG_KEEP_MILLIS);
+            }
+            if (timeline.chance(0.3)) {
+                require(person.insist("pools set " + books.name + " shards=2"));
+            }
+            for (int units = timeline.random().nextInt(6, 10); units > 0; units--) {
+                var _ = new Home(town, books.name);
+            }
+        }
+        require(person.insist("units apply " + person.save("units.csv", unitsTable())));
+    }
+
+    void doAChore(Person person) {
+        timeline.anyOf(menu).accept(person);
+        if (timeline.chance(0.5)) {
+            checkListings(person, town.nodes.any());
+        }
+    }
+
+    /** Today's fleet, with every unit in service in the pool that its agent serves. */
+    String unitsTable() {
+        return town.homes.stream()
+                .map(home -> home.name + "," + home.pool() + ",m" + home.number % 3 + ",direct,10,10,20,active\n")
+                .collect(Collectors.joining(
+                        "", "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,standing\n", ""));
+    }
+
+    String poolsTable() {
+        return town.pools.values().stream()
+                .map(books -> books.name + "," + Books.SOLD_WATTS / 1_000 + "," + books.periodMillis + ","
+                        + books.deadlineMillis + "," + books.offtakePositive + "\n")
+                .collect(Collectors.joining("", "pool,sold_kw,period_ms,deadline_ms,offtake_positive\n", ""));
+    }
+
+    /** A restore takes the fleet back to a backup from after then, and on to today's tables. */
+    void forgetSince(long trueMicros) {
+        confirmed.keySet().removeIf(subject -> touchedMicros.getOrDefault(subject, 0L) >= trueMicros);
+        confirmed
+                .values()
+                .forEach(values -> values.keySet().removeAll(List.of("pool", "maker", "discharge_kw", "standing")));
+        for (Home home : town.homes) {
+            home.idleSinceMicros = Books.NEVER;
+            home.owner.reopen(trueMicros, timeline.nowMicros());
+        }
+        for (Books books : town.pools.values()) {
+            books.keepMillis.reopen(trueMicros, timeline.nowMicros());
+            books.signIsChanging = false;
+        }
+    }
+
+    /** So that any small target is followed, and runs out soon. */
+    void tidyUp(Person person) {
+        for (Books books : town.pools.values()) {
+            set(person, books.name, "limit_to_award=false");
+            keep(person, books, 8_000);
+        }
+    }
+
+    private Books create(Person person) {
+        var books = new Books(town, "p" + town.pools.size());
+        town.pools.put(books.name, books);
+        onNewPool.accept(books);
+        require(person.insist("pools apply " + person.save("pools.csv", poolsTable())));
+        set(person, books.name, "schedule_ramp_ms=" + timeline.anyOf(List.of(0, 10_000, 60_000)));
+        return books;
+    }
+
+    private void addPool(Person person) {
+        if (town.pools.size() < MOST_POOLS) {
+            town.count("pools created under load");
+            create(person).thinnedMicros = 0;
+        }
+    }
+
+    private void enrol(Person person) {
+        if (town.homes.size() < MOST_HOMES) {
+            putInService(person, new Home(town, town.anyPool()), "enrolments");
+        }
+    }
+
+    private void putInService(Person person, Home home, String kind) {
+        home.idleSinceMicros = Books.NEVER;
+        change(
+                person,
+                kind,
+                home.name,
+                "units enrol " + home.name + " pool=" + home.pool() + " maker=m" + home.number % 3 + " " + NAMEPLATE,
+                "pool=" + home.pool());
+        confirmed(home.name).keySet().retainAll(List.of("pool"));
+    }
+
+    /** The maker starts the agent for the new pool at any time. */
+    private void move(Person person) {
+        Home home = takeAway(person);
+        String pool = town.anyPool();
+        if (!pool.equals(home.pool())
+                && change(
+                        person,
+                        "moves of units",
+                        home.name,
+                        "units move " + home.name + " --to " + pool,
+                        "pool=" + pool)) {
+            confirmed(home.name).remove("standing");
+            home.serve(pool);
+        }
+    }
+
+    private void suspend(Person person) {
+        Home home = takeAway(person);
+        if (change(person, "suspensions", home.name, "units suspend " + home.name, "standing=suspended")) {
+            idle(person, home);
+            change(person, "resumptions", home.name, "units resume " + home.name, "standing=active");
+        }
+    }
+
+    private void retire(Person person) {
+        Home home = takeAway(person);
+        confirmed(home.name).remove("pool");
+        if (change(person, "retirements", home.name, "units retire " + home.name, "standing=retired")) {
+            idle(person, home);
+            putInService(person, home, "enrolments of a retired unit");
+        }
+    }
+
+    private Home takeAway(Person person) {
+        Home home = timeline.anyOf(town.homes);
+        Books books = town.books(home.pool());
+        books.thinnedMicros = Math.min(books.thinnedMicros, timeline.nowMicros());
+        homeFaults.keepFromItsPool(home);
+        person.sleep(timeline.spread(1, 5_000));
+        return home;
+    }
+
+    private void idle(Person person, Home home) {
+        home.idleSinceMicros = timeline.nowMicros();
+        checkListings(person, town.nodes.any());
+        person.sleep(timeline.spread(100, 15_000));
+        home.idleSinceMicros = Books.NEVER;
+    }
+
+    private void sell(Person person) {
+        Home home = timeline.anyOf(town.homes);
+        String owner = "o" + timeline.nowMillis();
+        home.owner.asked(owner, timeline.nowMicros());
+        if (change(person, "sales", home.name, "units change " + home.name + " owner=" + owner, "owner=" + owner)) {
+            home.owner.confirmed(timeline.nowMicros());
+        }
+    }
+
+    private void changeRow(Person person) {
+        changeUnit(
+                person,
+                "changes of a row",
+                timeline.chance(0.5)
+                        ? "maker=m" + timeline.random().nextInt(3)
+                        : "discharge_kw=" + timeline.random().nextInt(8, 11));
+    }
+
+    private void changeUnit(Person person, String kind, String value) {
+        String unit = timeline.anyOf(town.homes).name;
+        change(person, kind, unit, "units change " + unit + " " + value, value);
+    }
+
+    private void split(Person person) {
+        String pool = town.anyPool();
+        change(
+                person,
+                "splits",
+                pool,
+                "pools set " + pool + " shards=" + timeline.random().nextInt(2, 5),
+                "");
+    }
+
+    private void resize(Person person) {
+        set(person, town.anyPool(), "replicas=" + (town.nodes.ids().size() >= 5 && timeline.chance(0.6) ? 5 : 3));
+    }
+
+    private void changeSettings(Person person) {
+        set(
+                person,
+                town.anyPool(),
+                timeline.anyOf(List.of(
+                        "band_pct=" + timeline.anyOf(List.of(Books.LEAST_BAND_PCT, Books.MOST_BAND_PCT)),
+                        "ramp_down_ms=" + timeline.anyOf(List.of(0, 4_000, 8_000)),
+                        "fence_ms=" + timeline.anyOf(List.of(800, 1_500, 2_500)))));
+    }
+
+    private void changeKeep(Person person) {
+        keep(person, town.books(town.anyPool()), timeline.anyOf(List.of(8_000, 15_000, LONG_KEEP_MILLIS)));
+    }
+
+    private void keep(Person person, Books books, int millis) {
+        books.keepMillis.asked(millis, timeline.nowMicros());
+        if (set(person, books.name, "keep_target_ms=" + millis)) {
+            books.keepMillis.confirmed(timeline.nowMicros());
+        }
+    }
+
+    /** A target that is on its way may be read by either sign, so the desk waits until none is of any use. */
+    private void changeSign(Person person) {
+        Books books = town.books(town.anyPool());
+        town.troubles.add(new Spell(timeline.nowMicros(), timeline.nowMicros()));
+        books.signIsChanging = true;
+        person.sleep(books.deadlineMillis + 1_000);
+        books.offtakePositive = !books.offtakePositive;
+        boolean done = change(
+                person,
+                "changes of sign",
+                books.name,
+                "pools set " + books.name + " offtake_positive=" + books.offtakePositive,
+                "offtake_positive=" + books.offtakePositive);
+        timeline.require(done, Check.FLEET, "a change of sign was refused");
+        books.signIsChanging = false;
+    }
+
+    private void award(Person person) {
+        String pool = town.anyPool();
+        town.books(pool).limitedMicros = Math.min(town.books(pool).limitedMicros, timeline.nowMicros());
+        schedule(
+                person,
+                "awards",
+                pool,
+                "up_kw,down_kw",
+                timeline.random().nextInt(31) + ".0," + timeline.random().nextInt(31) + ".0");
+        set(person, pool, "limit_to_award=" + timeline.chance(0.7));
+    }
+
+    private void trade(Person person) {
+        Books books = town.books(town.anyPool());
+        books.scheduledMicros = Math.min(books.scheduledMicros, timeline.nowMicros());
+        schedule(
+                person,
+                "trades",
+                books.name,
+                "scheduled_kw",
+                String.valueOf(timeline.random().nextInt(-10, 11)));
+    }
+
+    private void schedule(Person person, String kind, String pool, String columns, String values) {
+        String from = timeline.anyOf(List.of("07:45", "08:00"));
+        String table = "pool,from,until," + columns + "\n" + pool + ",2027-03-01T" + from + "Z,2027-03-01T09:00Z,"
+                + values + "\n";
+        timeline.tell("the schedule is " + table.strip().replace("\n", " | "));
+        change(person, kind, pool, "schedule apply " + person.save("schedule.csv", table), "");
+    }
+
+    private boolean set(Person person, String pool, String values) {
+        return change(person, "changes of settings", pool, "pools set " + pool + " " + values, values);
+    }
+
+    /** A refusal may follow an attempt that took effect unseen, so it leaves these values unknown. */
+    private boolean change(Person person, String kind, String subject, String command, String values) {
+        touchedMicros.put(subject, Books.NEVER);
+        boolean done = person.insist(command).done();
+        touchedMicros.put(subject, timeline.nowMicros());
+        town.count(done ? kind : "changes refused");
+        for (String value : values.isEmpty() ? List.<String>of() : List.of(values.split(" ", -1))) {
+            String[] pair = value.split("=", 2);
+            confirmed(subject).compute(pair[0], (_, _) -> done ? pair[1] : null);
+        }
+        return done;
+    }
+
+    private Map<String, String> confirmed(String subject) {
+        return confirmed.computeIfAbsent(subject, _ -> new TreeMap<>());
+    }
+
+    private void require(Person.Result result) {
+        timeline.require(result.done(), Check.FLEET, "a sound table was refused: %s", result.text());
+    }
+
+    /** Says whether the node gave them all. */
+    boolean checkListings(Person person, int node) {
+        var rows = new TreeMap<String, JsonNode>();
+        var pools = person.getJson(node, "/v1/pools");
+        if (pools.isEmpty()) {
+            return false;
+        }
+        for (JsonNode pool : pools.get().path("pools")) {
+            rows.put(pool.path("pool").asString(), pool);
+        }
+        for (String pool : List.copyOf(rows.keySet())) {
+            var units = person.getJson(node, "/v1/pools/" + pool + "/units");
+            if (units.isEmpty()) {
+                return false;
+            }
+            units.get()
+                    .path("units")
+                    .valueStream()
+                    .filter(unit -> !unit.path("superseded").asBoolean())
+                    .forEach(unit -> rows.put(unit.path("unit").asString(), unit));
+        }
+        town.count("listings");
+        confirmed.forEach((subject, values) -> values.forEach((column, value) -> {
+            JsonNode row = rows.get(subject);
+            // A unit that arrives while the pools are listed in turn may be in none of them.
+            boolean shown = row == null
+                    ? town.pools.size() > 1 && !town.pools.containsKey(subject) && values.containsKey("pool")
+                    : shows(row, column, value);
+            timeline.require(
+                    shown,
+                    Check.FLEET,
+                    "%s=%s of %s was confirmed, and node %d lists %s",
+                    column,
+                    value,
+                    subject,
+                    node,
+                    String.valueOf(row));
+        }));
+        return true;
+    }
+
+    private static boolean shows(JsonNode row, String column, String value) {
+        if (row.hasNonNull("moving_to") && (column.equals("pool") || column.equals("standing"))) {
+            return column.equals("standing")
+                    ? !value.equals("retired")
+                    : row.path("moving_to").asString().equals(value);
+        }
+        JsonNode cell = row.path(column);
+        return cell.isNumber()
+                ? cell.asDouble() == Double.parseDouble(value)
+                : cell.asString("").equals(value);
+    }
+}

@@ -1,0 +1,123 @@
+package tidewell.verification.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tidewell.agent.Agent;
+import tidewell.verification.machine.Program;
+import tidewell.verification.pool.Battery;
+import tidewell.verification.pool.Meter;
+import tidewell.verification.world.Crystal;
+import tidewell.verification.world.Timeline;
+import tidewell.verification.world.Weather;
+
+/** A battery, the computer beside it, and its line. It serves one pool, and hands in the records that it owes to others. */
+final class Home {
+    static final Weather USUAL_LINE = new Weather(20_000, 90_000, 0, 0, 0);
+
+    /** A clock that counts from boot starts about here every time, so an old deadline looks good to a new boot. */
+    private static final long MAX_BOOT_CLOCK_MILLIS = 5_000;
+
+    final Town town;
+    final int number;
+    final String name;
+    final Battery battery;
+    final Map<String, Diary> diaries = new TreeMap<>();
+    final Setting<String> owner;
+    Weather line = USUAL_LINE;
+    boolean heard = true;
+    boolean hears = true;
+    /** From when the desk was told that it is out of service, until the desk next asks for anything else. */
+    long idleSinceMicros = Books.NEVER;
+
+    private final Timeline timeline;
+    private final Program program;
+    private final boolean takesNotes;
+    private final List<Service> services = new ArrayList<>();
+    private @Nullable Books steeredBy;
+    private @Nullable Books countedFor;
+    private long watts;
+    private String pool;
+
+    Home(Town town, String pool) {
+        this.town = town;
+        this.pool = pool;
+        timeline = town.timeline;
+        number = town.homes.size();
+        name = "u" + number;
+        program = town.program(name);
+        owner = new Setting<>(name);
+        takesNotes = timeline.chance(0.5);
+        battery = new Battery(timeline, Meter.EXACT, number % 3 != 0, this::powerChanged);
+        town.homes.add(this);
+        boot();
+        timeline.after(timeline.random().nextInt(Agent.REPORT_PERIOD_MILLIS), () -> {
+            timeline.every(Agent.LOOK_PERIOD_MILLIS, () -> services.forEach(Service::tick));
+            timeline.every(Agent.REPORT_PERIOD_MILLIS, () -> services.forEach(Service::report));
+        });
+    }
+
+    String pool() {
+        return pool;
+    }
+
+    /** Its maker stops the agent, and starts it for another pool. */
+    void serve(String next) {
+        if (!next.equals(pool)) {
+            timeline.tell(name + " is started for " + next);
+            pool = next;
+            services.forEach(Service::stop);
+            shutDown();
+            boot();
+        }
+    }
+
+    /** Does nothing if it runs. */
+    void boot() {
+        if (services.isEmpty()) {
+            Crystal crystal = Crystal.draw(timeline, timeline.random().nextLong(MAX_BOOT_CLOCK_MILLIS));
+            diaries.computeIfAbsent(pool, _ -> new Diary(this, town.books(pool), takesNotes));
+            program.call(() -> diaries.forEach((of, diary) -> {
+                if (of.equals(pool) || diary.owes()) {
+                    services.add(new Service(
+                            this,
+                            town.books(of),
+                            diary,
+                            of.equals(pool),
+                            () -> crystal.millisAt(timeline.nowMicros())));
+                }
+            }));
+        }
+    }
+
+    void trip() {
+        shutDown();
+        battery.trip();
+    }
+
+    void hangUp() {
+        services.forEach(Service::hangUp);
+    }
+
+    void steeredBy(Books books) {
+        steeredBy = books;
+    }
+
+    private void shutDown() {
+        hangUp();
+        services.clear();
+    }
+
+    private void powerChanged(long byWatts) {
+        if (countedFor != null) {
+            countedFor.powerChanged(-watts, timeline.nowMicros());
+        }
+        watts += byWatts;
+        countedFor = steeredBy;
+        if (countedFor != null) {
+            countedFor.powerChanged(watts, timeline.nowMicros());
+        }
+    }
+}

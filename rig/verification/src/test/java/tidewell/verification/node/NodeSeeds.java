@@ -1,0 +1,35 @@
+package tidewell.verification.node;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import tidewell.verification.machine.Rewiring;
+import tidewell.verification.machine.VirtualJdk;
+import tidewell.verification.world.Run;
+
+/** Runs seeds of the {@link NodeWorld}, on a copy of the product's classes whose calls of the JDK are in virtual time. */
+public final class NodeSeeds implements LongFunction<Run> {
+    private final Method world;
+
+    /** A class that is in {@code changedClasses} takes the place of the product's. */
+    public NodeSeeds(Optional<Path> changedClasses) {
+        var loader = new Rewiring(List.of(VirtualJdk.class, CommandChecker.class), changedClasses);
+        try {
+            world = loader.loadClass(NodeWorld.class.getName()).getMethod("run", long.class);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("the world cannot be loaded", e);
+        }
+    }
+
+    @Override
+    public Run apply(long seed) {
+        try {
+            return (Run) world.invoke(null, seed);
+        } catch (IllegalAccessException | InvocationTargetException e) {
+            throw new IllegalStateException("seed " + seed + " broke the world itself", e);
+        }
+    }
+}

@@ -1,0 +1,312 @@
+package tidewell.verification.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tidewell.input.Folders;
+import tidewell.verification.world.Check;
+import tidewell.verification.world.Run;
+import tidewell.verification.world.Timeline;
+
+/** A cluster of whole nodes in virtual time, with its units, its operators, the people who run it, and faults. */
+public final class NodeWorld {
+    private static final long LONGEST_RUN_MILLIS = 1_500_000;
+    private static final long RECOVERY_MILLIS = 300_000;
+
+    private final Town town;
+    private final Timeline timeline;
+    private final Faults faults;
+    private final HomeFaults homeFaults;
+    private final FleetDesk fleet;
+    private final ClusterDesk cluster;
+    private final Archivist archivist;
+    private final Person boss;
+    private final Map<String, Operator> operators = new TreeMap<>();
+    private final List<Person> staff = new ArrayList<>();
+    private final List<CompletableFuture<Boolean>> shifts = new ArrayList<>();
+    private final long faultGapMillis;
+    private boolean busy;
+    private String stage = "the founding";
+
+    private NodeWorld(long seed, Path folder) {
+        town = new Town(seed, folder);
+        timeline = town.timeline;
+        faults = new Faults(town);
+        homeFaults = new HomeFaults(town);
+        var ears = new Ears(town);
+        fleet = new FleetDesk(town, homeFaults, books -> operators.put(books.name, new Operator(town, books, ears)));
+        cluster = new ClusterDesk(town, faults);
+        archivist = new Archivist(town);
+        boss = new Person(town, "the boss");
+        faultGapMillis = timeline.chance(0.15) ? LONGEST_RUN_MILLIS : timeline.spread(2_000, 20_000);
+    }
+
+    /** Only on classes that {@link NodeSeeds} has loaded. */
+    public static Run run(long seed) {
+        try {
+            // A sync costs nothing there.
+            Path folder = Files.createTempDirectory(Path.of("/dev/shm"), "tidewell-world");
+            try {
+                return new NodeWorld(seed, folder).run(seed, Thread.currentThread());
+            } finally {
+                Folders.delete(folder);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Run run(long seed, Thread thread) {
+        var over = new CompletableFuture<Boolean>();
+        thread.setUncaughtExceptionHandler((_, thrown) -> timeline.threw(thrown));
+        timeline.at(
+                0,
+                () -> boss.program.thread(() -> {
+                    try {
+                        play();
+                    } finally {
+                        over.complete(true);
+                    }
+                }));
+        boolean ended = timeline.runUntil(over::isDone, LONGEST_RUN_MILLIS);
+        timeline.require(ended, Check.RECOVERS, "%s never ended", stage);
+        thread.setUncaughtExceptionHandler(null);
+        town.counts.put("virtual seconds", timeline.nowMillis() / 1_000);
+        return new Run(seed, timeline, town.counts);
+    }
+
+    private void play() {
+        town.nodes.ids().forEach(town.nodes::start);
+        fleet.found(boss);
+        var onCall = new Person(town, "the one on call");
+        var _ = onCall.keepDoing(10_000, () -> true, () -> new OnCall(town, faults).doAChore(onCall));
+        boss.sleep(5_000);
+        homeFaults.begin(timeline.spread(1_000, 20_000));
+        work(timeline.chance(0.05) ? faults.killForLong() + 20_000 : timeline.spread(50_000, 150_000));
+        if (timeline.chance(0.4) && archivist.wholeSinceMicros().isPresent()) {
+            if (!(timeline.chance(0.6) || !faults.lostForGood().isEmpty()
+                    ? loseAllAndRestore()
+                    : loseAPoolAndRestore())) {
+                return;
+            }
+            work(timeline.spread(10_000, 50_000));
+        }
+        busy = false;
+        homeFaults.end();
+        if (recovers()) {
+            audit();
+        }
+    }
+
+    private void work(long millis) {
+        busy = true;
+        hire("the fleet desk", 0.9, fleet::doAChore);
+        hire("the cluster desk", 0.6, cluster::doAChore);
+        hire("the archivist", 0.6, archivist::backUp);
+        hire(
+                "the reader",
+                0.7,
+                person -> RecordChecker.read(
+                        town, person, town.books(town.anyPool()), town.nodes.any(), timeline.chance(0.4)));
+        if (faultGapMillis < LONGEST_RUN_MILLIS) {
+            faults.begin(faultGapMillis, true);
+        }
+        boss.sleep(millis);
+        faults.end();
+    }
+
+    private void hire(String name, double chance, Consumer<Person> chore) {
+        if (timeline.chance(chance)) {
+            var person = new Person(town, name);
+            staff.add(person);
+            shifts.add(person.keepDoing(timeline.spread(3_000, 25_000), () -> busy, () -> chore.accept(person)));
+        }
+    }
+
+    /** Whatever the staff were doing is killed with the cluster, a backup too. */
+    private boolean loseAllAndRestore() {
+        town.did("restores", "the cluster is lost");
+        staff.forEach(person -> person.program.die());
+        fleet.forgetSince(archivist.wholeSinceMicros().orElseThrow());
+        town.nodes.loseAll();
+        String tables = " --pools " + boss.save("pools.csv", fleet.poolsTable()) + " --units "
+                + boss.save("units.csv", fleet.unitsTable());
+        return restore(town.pools.values(), tables, Person.Result::done);
+    }
+
+    /** The catalog and the other pools keep all that they have. The command exits with 1, since it leaves those alone. */
+    private boolean loseAPoolAndRestore() {
+        busy = false;
+        if (!inTime(
+                        Check.RECOVERS,
+                        "the staff's last chores",
+                        () -> shifts.stream().allMatch(CompletableFuture::isDone))
+                || !inTime(Check.RECOVERS, "the catching up", this::allAreWhole)) {
+            return false;
+        }
+        Books books = town.books("p0");
+        town.did("restores of one pool", "every log of " + books.name + " is lost");
+        town.nodes.loseLogsOf(books.name);
+        return restore(List.of(books), "", result -> result.text().matches(".*pool p0: \\d+ segments.*"));
+    }
+
+    private boolean restore(Collection<Books> lost, String tables, Predicate<Person.Result> worked) {
+        String command = "restore " + archivist.folder() + tables;
+        long lostMicros = timeline.nowMicros();
+        long savedMicros = archivist.wholeSinceMicros().orElseThrow();
+        archivist.beginAnew();
+        faults.forgetImages();
+        boss.sleep(timeline.spread(7_000, 20_000));
+        town.homes.forEach(Home::hangUp);
+        lost.forEach(books -> books.losses.add(new Spell(savedMicros, timeline.nowMicros())));
+        town.nodes.ids().forEach(town.nodes::start);
+        var over = new CompletableFuture<Boolean>();
+        if (timeline.chance(0.5)) {
+            faults.begin(Math.min(faultGapMillis, 20_000), false);
+            timeline.after(timeline.spread(5_000, 40_000), () -> over.complete(true));
+        }
+        var _ = over.thenRun(faults::end);
+        boolean restored = inTime(Check.BACKED_UP, "the restore", () -> worked.test(boss.ask(command)));
+        over.complete(true);
+        town.troubles.add(new Spell(lostMicros, timeline.nowMicros()));
+        return restored && inTime(Check.BACKED_UP, "the copying of what was restored", this::allAreWhole);
+    }
+
+    private boolean recovers() {
+        if (!inTime(
+                        Check.RECOVERS,
+                        "the staff's last chores",
+                        () -> shifts.stream().allMatch(CompletableFuture::isDone))
+                || !inTime(Check.RECOVERS, "the catching up", this::allAreWhole)) {
+            return false;
+        }
+        stage = "the last change of settings";
+        fleet.tidyUp(boss);
+        operators.forEach(
+                (pool, operator) -> operator.follow(() -> timeline.random().nextLong(-8_000, 8_000)));
+        long calmMicros = timeline.nowMicros();
+        if (!inTime(
+                Check.RECOVERS,
+                "the missing of targets",
+                () -> town.pools.values().stream().allMatch(books -> follows(books, calmMicros)))) {
+            return false;
+        }
+        if (!inTime(
+                Check.RECOVERS,
+                "the silence of a unit",
+                () -> town.pools.values().stream().allMatch(this::hearsAll))) {
+            return false;
+        }
+        operators.values().forEach(Operator::stop);
+        boss.sleep(10_000);
+        long stoppedMicros = timeline.nowMicros();
+        return inTime(
+                Check.RECOVERS,
+                "the wait for receipts",
+                () -> town.pools.values().stream().allMatch(books -> isReceipted(books, stoppedMicros)));
+    }
+
+    /** The last three targets whose deadlines have passed were accepted, and reached if the pool has the units and no schedule. */
+    private boolean follows(Books books, long sinceMicros) {
+        boolean able = books.scheduledMicros == Books.NEVER
+                && town.homes.stream()
+                                .filter(home -> home.pool().equals(books.name))
+                                .count()
+                        >= 4;
+        return books.targets.reversed().stream()
+                        .dropWhile(target -> books.deadlineMicros(target) > timeline.nowMicros())
+                        .takeWhile(target -> target.dueMicros > sinceMicros
+                                && target.epoch > 0
+                                && (!able || books.touches(target, 0, target.dueMicros, books.deadlineMicros(target))))
+                        .count()
+                >= 3;
+    }
+
+    private boolean hearsAll(Books books) {
+        long homes = town.homes.stream()
+                .filter(home -> home.pool().equals(books.name))
+                .count();
+        stage = "the silence of some of the " + homes + " units of " + books.name;
+        return town.nodes.ids().stream()
+                .flatMap(node -> boss.getJson(node, "/v1/status").stream())
+                .flatMap(status -> status.path("pools").valueStream())
+                .anyMatch(pool -> pool.path("pool").asString().equals(books.name)
+                        && pool.path("answering").asInt() == homes);
+    }
+
+    /** After a restore, a unit may hold records for a pool that no longer knows it. */
+    private boolean isReceipted(Books books, long sentBeforeMicros) {
+        List<Books.Key> owed = books.commands.entrySet().stream()
+                .filter(command -> command.getValue().record != null
+                        && command.getValue().receiptMicros == Books.NEVER
+                        && command.getValue().sentMicros < sentBeforeMicros
+                        && (command.getValue().sentMicros > books.lastLossMicros()
+                                || serves(command.getKey().unit(), books)))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!owed.isEmpty()) {
+            stage = "the wait for the receipt of " + books.name + " " + owed.getFirst();
+        }
+        return owed.isEmpty();
+    }
+
+    private boolean serves(String unit, Books books) {
+        return town.homes.stream()
+                .anyMatch(home -> home.name.equals(unit) && home.pool().equals(books.name));
+    }
+
+    private boolean allAreWhole() {
+        List<Integer> behind = town.nodes.ids().stream()
+                .filter(node -> !town.nodes.isWhole(node))
+                .toList();
+        stage = "the catching up of nodes " + behind;
+        return behind.isEmpty();
+    }
+
+    private void audit() {
+        stage = "the audit";
+        for (Books books : town.pools.values()) {
+            for (int node : town.nodes.ids()) {
+                inTime(
+                        Check.RECOVERS,
+                        "the refusal of a record by node " + node,
+                        () -> RecordChecker.read(town, boss, books, node, false).isPresent());
+            }
+            var reading = boss.insist(() -> RecordChecker.read(town, boss, books, town.nodes.any(), true));
+            timeline.tell("the record of " + books.name + " has the hash "
+                    + reading.commands().hashCode());
+            String logged = boss.insist(() -> boss.get(town.nodes.any(), "/v1/pools/" + books.name + "/notices.csv"));
+            new NoticeChecker(town, books, reading.firstByEpoch()).check(Rows.of(logged));
+            new StandingChecker(town, books).check();
+            Person.Result statement = boss.ask(
+                    "statement --pool " + books.name + " --day 2027-03-01 --out " + town.folder.resolve("statements"));
+            timeline.require(statement.done(), Check.RECORDED, "no statement is issued: %s", statement.text());
+        }
+        inTime(Check.RECOVERS, "the refusal of listings", () -> fleet.checkListings(boss, town.nodes.any()));
+        inTime(Check.BACKED_UP, "the failing of backups", () -> archivist.backUp(boss));
+    }
+
+    private boolean inTime(Check check, String wait, BooleanSupplier over) {
+        stage = wait;
+        boolean ended = boss.waitUntil(over, RECOVERY_MILLIS);
+        timeline.require(ended, check, "%s did not end", stage);
+        if (!ended) {
+            town.nodes
+                    .ids()
+                    .forEach(node -> boss.getJson(node, "/v1/status")
+                            .ifPresent(status -> timeline.tell("node " + node + " finds " + status.path("findings"))));
+            boss.ask("nodes list");
+        }
+        return ended;
+    }
+}

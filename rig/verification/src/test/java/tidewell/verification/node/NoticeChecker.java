@@ -1,0 +1,79 @@
+package tidewell.verification.node;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidewell.verification.node.Books.Asked;
+import tidewell.verification.node.Books.Told;
+import tidewell.verification.node.Rows.Row;
+import tidewell.verification.world.Check;
+import tidewell.verification.world.Timeline;
+
+/** Promise 3. Holds what the operator was told against true power, once a run is over. */
+record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
+    /** From the operator to a node, and from the node back. */
+    static final long WAY_MICROS = 20_000;
+
+    void check(List<Row> logged) {
+        Set<Long> loggedEpochs = logged.stream()
+                .filter(row -> List.of("short", "unconfirmed").contains(row.text("kind")))
+                .map(row -> row.whole("epoch"))
+                .collect(Collectors.toSet());
+        long firstMicros = books.targets.stream()
+                .mapToLong(target -> target.acceptedMicros)
+                .min()
+                .orElseThrow();
+        for (Asked target : books.targets) {
+            if (target.dueMicros > firstMicros && town.wasCalm(target.dueMicros, books.deadlineMicros(target))) {
+                town.count("targets in a calm");
+                town.timeline.require(
+                        target.epoch > 0,
+                        Check.RECOVERS,
+                        "%s: %s came in a calm, and was not accepted",
+                        books.name,
+                        target);
+            }
+            Row first = firstByEpoch.get(target.epoch);
+            if (first != null && first.whole("seq") == target.seq) {
+                judge(target, first.watts("scheduled_kw"), loggedEpochs.contains(target.epoch));
+            }
+        }
+    }
+
+    private void judge(Asked target, long scheduledWatts, boolean warningIsLogged) {
+        Timeline timeline = town.timeline;
+        long deadlineMicros = books.deadlineMicros(target);
+        List<Told> said = books.notices.stream()
+                .filter(told -> told.epoch() == target.epoch && told.isOf(target))
+                .toList();
+        if (books.touches(target, scheduledWatts, target.dueMicros, deadlineMicros + WAY_MICROS)) {
+            town.count("targets reached");
+            return;
+        }
+        String miss = "%s: %s with %d W scheduled was missed, at %s"
+                .formatted(books.name, target, scheduledWatts, books.power(target.dueMicros, deadlineMicros));
+        timeline.require(
+                said.stream().noneMatch(told -> told.kind().equals("met")),
+                Check.TRUE_NOTICES,
+                "%s, and said to be met: %s",
+                miss,
+                said);
+        if (target.watched) {
+            town.count("misses that were owed a notice in time");
+            boolean warned = books.notices.stream()
+                    .anyMatch(told -> told.warns()
+                            && told.atMicros() >= target.dueMicros
+                            && told.atMicros() <= deadlineMicros + WAY_MICROS
+                            && (told.seq() == null || told.isOf(target)));
+            timeline.require(warned, Check.NEVER_SILENT, "%s, with no warning in time: %s", miss, said);
+        } else if (!books.mayBeLost(deadlineMicros)) {
+            town.count("misses with no watcher");
+            timeline.require(
+                    warningIsLogged || said.stream().anyMatch(Told::warns),
+                    Check.NEVER_SILENT,
+                    "%s, and never got a warning",
+                    miss);
+        }
+    }
+}

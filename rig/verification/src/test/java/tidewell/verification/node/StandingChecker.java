@@ -1,0 +1,118 @@
+package tidewell.verification.node;
+
+import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
+import tidewell.verification.node.Books.Asked;
+import tidewell.verification.world.Check;
+
+/** Checks what becomes of a target that no newer one replaces, in a pool with no energy schedule. */
+record StandingChecker(Town town, Books books) {
+    private static final long SECOND = 1_000_000;
+    private static final long LONGEST_RAMP_MICROS = 8 * SECOND;
+    private static final long HOLD_MICROS = 13 * SECOND;
+    /** Longer than a shard's units rest in a split. */
+    private static final long LONGEST_REST_MICROS = 30 * SECOND;
+    /** Power that is this far from zero cannot be mistaken for rest. */
+    private static final long PLAIN_WATTS = 5_000;
+
+    void check() {
+        for (Asked target : books.targets) {
+            int next = (int) target.seq + 1;
+            long endMicros = Math.min(
+                    books.scheduledMicros,
+                    next < books.targets.size() ? books.targets.get(next).dueMicros : town.timeline.nowMicros());
+            if (target.epoch > 0
+                    && endMicros > target.dueMicros
+                    && books.losses.stream().noneMatch(loss -> loss.meets(target.dueMicros, endMicros))) {
+                var keeps = books.keepMillis
+                        .between(target.dueMicros, endMicros)
+                        .mapToLong(millis -> millis * 1_000L)
+                        .summaryStatistics();
+                long standsUntilMicros = Math.min(endMicros, target.dueMicros + keeps.getMin());
+                checkLapses(target, standsUntilMicros);
+                if (Math.abs(target.watts) > PLAIN_WATTS) {
+                    checkFollowed(target, standsUntilMicros);
+                    checkStaysOut(target, target.dueMicros + keeps.getMax(), endMicros);
+                }
+            }
+        }
+    }
+
+    /** No deadline passes with power off the target and no warning, while some node runs that knows the pool. */
+    private void checkLapses(Asked target, long untilMicros) {
+        long lengthMicros = books.deadlineMillis * 1_000L + 5 * NoticeChecker.WAY_MICROS;
+        for (long toMicros : books.witnessedMicros) {
+            long fromMicros = toMicros - lengthMicros;
+            if (fromMicros >= books.deadlineMicros(target)
+                    && toMicros <= untilMicros
+                    && !books.touches(target, 0, fromMicros, toMicros)) {
+                town.count("deadlines off a standing target");
+                boolean warned = books.notices.stream()
+                        .anyMatch(told -> told.warns() && told.atMicros() >= fromMicros && told.atMicros() <= toMicros);
+                require(warned, Check.NEVER_SILENT, target, "stood, and had no warning", fromMicros, toMicros);
+            }
+        }
+    }
+
+    /** Whatever else is done to the pool, only a fault brings it to rest for long. */
+    private void checkFollowed(Asked target, long untilMicros) {
+        for (long fromMicros = target.dueMicros;
+                fromMicros + LONGEST_REST_MICROS <= untilMicros;
+                fromMicros += SECOND) {
+            long toMicros = fromMicros + LONGEST_REST_MICROS;
+            if (books.limitedMicros > toMicros
+                    && books.hasUnitsEnough(toMicros)
+                    && town.wasCalm(target.dueMicros, toMicros)) {
+                town.count("seconds of a standing target in a calm");
+                require(
+                        !rests(fromMicros, toMicros),
+                        Check.RECOVERS,
+                        target,
+                        "stood in a calm, and was not followed",
+                        fromMicros,
+                        toMicros);
+            }
+        }
+    }
+
+    private void checkStaysOut(Asked target, long surelyOutMicros, long endMicros) {
+        long outMicros = books.notices.stream()
+                .filter(told -> told.kind().equals("operator_silent") && told.isOf(target))
+                .mapToLong(Books.Told::atMicros)
+                .reduce(surelyOutMicros, Math::min);
+        long restMicros = LongStream.iterate(
+                        outMicros, at -> at < outMicros + LONGEST_RAMP_MICROS + HOLD_MICROS, at -> at + SECOND)
+                .filter(at -> rests(at, at + SECOND))
+                .findFirst()
+                .orElse(outMicros + LONGEST_RAMP_MICROS + HOLD_MICROS);
+        long fromMicros = Math.max(restMicros, outMicros + LONGEST_RAMP_MICROS);
+        if (fromMicros < endMicros) {
+            town.count("targets that ran out");
+            require(
+                    !books.touches(target, 0, fromMicros, endMicros),
+                    Check.STAYS_OUT,
+                    target,
+                    "had run out, and was followed",
+                    fromMicros,
+                    endMicros);
+        }
+    }
+
+    private boolean rests(long fromMicros, long toMicros) {
+        LongSummaryStatistics power = books.power(fromMicros, toMicros);
+        return Math.max(power.getMax(), -power.getMin()) < PLAIN_WATTS / 10;
+    }
+
+    private void require(boolean holds, Check check, Asked target, String what, long fromMicros, long toMicros) {
+        town.timeline.require(
+                holds,
+                check,
+                "%s: %s %s from %d to %d ms: %s",
+                books.name,
+                target,
+                what,
+                fromMicros / 1_000,
+                toMicros / 1_000,
+                books.power(fromMicros, toMicros));
+    }
+}

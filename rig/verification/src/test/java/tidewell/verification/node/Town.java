@@ -1,0 +1,67 @@
+package tidewell.verification.node;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import tidewell.verification.machine.Computer;
+import tidewell.verification.machine.Network;
+import tidewell.verification.machine.Program;
+import tidewell.verification.world.Timeline;
+
+/** What all the parts of one run share. */
+final class Town {
+    /** Longer than a silent replica keeps its vote. */
+    private static final long CALM_AFTER_MICROS = 40_000_000;
+
+    final Timeline timeline;
+    final Network network;
+    final Path folder;
+    final Nodes nodes;
+    final Map<String, Books> pools = new TreeMap<>();
+    final List<Home> homes = new ArrayList<>();
+    /** When nodes had faults, or may have had. */
+    final List<Spell> troubles = new ArrayList<>();
+
+    final Map<String, Long> counts = new TreeMap<>();
+    /** False once a node has started beside a wrong clock, after which no majority of clocks need say what is right. */
+    boolean timesAreSure = true;
+
+    Runnable onCommand = () -> {};
+
+    Town(long seed, Path folder) {
+        this.folder = folder;
+        timeline = new Timeline(seed);
+        network = new Network(timeline);
+        nodes = new Nodes(network, folder, timeline.anyOf(List.of(3, 3, 4, 5)));
+    }
+
+    /** On a user's computer, which has no faults. */
+    Program program(String name) {
+        return new Program(new Computer(network, -1, name, folder.resolve(name)));
+    }
+
+    Books books(String pool) {
+        return Objects.requireNonNull(pools.get(pool));
+    }
+
+    String anyPool() {
+        return timeline.anyOf(List.copyOf(pools.keySet()));
+    }
+
+    /** No node has had a fault then, or for a good while before. */
+    boolean wasCalm(long fromMicros, long toMicros) {
+        return troubles.stream().noneMatch(spell -> spell.meets(fromMicros - CALM_AFTER_MICROS, toMicros));
+    }
+
+    void count(String what) {
+        counts.merge(what, 1L, Long::sum);
+    }
+
+    void did(String kind, String line) {
+        count(kind);
+        timeline.tell(line);
+    }
+}
