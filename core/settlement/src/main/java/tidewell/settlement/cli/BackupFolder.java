@@ -100,6 +100,8 @@ final class BackupFolder {
     SortedMap<String, Extent> copy(RemotePool remote, Checkpoint checkpoint, DoubleConsumer progress)
             throws IOException {
         Backup pool = pool(remote.name());
+        // The checkpoint is about to change, also if the rest of the pool's backup then fails.
+        entries.computeIfPresent(remote.name(), (_, entry) -> entry.withCopies(new TreeMap<>()));
         SortedMap<String, Long> sealed = sealed(checkpoint);
         for (var log : sealed.entrySet()) {
             setAsideStrays(
