@@ -6,16 +6,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
-import tidewell.web.identity.Identity;
 
 /** What a {@link WebServer} does with a connection, without the socket. It is here since that is private to this package. */
 public final class VirtualServer {
     private static final long ROOM_BYTES = 1L << 30;
 
     /** The other end of a connection. */
-    public interface Client {
+    public interface Caller {
         long ageMillis();
 
         /** Throws once the client has gone. */
@@ -34,21 +32,13 @@ public final class VirtualServer {
     }
 
     /** Blocks until the one request of a new connection is answered. */
-    public void answer(HttpRequest head, byte[] body, Client client) {
+    public void answer(HttpRequest head, byte[] body, Caller client) {
         var input = new ArrayDeque<Connection.Input>(
                 List.of(new Connection.Head(head, client::ageMillis), new Connection.Piece(body, true)));
-        new Conversation(
-                        new Once(input, client),
-                        () -> Optional.of(Identity.LOCAL),
-                        false,
-                        router,
-                        places,
-                        memory,
-                        largeAnswers)
-                .run();
+        new Conversation(new Once(input, client), Client.LOCAL, false, router, places, memory, largeAnswers).run();
     }
 
-    private record Once(Queue<Input> input, Client client) implements Connection {
+    private record Once(Queue<Input> input, Caller client) implements Connection {
         @Override
         public Input read(long deadlineNanos) throws IOException {
             if (input.isEmpty()) {

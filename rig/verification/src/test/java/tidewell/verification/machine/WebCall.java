@@ -88,7 +88,7 @@ public final class WebCall {
         }
     }
 
-    private final class ServersEnd implements VirtualServer.Client {
+    private final class ServersEnd implements VirtualServer.Caller {
         private final Program server;
         private final long arrivedMicros;
 
